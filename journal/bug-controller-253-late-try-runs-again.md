@@ -15,7 +15,7 @@ These requests take steps before they look for their stored result. `host waive`
 
 ## Fix
 
-Each such step first asks `Caller::may_act`, which is false once a result is stored or may have been lost. `host waive` and `disk verify --repair` store their results through `Controller::once`. Two tries that run at the same time may still both take steps.
+Each such step first asks `Caller::may_act`, which is false once a result is stored or may have been lost. `host waive` and `disk verify --repair` store their results through `Controller::once`. Two tries that ran at the same time could still both take steps, which is [review 330](bug-controller-330-tries-undo-each-other.md).
 
 ## Test
 

@@ -14,7 +14,7 @@ An agent knew its guests only by their disk's name.
 
 ## Fix
 
-It knows them by the disk's id. Its reports count guests by name, and leave out those of a deleted disk while the host knows another by that name. A host that has no part in the new disk still counts the old guest, so deleting the new disk may then need `--force`.
+It knows them by the disk's id. Its reports count guests by name, and leave out those of a deleted disk while the host knows another by that name. A host that had no part in the new disk still counted the old guest, which is [review 331](bug-exports-331-old-guest-counted-for-namesake.md).
 
 ## Test
 

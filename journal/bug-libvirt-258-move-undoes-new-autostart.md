@@ -14,7 +14,7 @@ The mark came from the last survey, which may be a second old.
 
 ## Fix
 
-The source reads the mark as it begins the migration, and gives it as its task's result. If that result is lost, because the source's service dies meanwhile, the last survey still decides.
+The source reads the mark as it begins the migration, and at first gave it as its task's result. That was lost if the source's service died meanwhile, so since [review 332](bug-libvirt-332-new-autostart-lost-with-service.md) the registry stores it first.
 
 ## Test
 

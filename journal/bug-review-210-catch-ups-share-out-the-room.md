@@ -28,4 +28,4 @@ The list is only in memory. After a restart the catch-ups run out of room again,
 A standby that gives way is compared by hash, which reads its disk on both hosts, is sent again what it had staged, and loses its copies of the backups' change records. That also happens
 if another program fills the host for a short time during several catch-ups. One that has staged less than 5 MiB is never dropped.
 
-A standby does not know how much it lacks. So a catch-up that is too large for its host even alone still keeps the room, and the others wait with `standby_error`, as they did before.
+A standby does not know how much it lacks. So a catch-up that is too large for its host even alone still kept the room, which is [review 333](bug-review-333-oversized-catch-up-keeps-the-room.md).

@@ -157,6 +157,11 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub mute_guests: BTreeSet<DiskName>,
+    /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
+    /// Such a disk may have been deleted, and another may have its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each disk that this host owns, the other hosts that are forwarding a guest's requests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,

@@ -20,9 +20,9 @@ pub const AT_THE_SWITCH: &str = "at the switch";
 /// The output of [`Task::AwaitIdle`] for a domain that libvirt has ended because its migration succeeded.
 pub const MIGRATED: &str = "migrated";
 
-/// The output of [`Task::Migrate`] for a domain that was marked for autostart when its migration began.
+/// The progress of a [`Task::Migrate`] that waits for the registry to learn that the domain is marked for autostart.
 pub const MARKED: &str = "marked for autostart";
-/// The output of [`Task::Migrate`] for a domain that was not.
+/// The same for a domain that is not.
 pub const UNMARKED: &str = "not marked for autostart";
 
 /// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's
@@ -170,6 +170,11 @@ pub struct Orders {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub identities: BTreeMap<String, Identity>,
+    /// For VMs that are to migrate from this host, whether the registry has them as marked for autostart.
+    /// A migration begins only once that is right, because the mark goes away with the domain.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub autostart: BTreeMap<String, bool>,
 }
 
 /// What the service needs in order to keep one VM's definition current.

@@ -34,6 +34,7 @@ use crate::state_lock::StateLock;
 use crate::store::{
     COMMITS_AT_ONCE, Generation, Incompatible, RegistryUpdate, RequestEntry, Store,
 };
+use crate::tries::Tries;
 use crate::verifications::Verifications;
 use crate::{assess, decide, render};
 
@@ -101,6 +102,7 @@ pub(crate) struct Controller {
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
+    pub tries: Tries,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
@@ -192,6 +194,7 @@ impl Controller {
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
+            tries: Tries::default(),
             verifications: Verifications::default(),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
@@ -364,6 +367,7 @@ impl Controller {
         caller: &Caller,
         work: impl Future<Output = ApiResult<T>>,
     ) -> ApiResult<T> {
+        let _turn = self.tries.take_turn(caller).await;
         let may_act = self.read_current(|cluster| Ok(caller.may_act(cluster)));
         let outcome = match may_act.await? {
             true => Ok(work.await?),

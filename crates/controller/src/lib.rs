@@ -17,7 +17,7 @@
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //! - `host_tasks` has a host do something once, and waits for the result.
 //!   `libvirt` waits for the hosts' libvirt services.
-//! - `verifications` lets the tries of one `disk verify` share their work.
+//! - `tries` keeps the tries of one request apart, and `verifications` lets those of one `disk verify` share their work.
 //! - `tasks` acts in the background, and `http` on request.
 //!
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
@@ -46,6 +46,7 @@ mod roll_call;
 mod state_lock;
 mod store;
 mod tasks;
+mod tries;
 mod verifications;
 
 use std::io;

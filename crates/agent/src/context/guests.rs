@@ -42,6 +42,22 @@ impl Connected {
     }
 }
 
+/// The disks that this host has a record of, and that are not deleted.
+#[derive(Debug)]
+pub(crate) struct KnownDisks {
+    pub ids: BTreeSet<DiskId>,
+    pub names: BTreeSet<DiskName>,
+}
+
+impl KnownDisks {
+    /// Whether the disk that a guest has opened is deleted, and another has its name. Reports name disks, and
+    /// so leave such a guest out.
+    pub(crate) fn is_replaced(&self, id: DiskId, name: &DiskName) -> bool {
+        // The export of a snapshot or a backup has no id.
+        !id.is_nil() && !self.ids.contains(&id) && self.names.contains(name)
+    }
+}
+
 /// The guests of this host's vhost-user sockets and NBD exports.
 #[derive(Debug, Default)]
 pub(crate) struct Guests {
@@ -77,8 +93,8 @@ impl Guests {
     }
 
     /// The disks that have a guest here which gets only errors.
-    pub(crate) fn failing(&self) -> BTreeSet<DiskName> {
-        let mut disks = self.disks_where(|activity| activity == GuestActivity::Failing);
+    pub(crate) fn failing(&self, known: &KnownDisks) -> BTreeSet<DiskName> {
+        let mut disks = self.disks_where(known, GuestActivity::Failing);
         let mut refused_at = self.refused_at.lock();
         refused_at.retain(|_, at| at.elapsed() < RETURN_TIMEOUT);
         disks.extend(refused_at.keys().cloned());
@@ -86,15 +102,15 @@ impl Guests {
     }
 
     /// The disks that have a hypervisor here which does not set its connection up.
-    pub(crate) fn mute(&self) -> BTreeSet<DiskName> {
-        self.disks_where(|activity| activity == GuestActivity::Mute)
+    pub(crate) fn mute(&self, known: &KnownDisks) -> BTreeSet<DiskName> {
+        self.disks_where(known, GuestActivity::Mute)
     }
 
-    fn disks_where(&self, matches: impl Fn(GuestActivity) -> bool) -> BTreeSet<DiskName> {
+    fn disks_where(&self, known: &KnownDisks, activity: GuestActivity) -> BTreeSet<DiskName> {
         let connected = self.connected.lock();
         connected
             .iter()
-            .filter(|it| it.activity().is_some_and(&matches))
+            .filter(|it| it.activity() == Some(activity) && !known.is_replaced(it.disk, &it.name))
             .map(|it| it.name.clone())
             .collect()
     }
@@ -113,5 +129,13 @@ mod tests {
         *idle.lock() = GuestActivity::Running(Some(first));
         assert!(guests.is_running(deleted, first));
         assert!(!guests.is_running(namesake, first));
+
+        *idle.lock() = GuestActivity::Failing;
+        let known = |id| KnownDisks {
+            ids: [id].into(),
+            names: [name.clone()].into(),
+        };
+        assert!(guests.failing(&known(deleted)).contains(&name));
+        assert!(guests.failing(&known(namesake)).is_empty());
     }
 }

@@ -254,6 +254,8 @@ impl Reporter {
             let turn = (!lost.is_empty()).then(|| fastrand::usize(..lost.len()));
             (*generation, turn.map(|turn| lost[turn].clone()))
         };
+        let known = host.known_disks();
+        let (guests, foreign_disks) = host.guests(&known);
         let mut report = Report {
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
@@ -273,9 +275,10 @@ impl Reporter {
             capacity_bytes,
             free_bytes,
             drives,
-            guests: host.guests(),
-            failing_guests: context.guests.failing(),
-            mute_guests: context.guests.mute(),
+            guests,
+            foreign_disks,
+            failing_guests: context.guests.failing(&known),
+            mute_guests: context.guests.mute(&known),
             used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),

@@ -26,7 +26,7 @@ use tidewater_volume::Identity;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
-use crate::context::{Context, RecordCache};
+use crate::context::{Context, KnownDisks, RecordCache};
 use crate::copy::LocalCopy;
 use crate::export::Connections;
 use crate::host::disk::Disk;
@@ -216,9 +216,8 @@ impl Host {
             .collect()
     }
 
-    /// Counts the guests' connections by their disk's name. Those to a deleted disk are left out once this
-    /// host knows another disk by that name.
-    pub(crate) fn guests(&self) -> BTreeMap<DiskName, u32> {
+    /// Returns the disks that have a copy or an attachment here.
+    pub(crate) fn known_disks(&self) -> KnownDisks {
         let mut records = Vec::from_iter(self.records().map(|(_, record)| record));
         records.extend(
             self.attached
@@ -227,16 +226,33 @@ impl Host {
                 .filter_map(RecordCache::record),
         );
         records.retain(|record| !record.deleted);
-        let ids: BTreeSet<_> = records.iter().map(|record| record.id).collect();
-        let names: BTreeSet<_> = records.iter().map(|record| &record.name).collect();
+        KnownDisks {
+            ids: records.iter().map(|record| record.id).collect(),
+            names: records.iter().map(|record| record.name.clone()).collect(),
+        }
+    }
+
+    /// Counts the guests' connections by their disk's name. Also returns the disks that they have opened under
+    /// each name that is not `known`. Both are taken at one moment, or a new guest could pass for an old one.
+    pub(crate) fn guests(
+        &self,
+        known: &KnownDisks,
+    ) -> (
+        BTreeMap<DiskName, u32>,
+        BTreeMap<DiskName, BTreeSet<DiskId>>,
+    ) {
         let mut counts = BTreeMap::new();
+        let mut foreign = BTreeMap::<_, BTreeSet<_>>::new();
         for ((name, id), count) in self.guests.lock().iter() {
-            // The export of a snapshot or a backup has no id.
-            if id.is_nil() || ids.contains(id) || !names.contains(name) {
+            if !known.is_replaced(*id, name) {
                 *counts.entry(name.clone()).or_default() += count;
             }
+            if !known.names.contains(name) {
+                foreign.entry(name.clone()).or_default().insert(*id);
+            }
         }
-        counts
+        foreign.retain(|_, ids| !ids.iter().any(DiskId::is_nil));
+        (counts, foreign)
     }
 }
 

@@ -8,7 +8,9 @@ use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Report, StandbyReport,
 };
 use tidewater_api::drives::DriveReport;
-use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, HostName, MoveId};
+use tidewater_ownership::{
+    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, HostName, MoveId,
+};
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
 /// [`Fleet`](super::Fleet).
@@ -53,6 +55,7 @@ pub(crate) struct HostStatus {
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
+    foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived.
     pub vacant_since: BTreeMap<DiskName, Seconds>,
@@ -73,6 +76,11 @@ pub(crate) struct HostStatus {
 }
 
 impl HostStatus {
+    /// Whether the guests that the host reports under this disk's name all have a deleted disk of that name.
+    pub(crate) fn means_namesake(&self, record: &DiskRecord) -> bool {
+        (self.foreign_disks.get(&record.name)).is_some_and(|ids| !ids.contains(&record.id))
+    }
+
     /// Takes in `report`. If it lists only the copies that have changed, the rest come from
     /// `previous`.
     pub(super) fn new(
@@ -126,6 +134,7 @@ impl HostStatus {
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
+            foreign_disks: report.foreign_disks,
             used_attachments: report.used_attachments,
             vacant_since,
             forwarders: report.forwarders,

@@ -21,11 +21,8 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
     let Some(status) = cluster.host_status(host).filter(|_| cluster.is_up(host)) else {
         return;
     };
-    for record in status
-        .failing_guests
-        .iter()
-        .filter_map(|disk| cluster.record(disk).ok())
-    {
+    let record_of = |disk| (cluster.record(disk).ok()).filter(|it| !status.means_namesake(it));
+    for record in status.failing_guests.iter().filter_map(record_of) {
         let disk = &record.name;
         let message = match record.attachments.live().first() {
             Some(writer) if writer.host != *host => format!(
@@ -41,7 +38,7 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
     }
-    for record in (status.mute_guests.iter()).filter_map(|disk| cluster.record(disk).ok()) {
+    for record in status.mute_guests.iter().filter_map(record_of) {
         let message = format!(
             "a guest on {host} cannot use {}, because its hypervisor has connected and does not set the \
              disk up. QEMU 7.2 does that for good if the agent restarts while the VM is paused or is arriving. \

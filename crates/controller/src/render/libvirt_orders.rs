@@ -32,6 +32,11 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         if entry.host == *host && entry.last_ran_on.as_ref() == Some(host) {
             orders.returning.push(vm.clone());
         }
+        // An earlier migration may still owe this host the mark, which its domain then lacks.
+        let is_owed = entry.settling.is_some_and(|it| it.autostart);
+        if entry.host == *host && entry.migration.is_some() && !is_owed {
+            orders.autostart.insert(vm.clone(), entry.autostart);
+        }
         if entry.host == *host && !entry.is_in_transit() {
             let resident = Resident {
                 definition: entry.definition.clone(),

@@ -40,7 +40,7 @@ const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
 const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
 
-/// Migrates `vm` to the host `to`, whose address is `address`. Says whether it was marked for autostart.
+/// Migrates `vm` to the host `to`, whose address is `address`.
 pub(super) async fn migrate(
     run: &Run,
     vm: &str,
@@ -58,6 +58,7 @@ pub(super) async fn migrate(
     }
     // An earlier run of the service may have begun this migration.
     run.unless_cancelled(await_idle(virsh, vm)).await?;
+    run.unless_cancelled(await_stored_mark(run, vm)).await?;
     let state = virsh
         .state(vm)
         .await?
@@ -84,10 +85,26 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    // The mark may have been changed since the last survey, and goes away with the domain.
-    let is_marked = virsh.names("--autostart").await?.contains(vm);
-    supervise(run, vm, &args, limit).await?;
-    Ok(if is_marked { MARKED } else { UNMARKED }.to_owned())
+    supervise(run, vm, &args, limit).await
+}
+
+/// Waits until the registry knows whether `vm` is marked for autostart. That may have changed since the last survey.
+async fn await_stored_mark(run: &Run, vm: &str) -> Outcome<()> {
+    loop {
+        let is_marked = run.virsh.names("--autostart").await?.contains(vm);
+        // A domain that has migrated or has lost its definition has no mark, which says nothing of the one that it had.
+        if !run.virsh.names("--persistent").await?.contains(vm) {
+            return Ok(());
+        }
+        let stored = run.service.orders.borrow().autostart.get(vm).copied();
+        if stored.is_none_or(|stored| stored == is_marked) {
+            run.show_progress(String::new());
+            return Ok(());
+        }
+        run.show_progress(if is_marked { MARKED } else { UNMARKED }.to_owned());
+        run.service.survey_due.notify_one();
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Fails if the libvirt at the URI `peer` hangs. A migration cannot be aborted while it is connecting, and

@@ -521,3 +521,19 @@ fn the_guest_of_a_deleted_disk_does_not_keep_its_namesake_attached() -> Result<(
         cluster.operate("disk delete db").map(drop)
     })
 }
+
+#[test]
+fn the_guest_of_a_deleted_disk_does_not_keep_its_namesake_on_another_host_in_use() -> Result<()> {
+    with_cluster(|cluster| {
+        let _idle = first_guest(cluster, "birch")?;
+        cluster.operate("disk delete db --force")?;
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let user = Connection::open(&cluster.node("birch").follow_uri("db"))?;
+        cluster.refusal("disk delete db")?;
+        drop(user);
+        wait_for("the deletion", TIMEOUT, || {
+            cluster.operate("disk delete db")
+        })
+        .map(drop)
+    })
+}

@@ -96,3 +96,19 @@ fn a_late_try_does_not_waive_a_host_that_has_fallen_silent_since() -> Result<()>
         Ok(())
     })
 }
+
+#[test]
+fn tries_that_overlap_begin_one_backup() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let body = r#"{"of": {"disk": "db"}, "name": "monday"}"#;
+        let answers = std::thread::scope(|scope| {
+            let tries = [(); 4].map(|()| scope.spawn(|| send(cluster, "POST /v1/backups", body)));
+            Result::<Vec<_>>::from_iter(tries.map(|it| it.join().expect("it does not panic")))
+        })?;
+        ensure!(answers.iter().all(|it| *it == answers[0]), "{answers:?}");
+        let backup = &cluster.operate("backup list db")?[0];
+        ensure!(answers[0].contains(backup["uri"].as_str().context("it is not open")?));
+        Ok(())
+    })
+}

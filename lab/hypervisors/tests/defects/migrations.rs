@@ -196,6 +196,33 @@ fn a_change_to_autostart_just_before_a_move_is_kept() -> Result<()> {
     })
 }
 
+/// Only the source's service knows of the change, and it restarts during the migration.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_change_to_autostart_is_kept_if_the_sources_service_restarts() -> Result<()> {
+    Site::run(|site| {
+        site.start_vm("web", "ash", &["web"])?;
+        await_definition(site, "web")?;
+        for (from, to, flag) in [("ash", "birch", "--disable"), ("birch", "ash", "")] {
+            pause(3);
+            limit_links(site, 30)?;
+            (site.host(from)).shell(&format!("virsh autostart web {flag}"))?;
+            let ordered = operate(site, &format!("vm move web --to {to}"))?;
+            await_migrating(site, from)?;
+            (site.host(from)).shell("systemctl restart tidewater-libvirt")?;
+            limit_links(site, 100_000)?;
+            let id = ordered["id"].as_str().unwrap_or_default();
+            operate(site, &format!("evacuation show {id} --wait"))?;
+            let marked = (site.host(to)).shell("virsh list --autostart --name | grep -x web");
+            ensure!(
+                marked.is_ok() == flag.is_empty(),
+                "DEFECT: the move has undone `virsh autostart web {flag}`"
+            );
+        }
+        Ok(())
+    })
+}
+
 /// The task that marks the domain for autostart is skipped if the destination's service is silent.
 #[test]
 #[ignore = "scripts/defects runs it"]

@@ -92,6 +92,9 @@ pub(super) fn advance(
             next.stage = Stage::Watching;
             next.result = Some(Err(format!("the agent on {} has restarted", migration.to)));
         }
+        Stage::Sending if result(source).is_none() => {
+            return correct_mark(cluster, vm, entry, migration);
+        }
         Stage::Sending => {
             next.stage = Stage::Receiving;
             next.result = Some(result(source)?);
@@ -102,21 +105,29 @@ pub(super) fn advance(
     }
     let advanced = VmEntry {
         migration: Some(next),
-        autostart: has_autostart(cluster, entry, migration),
         ..entry.clone()
     };
     Some(store(cluster, vm, &advanced))
 }
 
-/// Whether the machine is to be marked for autostart. What its source found as it sent the domain is newer
-/// than the entry, except that an earlier migration may still owe that host the mark.
-fn has_autostart(cluster: &Cluster, entry: &VmEntry, migration: &Migration) -> bool {
-    let source = cluster.libvirt(&entry.host);
-    match source.and_then(|it| it.outcome(migration.task(Stage::Sending))) {
-        Some(Ok(said)) if said == MARKED => true,
-        Some(Ok(said)) if said == UNMARKED => entry.settling.is_some_and(|it| it.autostart),
-        _ => entry.autostart,
-    }
+/// The update that corrects the machine's mark for autostart, if the source waits for that before it sends the domain.
+fn correct_mark(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<RegistryUpdate> {
+    let autostart =
+        match (cluster.libvirt(&entry.host)?).progress(migration.task(Stage::Sending))? {
+            MARKED => true,
+            UNMARKED => false,
+            _ => return None,
+        };
+    let corrected = VmEntry {
+        autostart,
+        ..entry.clone()
+    };
+    (autostart != entry.autostart).then(|| store(cluster, vm, &corrected))
 }
 
 fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {

@@ -72,9 +72,10 @@ fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
 /// A host on which a guest is using the disk. For a host that is silent, the owner answers: a host
 /// that is only paused or cut off keeps its forwarded sessions open, and an agent that died does not.
 fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
+    let record = cluster.catalog.named(disk)?;
     hosts_up(cluster).find_map(|host| {
         let status = cluster.host_status(host)?;
-        if status.guests.contains_key(disk) {
+        if status.guests.contains_key(disk) && !status.means_namesake(record) {
             return Some(host);
         }
         status

@@ -84,18 +84,33 @@ impl Replica {
 
     fn must_give_way(&self, free_bytes: u64) -> bool {
         let staged_bytes = self.catch_up_bytes();
+        let (all, now) = (&self.directory.reserve().crowded_catch_ups, Instant::now());
         // A few writes are not worth a comparison of the whole disk.
         if staged_bytes < self.spill_step_bytes() {
+            all.note_waiter(now);
             return false;
         }
-        let all = &self.directory.reserve().crowded_catch_ups;
-        (self.place.lock()).must_give_way(all, staged_bytes, free_bytes, Instant::now())
+        let had_bytes = staged_bytes + free_bytes.saturating_sub(headroom_bytes(&*self.directory));
+        let mut place = self.place.lock();
+        place.must_give_way(all, staged_bytes, free_bytes, now)
+            || place.must_step_aside(all, had_bytes + self.spill_step_bytes(), now)
     }
 
-    /// Fails while the room that this standby has given up is meant for another's catch-up.
+    /// Fails while the room that this standby has given up is meant for other catch-ups.
     pub(super) fn expect_turn_to_catch_up(&self) -> io::Result<()> {
-        let awaited_bytes = self.place.lock().awaited_bytes(Instant::now());
-        awaited_bytes.map_or(Ok(()), |bytes| expect_room(&*self.directory, bytes))
+        let now = Instant::now();
+        let awaited_bytes = self.place.lock().awaited_bytes(now);
+        let Some(bytes) = awaited_bytes else {
+            return Ok(());
+        };
+        let room = expect_room(&*self.directory, bytes);
+        let mut place = self.place.lock();
+        if room.is_ok() {
+            place.leave();
+        } else if place.is_behind() {
+            (self.directory.reserve().crowded_catch_ups).note_waiter(now);
+        }
+        room
     }
 
     fn is_own_journal_in_the_way(&self, bytes: u64, free_bytes: u64) -> bool {

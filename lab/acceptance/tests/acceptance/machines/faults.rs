@@ -303,3 +303,23 @@ fn a_mark_for_autostart_that_is_changed_just_before_a_migration_is_kept() -> Res
         Ok(())
     })
 }
+
+#[test]
+fn a_new_mark_for_autostart_outlasts_the_death_of_the_sources_service() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        for (from, to, flag) in [("ash", "birch", ""), ("birch", "cedar", " --disable")] {
+            libvirt.set(from, "stall", true)?;
+            libvirt.virsh(from, &format!("autostart --domain web{flag}"))?;
+            let ordered = cluster.operate(&format!("vm move web --to {to}"))?;
+            wait_until("the migration to begin", TIMEOUT, || {
+                Ok(libvirt.has("web", to, "live"))
+            })?;
+            libvirt.start_service(from, "--memory 4G")?;
+            libvirt.set(from, "stall", false)?;
+            cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+            assert_eq!(libvirt.has("web", to, "autostart"), flag.is_empty());
+        }
+        Ok(())
+    })
+}
