@@ -15,7 +15,7 @@ Only the time of the last write shows such an edit, unless it overwrites one of 
 
 ## Fix
 
-After a crash it is compared with the times of the intent log and the state file (`volume/volume/image_file.rs`). If the log says that every batch is durable, the agent has written the log after the image, so
+After a crash it is compared with the time of the intent log (`volume/volume/image_file.rs`). If the log says that every batch is durable, the agent has written the log after the image, so
 any later time is another program's. Otherwise, and after a reboot or on another file system, the image must be a minute later. The logs are then replayed as usual, and the backlogs are dropped. Nothing is quarantined.
 
 ## Test

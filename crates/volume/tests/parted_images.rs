@@ -292,6 +292,43 @@ fn an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog() {
     }
 }
 
+/// Waits until a file that is written gets a later time than any that was written before.
+fn let_time_pass() {
+    std::thread::sleep(Duration::from_millis(20));
+}
+
+#[test]
+fn a_failed_attempt_to_open_a_copy_hides_no_edit_of_its_imported_file() {
+    let (files, volume) = Files::create(true);
+    let data = vec![1; 4096].into();
+    (volume.write_blocking(&WriteOp::Data { offset: 4096, data })).unwrap();
+    volume.flush().unwrap();
+    volume.tracker().unwrap().record_sync().unwrap();
+    drop(volume);
+    let_time_pass();
+    files.edit(7, SystemTime::now());
+    let_time_pass();
+
+    let aside = files.image.with_extension("aside");
+    fs::rename(&files.image, &aside).unwrap();
+    Volume::open(Arc::new(LocalDirectory(files.directory.clone()))).unwrap_err();
+    fs::rename(&aside, &files.image).unwrap();
+    let volume = files.open();
+    assert_eq!(volume.epochs().validity, Validity::Live);
+    assert!(!has_backlog(&volume));
+}
+
+#[test]
+fn an_imported_file_that_has_grown_keeps_its_backlog_after_a_kill() {
+    let (files, volume) = Files::create(true);
+    write_and_flush(&volume, 1);
+    volume.tracker().unwrap().record_sync().unwrap();
+    let_time_pass();
+    volume.grow(1 << 17).unwrap();
+    drop(volume);
+    assert!(has_backlog(&files.open()));
+}
+
 #[test]
 fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
     let root = tempfile::tempdir().unwrap();

@@ -19,7 +19,7 @@ use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::replica::remove_pins;
 use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
-use crate::storage::{Directory, File, FileTime};
+use crate::storage::{Directory, File};
 use crate::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::tracking::{discard_logs, lacks_durable_write, last_logged};
 
@@ -43,13 +43,11 @@ pub(super) enum Fit {
 
 /// Opens the image of an existing copy, and returns it together with how it fits.
 /// What follows from that, or a possible loss of unsynced writes, is stored in `state` before this returns.
-/// `last_stored` is when an earlier process last wrote the state file.
 pub(super) fn open(
     shared_directory: &Arc<dyn Directory>,
     identity: &Identity,
     state: &Arc<StateFile>,
     doubt: &DoubtFile,
-    last_stored: Option<FileTime>,
 ) -> io::Result<(Arc<Image>, Fit)> {
     let files = doubt.evidence();
     let directory = &**shared_directory;
@@ -135,7 +133,7 @@ pub(super) fn open(
     let has_exact_times = shares_space && files == FileEvidence::Untouched;
     let may_be_edited = may_edit
         && !is_as_closed
-        && is_later_than_logs(directory, identity, &stored, last_stored, has_exact_times);
+        && is_later_than_logs(directory, identity, &stored, has_exact_times);
     let fit = if is_rolled_back {
         Fit::RolledBack
     } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
@@ -195,16 +193,13 @@ fn is_later_than_logs(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
-    last_stored: Option<FileTime>,
     has_exact_times: bool,
 ) -> bool {
-    let Some((image, (logged, is_settled))) =
+    let Some((image, ((seconds, nanos), is_settled))) =
         (directory.metadata(&identity.image)).zip(last_logged(directory, state))
     else {
         return false;
     };
-    // An image that grows is followed by a change of the state file, and not of the log.
-    let (seconds, nanos) = last_stored.map_or(logged, |stored| stored.max(logged));
     let slack = match has_exact_times && is_settled {
         true => 0,
         false => LATE_WRITE_SECONDS,

@@ -32,7 +32,7 @@ use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
-use crate::state::{Cache, IDENTITY_FILE, Identity, STATE_FILE, State, StateFile, mark_loss};
+use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
 use crate::thread_shares::ThreadShares;
@@ -191,10 +191,8 @@ impl Volume {
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
-        // Opening the state file rewrites it.
-        let last_stored = (directory.metadata(Path::new(STATE_FILE))).map(|file| file.modified);
         let state = Arc::new(StateFile::open(&directory)?);
-        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt, last_stored)?;
+        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
         let replica = Replica::recover(&directory, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
@@ -515,6 +513,10 @@ impl Volume {
         assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
         self.state.check_open()?;
         self.image.lengthen(size_bytes)?;
+        // An imported file that is newer than its log is taken for edited after a crash.
+        if let Some(tracker) = self.tracker().filter(|_| self.identity.image.is_absolute()) {
+            tracker.touch_log()?;
+        }
         let old_bytes = self.size_bytes();
         if size_bytes > old_bytes && !old_bytes.is_multiple_of(BLOCK_BYTES) {
             let last = WriteOp::zero(old_bytes - 1..old_bytes);
