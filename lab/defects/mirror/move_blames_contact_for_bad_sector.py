@@ -1,11 +1,12 @@
 """A move meets a bad sector on its source, and fails "without contact" although both hosts and the network are sound."""
+from bad_sectors import Drive, make_unreadable
 from common import *
-checksummed_drive('ash')
+drive = Drive('ash')
 spawn([BIN, 'controller', '--listen', f'{IP}:7400', '--store', f'{ROOT}/ctl'], 'ctl'); agent('ash'); agent('birch')
 assert until(lambda: json.dumps(tw('host list')).count('"up": true') == 2, 20)
 path = f'{ROOT}/ash/db.raw'
 with open(path, 'wb') as f: f.write(os.urandom(16 * MIB))
-tw(f'disk import db --path {path} --host ash'); make_unreadable('ash', path, 2 * MIB)
+tw(f'disk import db --path {path} --host ash'); make_unreadable(drive, path, 2 * MIB)
 job = tw('move start db --to birch --give-up 5s')['id']
 assert until(lambda: tw(f'move show {job}')['state'] == 'failed', 60)
 error = tw(f'move show {job}')['error']
