@@ -1,6 +1,6 @@
 # A standby spins while its failover is held
 
-Date: 2027-01-06. Finding: review 272. Status: open.
+Date: 2027-01-06. Finding: review 272. Status: fixed.
 Found by a developer who followed up a suspicion about held failovers, in session 2.
 
 ## How it showed
@@ -9,9 +9,17 @@ One standby's host was paused during the failover of a VM with two disks. The ot
 
 ## Cause
 
-This comes from reading. `Failover::observe` forgets the promotion, and with it the pause before the next try, as soon as the copy asks for the disk. The request is refused because the promotion is held.
-The promotion then counts as new, and its owner has been silent for long enough already.
+`Failover::observe` forgot the promotion, and with it the pause before the next try, as soon as the copy asked for the disk. The request was refused because the promotion was held.
+The promotion then counted as new, and its owner had been silent for long enough already.
 
-## What is left to try
+## Fix
 
-No fix has been built yet. The machine could keep the promotion and its pause while the copy's own request is pending. That delays a released failover by up to 0.1 s, and the ownership models must be run again.
+The machine keeps the promotion and its pause while the copy's own request for that failover is pending. If the pause ends first, the next try waits for the answer. The owner is fenced by then, so no fence comes earlier than it did.
+
+## Test
+
+`a_standby_whose_request_is_refused_pauses_before_it_asks_again` in `crates/ownership/tests/machine.rs`, which fails without the fix.
+
+## Cost
+
+A failover that has been released may begin up to 0.1 s later.

@@ -477,6 +477,34 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
 }
 
 #[test]
+fn a_standby_whose_request_is_refused_pauses_before_it_asks_again() {
+    for does_pause_end_first in [false, true] {
+        let mut rig = Rig::promoted_standby();
+        rig.step(Input::Failover(FailoverEvent::Finished));
+        rig.step(Input::Failover(FailoverEvent::Current {
+            lost_writes: false,
+        }));
+        let pause = Some(FailoverOperation::Pause(TIMING.retry));
+        assert_eq!(rig.failover, pause);
+        if does_pause_end_first {
+            rig.step(Input::Failover(FailoverEvent::Finished));
+            assert_ne!(rig.failover, Some(FailoverOperation::Inspect));
+        }
+        let refusal = Event::CasResult {
+            change: rig.pending_cas.take().unwrap(),
+            won: false,
+            record: rig.record.clone(),
+        };
+        rig.step(Input::Ownership(refusal));
+        if !does_pause_end_first {
+            assert_eq!(rig.failover, pause);
+            rig.step(Input::Failover(FailoverEvent::Finished));
+        }
+        assert_eq!(rig.failover, Some(FailoverOperation::Inspect));
+    }
+}
+
+#[test]
 fn an_aborted_promotion_stops_watching_the_owner() {
     let mut rig = Rig::promoted_standby();
     assert!(matches!(

@@ -97,6 +97,9 @@ pub(crate) fn is_unit_seeding(cluster: &Cluster, record: &DiskRecord) -> bool {
 
 /// Whether `replacement` durably has a newer point than the record's standby, which is behind
 /// too. Neither ever catches up while their guest outruns the link.
+///
+/// In a unit, the lags are those of the common points, and all its disks must be ready at once. So it is enough for
+/// the stream of a quieter disk to be caught up, since its two standbys take turns at being ahead.
 fn has_overtaken_standby(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -112,15 +115,15 @@ fn has_overtaken_standby(
     };
     let owner = cluster.host_status(&record.owner.host);
     let old_marks = [cluster.high_water_mark(old), Some(old_report.durable)];
-    !record.needs_common_point()
-        && owner.is_some_and(|owner| owner.is_fresh(cluster.now))
+    let is_level = record.needs_common_point() && report.caught_up;
+    owner.is_some_and(|owner| owner.is_fresh(cluster.now))
         && cluster.is_up(&replacement.host)
         && !is_caught_up(cluster, record, old)
         && (report.lag_seconds)
             .is_some_and(|lag| old_report.lag_seconds.is_none_or(|old| lag < old))
         && !is_seeding(cluster, record, replacement)
         && standby_error(cluster, record, replacement).is_none()
-        && old_marks.iter().all(|mark| *mark <= Some(report.durable))
+        && (is_level || old_marks.iter().all(|mark| *mark <= Some(report.durable)))
 }
 
 /// Whether the disks of the record's unit are on several hosts, so that they get no new common point.
@@ -165,8 +168,9 @@ pub(crate) fn may_replace_standby(
     });
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);
-    (has_needed_point && is_caught_up(cluster, record, replacement))
-        || has_overtaken_standby(cluster, record, replacement)
+    let is_as_good = is_caught_up(cluster, record, replacement)
+        || has_overtaken_standby(cluster, record, replacement);
+    (has_needed_point && is_as_good)
         || (has_none_to_lose
             && cluster.is_up(&replacement.host)
             && cluster.is_up(&record.owner.host)

@@ -1,4 +1,5 @@
-//! Gives a new standby to a disk whose standby is lost, or has been out of service for too long.
+//! Gives a new standby to a disk whose standby is lost, or has been out of service for too long. The standbys
+//! of a protected VM that have been left on several hosts are brought together in the same way.
 //!
 //! A standby that is out of service is never simply removed. It may hold the disk's only recovery point if
 //! the owner dies next, so it stays the standby while a *replacement* is seeded, as in an evacuation. Only
@@ -38,7 +39,8 @@ pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
         Some(standby) => {
             let replacement =
                 (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
-            must_leave(cluster, record, &standby.location.host)
+            (must_leave(cluster, record, &standby.location.host)
+                || is_scattered(cluster, record, &standby.location.host))
                 && replacement.is_none_or(|at| {
                     is_out_of_service(cluster, record, at) || is_parted(cluster, record, &at.host)
                 })
@@ -55,6 +57,19 @@ fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
         && !cluster.may_have_lost_writes(record)
         && cluster.waiting(record).is_none()
         && (record.moving.as_ref()).is_none_or(|job| !job.may_fail_over)
+}
+
+/// Whether the record's unit gets no common point only because some of its standbys are not on `host`, and
+/// nothing is about to change that. The promotion of a single disk can leave it so.
+fn is_scattered(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let members = || assess::unit(cluster, record);
+    let is_at_rest = |member: &DiskRecord| {
+        member.foreground_move().is_none()
+            && active_replacement(member).is_none_or(|at| is_out_of_service(cluster, member, at))
+    };
+    members().any(|member| (member.standby.as_ref()).is_some_and(|it| it.location.host != *host))
+        && !assess::is_unit_apart(cluster, record)
+        && members().all(|member| is_at_rest(member))
 }
 
 /// Whether another disk of the record's unit is getting its replacement on another host than `host`.

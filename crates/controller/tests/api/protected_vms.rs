@@ -11,6 +11,7 @@ on_both_registries! {
     standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
     standbys_that_have_lost_their_common_point_have_an_unknown_lag_under_any_leader,
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
+    standbys_that_never_catch_up_take_over_once_their_common_point_is_the_newer,
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
     a_repeated_recovery_names_the_point_of_its_disks,
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
@@ -107,6 +108,30 @@ async fn standbys_are_replaced_only_once_the_new_host_reports_a_common_point(clu
         (standby.host.as_str() == "beech").then_some(())
     })
     .await;
+}
+
+async fn standbys_that_never_catch_up_take_over_once_their_common_point_is_the_newer(
+    cluster: Cluster,
+) {
+    protected_vm(&cluster).await;
+    let mut old = Vec::new();
+    for disk in DISKS {
+        old.push(cluster.record(disk).await.standby.unwrap().location.copy);
+    }
+    let outrun = cluster.record(DISKS[0]).await.id;
+    cluster.agents["ash"].script(move |report| {
+        for standby in &mut report.standbys {
+            let is_old = old.contains(&standby.copy);
+            standby.lag_seconds = Some(if is_old { 20.0 } else { 10.0 });
+            standby.caught_up = standby.disk != outrun;
+        }
+    });
+    cluster.agents["beech"].script(with_common_point);
+    protect(&cluster, "beech").await;
+    for disk in DISKS {
+        let has_moved = |standby: &Standby| standby.host.as_str() == "beech";
+        cluster.standby_until(disk, has_moved).await;
+    }
 }
 
 async fn a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move(

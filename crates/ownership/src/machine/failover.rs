@@ -88,6 +88,7 @@ impl Failover {
                 };
                 self.enter(wanted, Phase::Watching, operation, context);
             }
+            Some((_, Phase::Due)) if context.ownership.is_asking() => {}
             Some((_, Phase::Due)) if situation.is_current_standby => {
                 context.raise(Event::OwnerSilent { from: wanted.from });
                 self.enter(
@@ -142,7 +143,8 @@ impl Failover {
 
 /// Returns the promotion that this copy may carry out alone, if the record asks for one.
 ///
-/// There is none while the copy is asking for the disk already, for instance after a cutover.
+/// There is none while the copy is asking for the disk after a cutover. The promotion outlasts its own request,
+/// so that the pause still holds if that request is refused.
 fn wanted_promotion(situation: &Situation, context: &Context) -> Option<Promotion> {
     let record = situation.record;
     let job = record.moving.as_ref()?;
@@ -150,7 +152,8 @@ fn wanted_promotion(situation: &Situation, context: &Context) -> Option<Promotio
         && job.to.copy == context.ownership.copy()
         && record.in_sync().is_some()
         && !record.differs(job.to.copy)
-        && context.ownership.is_idle_replica();
+        && (context.ownership.is_idle_replica()
+            || context.ownership.is_failing_over(job.id, record.epoch));
     is_wanted.then_some(Promotion {
         id: job.id,
         from: record.epoch,

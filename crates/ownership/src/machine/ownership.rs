@@ -516,6 +516,12 @@ impl OwnershipMachine {
         vec![Action::Persist(self.epochs)]
     }
 
+    /// Returns whether the copy is waiting for the result of its request to take the disk from the epoch
+    /// `owners`, in the promotion `promotion`.
+    pub(crate) fn is_failing_over(&self, promotion: MoveId, owners: Epoch) -> bool {
+        matches!(self.pending_cas, Some(Change::Failover { id, from, .. }) if (id, from) == (promotion, owners))
+    }
+
     /// Returns whether the copy is waiting for the result of any compare-and-swap.
     pub(crate) fn is_asking(&self) -> bool {
         self.pending_cas.is_some()

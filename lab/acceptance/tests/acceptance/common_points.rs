@@ -367,6 +367,27 @@ fn lost_standbys_are_replaced_on_one_host_and_a_dead_owner_is_failed_over_withou
 }
 
 #[test]
+fn standbys_that_a_promotion_has_parted_are_brought_together_again() -> Result<()> {
+    let builder = four_hosts()?.args(Role::Controller, &["--replace-standby-after", "1s"]);
+    run_scenario(builder, |cluster| {
+        protected_vm(cluster, "--to cedar")?;
+        Counter::beside(cluster, "birch", |counter| {
+            counter.await_progress(cluster, "cedar")?;
+            cluster.move_to("root", "cedar")?;
+            cluster.operate("vm move web --to birch --wait")?;
+            wait_until("the standbys to be together", TIMEOUT, || {
+                let hosts = standby_hosts(cluster)?;
+                Ok(hosts[0] == hosts[1])
+            })?;
+            await_state(cluster, "current")?;
+            let least = counter.await_progress(cluster, &standby_hosts(cluster)?[0])?;
+            ensure!(recover(cluster, "new")? >= least);
+            Ok(())
+        })
+    })
+}
+
+#[test]
 fn a_vm_is_recovered_after_one_disk_was_handed_to_its_standby_and_the_old_host_died() -> Result<()>
 {
     with_cluster(|cluster| {
@@ -438,6 +459,33 @@ fn the_last_common_point_survives_when_a_promoted_disk_is_handed_back() -> Resul
 #[test]
 fn the_last_common_point_survives_when_a_promoted_disk_leaves_and_returns() -> Result<()> {
     expect_last_point_after(&[("root", "birch"), ("root", "cedar")])
+}
+
+#[test]
+fn the_last_common_point_is_found_on_a_host_that_has_no_standby_left() -> Result<()> {
+    expect_last_point_after(&[("data", "birch"), ("data", "cedar")])
+}
+
+#[test]
+fn the_last_common_point_is_not_hidden_by_an_older_stale_copy() -> Result<()> {
+    with_cluster(|cluster| {
+        protected_vm(cluster, "--to cedar")?;
+        Counter::beside(cluster, "birch", |counter| {
+            counter.await_progress(cluster, "cedar")?;
+            for host in ["cedar", "birch", "ash"] {
+                cluster.move_to("root", host)?;
+            }
+            cluster.operate("vm protect web --to cedar")?;
+            wait_until("the standbys to be together", TIMEOUT, || {
+                Ok(standby_hosts(cluster)? == ["cedar", "cedar"])
+            })?;
+            let least = counter.await_progress(cluster, "cedar")?;
+            cluster.move_to("root", "cedar")?;
+            cluster.move_to("root", "birch")?;
+            ensure!(recover(cluster, "old")? >= least);
+            Ok(())
+        })
+    })
 }
 
 #[test]

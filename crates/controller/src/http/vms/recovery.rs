@@ -4,6 +4,7 @@
 //! standbys' host is first asked to hold one point open, and every new record names that point. A disk
 //! whose host no longer holds it fails to be made, and is never made from another point.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
@@ -11,7 +12,7 @@ use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{CopyRole, RecoverVm, RecoveredFrom, Vm};
 use tidewater_ownership::{
-    Change, CopyId, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin,
+    Change, CopyId, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin, Role,
 };
 
 use crate::changes::new_copy_on;
@@ -22,7 +23,7 @@ use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::disks::creation::{await_created, insertion, new_record};
 use crate::http::disks::recovery::recovered_size_bytes;
 use crate::http::reply::{Reply, Shared};
-use crate::store::{RegistryUpdate, Versioned};
+use crate::store::RegistryUpdate;
 use crate::{assess, clock, decide, render};
 
 /// How long to wait for a report that shows a common point, which a host that has just started or has just
@@ -40,20 +41,27 @@ pub(super) async fn recover_vm(
 ) -> Reply<Vm> {
     controller.await_hosts().await;
     let is_reported = |cluster: &Cluster| {
-        let source = choose_standby(cluster, &vm);
-        source.is_err()
-            || source.is_ok_and(|(record, at)| !assess::lacks_common_point(cluster, record, at))
+        !choose_standby(cluster, &vm).is_ok_and(|(record, at)| {
+            cluster.is_up(&at.host) && assess::lacks_common_point(cluster, record, at)
+        })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
     let source = controller.read_current(|cluster| {
         let (record, standby) = choose_standby(cluster, &vm)?;
-        let holders = holders(cluster, record, &standby.host);
-        let standbys = assess::standbys_on(cluster, record, &standby.host);
-        // No owner measures the age of a point that is kept by a promoted copy.
-        let is_measured = holders.is_none() || holders == standbys;
-        let age_seconds = assess::measured_lag(cluster, record, standby).filter(|_| is_measured);
+        if let Some((host, copies)) = promoted_point(cluster, record)
+            && (*host == standby.host || assess::lacks_common_point(cluster, record, standby))
+        {
+            decide::expect_up(cluster, host)?;
+            // No owner measures the age of such a point.
+            return Ok((host.clone(), copies, None, None));
+        }
+        decide::expect_up(cluster, &standby.host)?;
+        if !assess::is_seeded(cluster, record, standby) {
+            return Err(refusal(&vm, "its standbys are still seeding"));
+        }
+        let age_seconds = assess::measured_lag(cluster, record, standby);
         let taken_at = assess::point_taken_at(cluster, standby);
-        let copies = holders.or(standbys).or_else(|| {
+        let copies = assess::standbys_on(cluster, record, &standby.host).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
             let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
             let there = there.filter(|at| at.host == standby.host);
@@ -109,32 +117,48 @@ fn refusal(vm: &str, why: impl std::fmt::Display) -> ApiError {
     ))
 }
 
-/// The copy on `host` that may have a part in a common point. That is the disk's standby, or a present or former
-/// owner that has kept the pins which it had as the standby.
+/// The record's standby, and its present and former owners, which may have kept pins from their time as standbys.
+fn possible_holders(record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
+    let standby = record.standby.as_ref().map(|standby| &standby.location);
+    let former = (record.retired.iter()).filter(|it| !it.discard && it.owned.is_some());
+    (standby.into_iter().chain([&record.owner])).chain(former.map(|it| &it.location))
+}
+
+/// When the cut was taken that `copy` reports as its part in a common point.
+fn pinned_at(cluster: &Cluster, copy: &CopyLocation) -> Option<u64> {
+    cluster.copy_report(copy)?.common_point_taken_at
+}
+
+/// The copy on `host` that may have a part in the newest common point there. A standby counts even if it reports
+/// none, because it judges only by the other standbys.
 fn holder<'a>(
     cluster: &Cluster,
     record: &'a DiskRecord,
     host: &HostName,
 ) -> Option<&'a CopyLocation> {
-    let has_pins = |at: &&CopyLocation| {
-        (cluster.copy_report(at)).is_some_and(|copy| copy.common_point_taken_at.is_some())
-    };
-    let standby = record.standby.as_ref().map(|standby| &standby.location);
-    let retired = record
-        .retired
-        .iter()
-        .filter(|it| !it.discard && it.owned.is_some());
-    let owners = [&record.owner]
-        .into_iter()
-        .chain(retired.map(|it| &it.location));
-    let with_pins = standby.into_iter().chain(owners).filter(has_pins);
-    (with_pins.chain(standby)).find(|at| at.host == *host && !cluster.is_missing(at))
+    let is_standby = |at: &CopyLocation| record.role(at.copy) == Some(Role::Standby);
+    possible_holders(record)
+        .filter(|at| at.host == *host && !cluster.is_missing(at))
+        .filter(|at| is_standby(at) || pinned_at(cluster, at).is_some())
+        .max_by_key(|at| (pinned_at(cluster, at), is_standby(at)))
 }
 
-/// The [`holder`] on `host` of each disk of the record's unit, if they all have one.
-fn holders(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Option<Vec<CopyId>> {
-    let holder = |it: &Versioned<DiskRecord>| Some(holder(cluster, it, host)?.copy);
-    assess::unit(cluster, record).map(holder).collect()
+/// The host with the newest common point of the record's unit that a promoted copy has a part in, and each
+/// disk's [`holder`] there. That host may have no standby left.
+fn promoted_point<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> Option<(&'a HostName, Vec<CopyId>)> {
+    let hosts = BTreeSet::from_iter(possible_holders(record).map(|at| &at.host));
+    let points = hosts.into_iter().filter_map(|host| {
+        let holders = assess::unit(cluster, record).map(|it| holder(cluster, it, host));
+        let holders: Vec<_> = holders.collect::<Option<_>>()?;
+        let taken_at = holders.iter().filter_map(|at| pinned_at(cluster, at)).min();
+        let copies = Vec::from_iter(holders.iter().map(|at| at.copy));
+        let standbys = assess::standbys_on(cluster, record, host);
+        (standbys.as_ref() != Some(&copies)).then_some((taken_at, host, copies))
+    });
+    points.max().map(|(_, host, copies)| (host, copies))
 }
 
 /// Chooses one of the unit's standbys, whose host and lag stand for those of all.
@@ -152,17 +176,9 @@ fn choose_standby<'a>(
     let best = standbys.min_by_key(|(record, at)| {
         let has_point =
             (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
-        let lacks_point = assess::lacks_common_point(cluster, record, at);
-        let is_incomplete = holders(cluster, record, &at.host).is_none();
-        (lacks_point, lacks_point && is_incomplete, !has_point)
+        (assess::lacks_common_point(cluster, record, at), !has_point)
     });
-    let (record, standby) =
-        best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))?;
-    decide::expect_up(cluster, &standby.host)?;
-    if !assess::is_seeded(cluster, record, standby) {
-        return Err(refusal(vm, "its standbys are still seeding"));
-    }
-    Ok((record, standby))
+    best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))
 }
 
 /// Has `host` hold the common point of its `standbys` open, until the returned handle is dropped.
