@@ -1,6 +1,6 @@
 # A failover split a VM although a standby's host had stopped a second before
 
-Date: 2027-01-05. Finding: controller 10. Status: fixed in part. The rest is [review 10](bug-review-10-standbys-win-disks-one-by-one.md).
+Date: 2027-01-05. Finding: controller 10. Status: fixed in part. The rest is [review 10](bug-review-10-standbys-win-disks-one-by-one.md). Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A cordoned host that died with running guests raised no alert
 
-Date: 2027-01-05. Finding: controller 11. Status: fixed.
+Date: 2027-01-05. Finding: controller 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `vm move --wait` exited 0 and moved nothing after the clock had gone back
 
-Date: 2027-01-05. Finding: controller 16. Status: fixed.
+Date: 2027-01-05. Finding: controller 16. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

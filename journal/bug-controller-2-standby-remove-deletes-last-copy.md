@@ -1,6 +1,6 @@
 # `standby remove` deleted the last copy of a disk whose owner was down
 
-Date: 2027-01-05. Finding: controller 2. Status: fixed.
+Date: 2027-01-05. Finding: controller 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

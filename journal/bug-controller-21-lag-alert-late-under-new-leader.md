@@ -1,6 +1,6 @@
 # The lag alert was late after the leader had changed or paused
 
-Date: 2027-01-05. Finding: controller 21 and promises 8. Status: fixed.
+Date: 2027-01-05. Finding: controller 21 and promises 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A replacement that was known to be damaged took the place of a sound standby
 
-Date: 2027-01-05. Finding: controller 3. Status: fixed.
+Date: 2027-01-05. Finding: controller 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

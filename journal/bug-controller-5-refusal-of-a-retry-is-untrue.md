@@ -1,6 +1,6 @@
 # A command exited 1 although it had taken effect, or took effect later
 
-Date: 2027-01-05. Finding: controller 5. Status: fixed.
+Date: 2027-01-05. Finding: controller 5. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

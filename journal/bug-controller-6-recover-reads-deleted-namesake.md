@@ -1,6 +1,6 @@
 # `disk recover --from` gave the bytes of a deleted disk of the same name
 
-Date: 2027-01-05. Finding: controller 6. Status: fixed.
+Date: 2027-01-05. Finding: controller 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

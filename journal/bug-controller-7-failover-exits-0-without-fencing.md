@@ -1,6 +1,6 @@
 # `failover` exited 0 without having fenced the old guest
 
-Date: 2027-01-05. Finding: controller 7. Status: fixed.
+Date: 2027-01-05. Finding: controller 7. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

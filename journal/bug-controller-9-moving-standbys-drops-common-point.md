@@ -1,6 +1,6 @@
 # Moving the standbys of a VM that had gained a disk gave up its only common point
 
-Date: 2027-01-05. Finding: controller 9. Status: fixed.
+Date: 2027-01-05. Finding: controller 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

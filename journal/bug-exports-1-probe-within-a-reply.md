@@ -1,6 +1,6 @@
 # One tenant could crash its host's agent
 
-Date: 2027-01-05. Finding: exports 1. Status: fixed.
+Date: 2027-01-05. Finding: exports 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

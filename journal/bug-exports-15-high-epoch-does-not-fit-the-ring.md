@@ -1,6 +1,6 @@
 # After an epoch had jumped, a VM could not leave a dead agent
 
-Date: 2027-01-05. Finding: exports 15. Status: fixed.
+Date: 2027-01-05. Finding: exports 15. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A migrated guest that had made no request escaped fences and forced starts
 
-Date: 2027-01-05. Finding: exports 3. Status: fixed.
+Date: 2027-01-05. Finding: exports 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A backup that had failed became the base for its name
 
-Date: 2027-01-05. Finding: exports 4. Status: fixed.
+Date: 2027-01-05. Finding: exports 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

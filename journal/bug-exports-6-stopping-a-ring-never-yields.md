@@ -1,6 +1,6 @@
 # A hostile guest could stop the other guests of its thread
 
-Date: 2027-01-05. Finding: exports 6. Status: fixed.
+Date: 2027-01-05. Finding: exports 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

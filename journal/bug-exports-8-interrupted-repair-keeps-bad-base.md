@@ -1,6 +1,6 @@
 # An interrupted repair left a chain of backups wrong for good
 
-Date: 2027-01-05. Finding: exports 8. Status: fixed.
+Date: 2027-01-05. Finding: exports 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An imported image that QEMU had written kept its change records
 
-Date: 2027-01-05. Finding: exports 9. Status: fixed.
+Date: 2027-01-05. Finding: exports 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An emulated guest's processor locked up before its first write
 
-Date: 2027-01-05. Finding: none, because the flaw was in a rig. Status: fixed, as far as one failure can show.
+Date: 2027-01-05. Finding: none, because the flaw was in a rig. Status: fixed, as far as one failure can show. Found by a run of the test suite.
 
 ## How it showed
 

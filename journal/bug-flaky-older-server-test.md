@@ -1,6 +1,6 @@
 # A test of vhost-user raced its own server
 
-Date: 2027-01-05. Finding: none, because the flaw was in a test. Status: fixed.
+Date: 2027-01-05. Finding: none, because the flaw was in a test. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After the owner's host had been suspended, the lag was too low
 
-Date: 2027-01-05. Finding: history 10. Status: fixed.
+Date: 2027-01-05. Finding: history 10. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An owner's copy that could not be opened was called lost
 
-Date: 2027-01-05. Finding: history 11. Status: fixed.
+Date: 2027-01-05. Finding: history 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A file system that refused the sync counter hid the revert of an imported image
 
-Date: 2027-01-05. Finding: history 2. Status: fixed.
+Date: 2027-01-05. Finding: history 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A dead agent's late write fenced the VM that had really migrated
 
-Date: 2027-01-05. Finding: history 8. Status: fixed.
+Date: 2027-01-05. Finding: history 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A disk was switched over after its adoption had been cancelled
 
-Date: 2027-01-05. Finding: libvirt 10. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 10. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

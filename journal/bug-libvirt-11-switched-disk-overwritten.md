@@ -1,6 +1,6 @@
 # An adoption overwrote a disk that it had switched over
 
-Date: 2027-01-05. Finding: libvirt 11. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

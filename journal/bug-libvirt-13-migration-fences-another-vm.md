@@ -1,6 +1,6 @@
 # Migrating a VM fenced another VM that had been given one of its former disks
 
-Date: 2027-01-05. Finding: libvirt 13. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 13. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An adoption copied a hot-plugged encrypted disk in the clear
 
-Date: 2027-01-05. Finding: libvirt 14. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 14. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

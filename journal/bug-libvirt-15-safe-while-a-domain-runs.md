@@ -1,6 +1,6 @@
 # A host was called safe to power off while libvirt ran a domain there
 
-Date: 2027-01-05. Finding: libvirt 15. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 15. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

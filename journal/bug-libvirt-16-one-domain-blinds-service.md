@@ -1,6 +1,6 @@
 # One domain whose name is not ASCII disabled the libvirt service
 
-Date: 2027-01-05. Finding: libvirt 16 and security 13. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 16 and security 13. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

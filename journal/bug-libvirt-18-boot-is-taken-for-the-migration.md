@@ -1,6 +1,6 @@
 # A boot at a migration's destination was taken for the migration
 
-Date: 2027-01-05. Finding: libvirt 18. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 18. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

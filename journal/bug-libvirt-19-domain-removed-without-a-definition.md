@@ -1,6 +1,6 @@
 # A failover removed a domain of which no other definition existed
 
-Date: 2027-01-05. Finding: libvirt 19. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 19. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The two guests of a VM each wrote one of its disks
 
-Date: 2027-01-05. Finding: libvirt 2. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

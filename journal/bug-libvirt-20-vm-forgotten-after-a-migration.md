@@ -1,6 +1,6 @@
 # A VM was forgotten if its destination failed just after a migration
 
-Date: 2027-01-05. Finding: libvirt 20. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 20. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A cancellation that the service had missed left QEMU mirroring
 
-Date: 2027-01-05. Finding: libvirt 22. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 22. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A guest that a failed migration had left paused was never resumed
 
-Date: 2027-01-05. Finding: libvirt 23. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 23. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

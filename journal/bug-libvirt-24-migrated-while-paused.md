@@ -1,6 +1,6 @@
 # A guest that migrated while an adoption had it paused stayed paused
 
-Date: 2027-01-05. Finding: libvirt 24. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 24. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

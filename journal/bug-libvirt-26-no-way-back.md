@@ -1,6 +1,6 @@
 # A VM that could not start after a failover could not go back either
 
-Date: 2027-01-05. Finding: libvirt 26. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 26. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An old domain with a snapshot kept its VM from ever migrating
 
-Date: 2027-01-05. Finding: libvirt 27. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 27. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A domain that was shut off was moved without its LUN
 
-Date: 2027-01-05. Finding: libvirt 28. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 28. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

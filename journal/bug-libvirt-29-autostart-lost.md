@@ -1,6 +1,6 @@
 # A migration lost the mark for autostart
 
-Date: 2027-01-05. Finding: libvirt 29. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 29. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

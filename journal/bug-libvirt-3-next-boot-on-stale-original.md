@@ -1,6 +1,6 @@
 # An adoption left the next boot on the stale original
 
-Date: 2027-01-05. Finding: libvirt 3. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

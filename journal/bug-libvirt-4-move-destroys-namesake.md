@@ -1,6 +1,6 @@
 # A move destroyed an unrelated domain of the same name
 
-Date: 2027-01-05. Finding: libvirt 4. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two VMs of one name were merged
 
-Date: 2027-01-05. Finding: libvirt 5. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 5. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A returning host booted its old domain on a mix of current and outdated disks
 
-Date: 2027-01-05. Finding: libvirt 6. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

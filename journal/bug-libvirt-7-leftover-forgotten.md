@@ -1,6 +1,6 @@
 # A returning host resumed memory from before a failover
 
-Date: 2027-01-05. Finding: libvirt 7. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 7. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

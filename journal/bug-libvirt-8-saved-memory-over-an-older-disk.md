@@ -1,6 +1,6 @@
 # Saved memory was resumed over a disk that had gone back in time
 
-Date: 2027-01-05. Finding: libvirt 8. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A verification could return the result of an earlier one
 
-Date: 2027-01-05. Finding: mirror 13. Status: fixed.
+Date: 2027-01-05. Finding: mirror 13. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

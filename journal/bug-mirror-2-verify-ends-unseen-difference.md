@@ -1,6 +1,6 @@
 # A verification ended `copy_differs` without having compared the blocks that differ
 
-Date: 2027-01-05. Finding: mirror 2. Status: fixed.
+Date: 2027-01-05. Finding: mirror 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

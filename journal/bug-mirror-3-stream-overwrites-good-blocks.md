@@ -1,6 +1,6 @@
 # The stream overwrote the good blocks of a standby that was known to differ
 
-Date: 2027-01-05. Finding: mirror 3. Status: fixed.
+Date: 2027-01-05. Finding: mirror 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A verification could find a difference between equal copies
 
-Date: 2027-01-05. Finding: mirror 8. Status: fixed.
+Date: 2027-01-05. Finding: mirror 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

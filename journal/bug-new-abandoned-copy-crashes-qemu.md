@@ -1,6 +1,6 @@
 # Abandoning an adoption's copy could crash the guest's QEMU
 
-Date: 2027-01-05. Finding: new. Status: fixed.
+Date: 2027-01-05. Finding: new. Status: fixed. Found by a developer who was working on other fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An adoption lost the writes that were made just as its copy began
 
-Date: 2027-01-05. Finding: review 22. Status: fixed.
+Date: 2027-01-05. Finding: review 22. Status: fixed. Found by a developer who was working on other fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A standby that a restored record has forgotten expires after a failover
 
-Date: 2027-01-05. Finding: new, review 14. Status: fixed.
+Date: 2027-01-05. Finding: new, review 14. Status: fixed. Found by a developer who was working on other fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A migrated guest could not write while its new host's libvirt service was down
 
-Date: 2027-01-05. Finding: new. Status: fixed.
+Date: 2027-01-05. Finding: new. Status: fixed. Found by a developer who was working on other fixes.
 
 ## How it showed
 

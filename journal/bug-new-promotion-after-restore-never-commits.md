@@ -1,6 +1,6 @@
 # After a rollback of the registry, a promotion could be refused for ever
 
-Date: 2027-01-05. Finding: new. Status: fixed.
+Date: 2027-01-05. Finding: new. Status: fixed. Found by a developer who was working on other fixes.
 
 ## How it showed
 

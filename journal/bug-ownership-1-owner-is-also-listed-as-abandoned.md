@@ -1,6 +1,6 @@
 # After a restore, the owner could also be listed as abandoned, and was deleted
 
-Date: 2027-01-05. Finding: ownership 1. Status: fixed.
+Date: 2027-01-05. Finding: ownership 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The alert offered a half-copied destination as the newest copy
 
-Date: 2027-01-05. Finding: ownership 10. Status: fixed.
+Date: 2027-01-05. Finding: ownership 10. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

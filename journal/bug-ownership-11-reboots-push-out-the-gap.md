@@ -1,6 +1,6 @@
 # Eight reboots of an owner made the record forget a rollback
 
-Date: 2027-01-05. Finding: ownership 11. Status: fixed.
+Date: 2027-01-05. Finding: ownership 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rollback was not noticed although an aborted move's destination held the lost writes
 
-Date: 2027-01-05. Finding: ownership 12. Status: fixed.
+Date: 2027-01-05. Finding: ownership 12. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A restore took up a failover that had ended, and fenced a healthy VM
 
-Date: 2027-01-05. Finding: ownership 16. Status: fixed.
+Date: 2027-01-05. Finding: ownership 16. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

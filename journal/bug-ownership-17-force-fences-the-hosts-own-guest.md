@@ -1,6 +1,6 @@
 # `disk attach --force` fenced the guest of the host that it named
 
-Date: 2027-01-05. Finding: ownership 17. Status: fixed.
+Date: 2027-01-05. Finding: ownership 17. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A copy took the record of another disk with the same name
 
-Date: 2027-01-05. Finding: ownership 2 and suspicions 16. Status: fixed.
+Date: 2027-01-05. Finding: ownership 2 and suspicions 16. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

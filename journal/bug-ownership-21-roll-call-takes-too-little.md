@@ -1,6 +1,6 @@
 # After a restore, a standby was stuck at another size, and `disk show` gave a wrong path
 
-Date: 2027-01-05. Finding: ownership 21. Status: fixed.
+Date: 2027-01-05. Finding: ownership 21. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Torture's `AlertMissing` check reported correct histories
 
-Date: 2027-01-05. Finding: ownership 22. Status: fixed.
+Date: 2027-01-05. Finding: ownership 22. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A disk with no replica serves old data after a rollback that nobody saw
 
-Date: 2027-01-05. Finding: ownership 23. Status: open, and no fix is possible without a witness for every flush.
+Date: 2027-01-05. Finding: ownership 23. Status: open, and no fix is possible without a witness for every flush. Found by the review of 7da652d4.
 
 ## How it showed
 

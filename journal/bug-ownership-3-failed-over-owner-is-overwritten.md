@@ -1,6 +1,6 @@
 # After a failover, the old owner's copy was destroyed although it was the newest that was left
 
-Date: 2027-01-05. Finding: ownership 3. Status: fixed.
+Date: 2027-01-05. Finding: ownership 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

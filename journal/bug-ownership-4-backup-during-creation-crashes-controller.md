@@ -1,6 +1,6 @@
 # A backup that was taken while a disk was being created made every controller panic
 
-Date: 2027-01-05. Finding: ownership 4. Status: fixed.
+Date: 2027-01-05. Finding: ownership 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A fence that `disk attach --force` had confirmed was lost
 
-Date: 2027-01-05. Finding: ownership 6. Status: fixed.
+Date: 2027-01-05. Finding: ownership 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

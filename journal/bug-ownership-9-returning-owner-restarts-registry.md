@@ -1,6 +1,6 @@
 # A forgotten owner that returned with a higher epoch left two writers, or lost a guest its writes in silence
 
-Date: 2027-01-05. Finding: ownership 9. Status: fixed.
+Date: 2027-01-05. Finding: ownership 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

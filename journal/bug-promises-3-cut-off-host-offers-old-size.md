@@ -1,6 +1,6 @@
 # A host that was cut off from the controllers served a grown disk at its old size
 
-Date: 2027-01-05. Finding: promises 3. Status: fixed.
+Date: 2027-01-05. Finding: promises 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rollback to just before a write left an imported image's backlog incomplete
 
-Date: 2027-01-05. Finding: review 40. Status: fixed.
+Date: 2027-01-05. Finding: review 40. Status: fixed. Found in an attempt to break the fixes of session 1.
 
 Found in session 1, by the attempts to break the fix of volume 1.
 

@@ -1,6 +1,6 @@
 # An erased last sector of the staging log hid the loss of its writes
 
-Date: 2027-01-05. Finding: review 41. Status: fixed.
+Date: 2027-01-05. Finding: review 41. Status: fixed. Found in an attempt to break the fixes of session 1.
 
 Found in session 1, by the attempts to break the fix of volume 10.
 

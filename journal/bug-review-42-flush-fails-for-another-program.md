@@ -1,6 +1,6 @@
 # A flush that fails for another program can lose a guest's writes
 
-Date: 2027-01-05. Finding: review 42. Status: open.
+Date: 2027-01-05. Finding: review 42. Status: open. Found in an attempt to break the fixes of session 1.
 
 Found in session 1, by the attempts to break the fix of volume 3.
 

@@ -1,6 +1,6 @@
 # One TLS handshake from a stranger froze a daemon
 
-Date: 2027-01-05. Finding: security 1. Status: fixed.
+Date: 2027-01-05. Finding: security 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An operator who read the metrics of a host that had been taken over gave it every disk
 
-Date: 2027-01-05. Finding: security 10. Status: fixed.
+Date: 2027-01-05. Finding: security 10. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Every user of a machine could read a new embedded registry
 
-Date: 2027-01-05. Finding: security 14. Status: fixed.
+Date: 2027-01-05. Finding: security 14. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Any host could make itself the owner of any healthy disk
 
-Date: 2027-01-05. Finding: security 2. Status: fixed.
+Date: 2027-01-05. Finding: security 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

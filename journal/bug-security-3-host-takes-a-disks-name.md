@@ -1,6 +1,6 @@
 # Any host could rename a healthy disk, and put its own under that name
 
-Date: 2027-01-05. Finding: security 3. Status: fixed.
+Date: 2027-01-05. Finding: security 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

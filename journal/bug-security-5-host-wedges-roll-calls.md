@@ -1,6 +1,6 @@
 # Any host could plant two records that kept other hosts' disks down
 
-Date: 2027-01-05. Finding: security 5. Status: fixed.
+Date: 2027-01-05. Finding: security 5. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

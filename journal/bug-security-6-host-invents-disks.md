@@ -1,6 +1,6 @@
 # Any host could invent thousands of disks that were attached to another host
 
-Date: 2027-01-05. Finding: security 6. Status: fixed.
+Date: 2027-01-05. Finding: security 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

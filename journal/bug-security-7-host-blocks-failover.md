@@ -1,6 +1,6 @@
 # Any host could make another disk's future standby unable to take over
 
-Date: 2027-01-05. Finding: security 7. Status: fixed.
+Date: 2027-01-05. Finding: security 7. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

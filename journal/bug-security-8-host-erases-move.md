@@ -1,6 +1,6 @@
 # Any host could make the move of another disk vanish
 
-Date: 2027-01-05. Finding: security 8. Status: fixed.
+Date: 2027-01-05. Finding: security 8. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A name that is a number was taken for the id of another domain
 
-Date: 2027-01-05. Finding: security 9 and libvirt 17. Status: fixed.
+Date: 2027-01-05. Finding: security 9 and libvirt 17. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

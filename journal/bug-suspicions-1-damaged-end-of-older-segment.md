@@ -1,6 +1,6 @@
 # A damaged sector at the end of a standby's older journal segment lost a flushed write
 
-Date: 2027-01-05. Finding: suspicions 1. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A retried `vm recover` reported a point that was later than its disks
 
-Date: 2027-01-05. Finding: suspicions 17. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 17. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A fence was confirmed from the page cache after a failed sync
 
-Date: 2027-01-05. Finding: suspicions 18. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 18. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A `host remove` that was refused had waived the host all the same
 
-Date: 2027-01-05. Finding: suspicions 2. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leader that kept pausing raised no alert for a dead owner
 
-Date: 2027-01-05. Finding: suspicions 21. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 21. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A host whose `--data` drive was not mounted counted as having no copy
 
-Date: 2027-01-05. Finding: suspicions 3. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a restore, the leader deleted a live disk as a failed creation
 
-Date: 2027-01-05. Finding: suspicions 4. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A restored record at epoch 0 trusted a rebooted owner without waiting
 
-Date: 2027-01-05. Finding: suspicions 5. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 5. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `disk attach` on a provisional record fenced the running guest
 
-Date: 2027-01-05. Finding: suspicions 6. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 6. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

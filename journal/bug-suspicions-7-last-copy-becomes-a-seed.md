@@ -1,6 +1,6 @@
 # A stale copy was given up as a seed for an owner that had just died
 
-Date: 2027-01-05. Finding: suspicions 7. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 7. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A new disk went on being filled from a host that had been revoked
 
-Date: 2027-01-05. Finding: suspicions 9. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Backlogs that were rolled back under an imported image were trusted
 
-Date: 2027-01-05. Finding: volume 1. Status: fixed.
+Date: 2027-01-05. Finding: volume 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One damaged byte in the staging log or the last commit lost writes silently
 
-Date: 2027-01-05. Finding: volume 10. Status: fixed.
+Date: 2027-01-05. Finding: volume 10. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

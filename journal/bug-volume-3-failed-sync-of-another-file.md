@@ -1,6 +1,6 @@
 # A failed sync of another file lost an image's writes silently
 
-Date: 2027-01-05. Finding: volume 3. Status: fixed.
+Date: 2027-01-05. Finding: volume 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

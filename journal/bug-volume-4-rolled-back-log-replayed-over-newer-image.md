@@ -1,6 +1,6 @@
 # A rolled-back staging log was replayed over a newer imported image
 
-Date: 2027-01-05. Finding: volume 4. Status: fixed.
+Date: 2027-01-05. Finding: volume 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

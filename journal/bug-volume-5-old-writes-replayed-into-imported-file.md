@@ -1,6 +1,6 @@
 # An agent's start wrote old data into an imported file
 
-Date: 2027-01-05. Finding: volume 5. Status: fixed.
+Date: 2027-01-05. Finding: volume 5. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 
