@@ -15,6 +15,7 @@ A block is saved for each pin before it is overwritten, and only a lack of space
 ## Fix
 
 A bad sector in the old block, or one that refuses the saved block twice, gives the pins up too. The fold then overwrites the block, which repairs it, and the next cut is pinned as usual.
+Since [review 380](bug-review-380-refused-writes-cost-the-common-point.md), a refused write no longer gives them up.
 
 ## Test
 

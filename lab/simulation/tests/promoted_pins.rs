@@ -1,9 +1,11 @@
-//! A standby of a protected VM that becomes the owner keeps the VM's last common point.
+//! A standby of a protected VM that becomes the owner keeps the VM's last common point. So does one whose
+//! drive refuses writes.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, Cut, CutId, DurableEpochs, Epoch, Position, Sequence};
-use tidewater_simulation::{Disk, Fault, new_identity, seeds};
+use tidewater_simulation::{BadSector, Disk, Fault, new_identity, seeds};
 use tidewater_volume::storage::Limits;
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
@@ -26,19 +28,25 @@ fn winner() -> (Disk, Arc<Volume>) {
     winner_with(Limits::default())
 }
 
-fn winner_with(limits: Limits) -> (Disk, Arc<Volume>) {
+fn seal(volume: &Volume, sequence: u64) -> std::io::Result<()> {
+    let position = Position {
+        epoch: Epoch(1),
+        sequence: Sequence(sequence),
+    };
+    let taken_at = 0;
+    (volume
+        .replica()
+        .seal_point(RecoveryPoint { position, taken_at }, true))
+    .map(drop)
+}
+
+/// Returns a standby that has pinned a cut, and has received a later write.
+fn standby_with(limits: Limits) -> (Disk, Arc<Volume>) {
     let disk = Disk::new(limits);
     let identity = new_identity(CopyId(2));
     let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap());
     let replica = volume.replica();
-    let seal = |sequence| {
-        let position = Position {
-            epoch: Epoch(1),
-            sequence: Sequence(sequence),
-        };
-        let taken_at = 0;
-        (replica.seal_point(RecoveryPoint { position, taken_at }, true)).unwrap();
-    };
+    let seal = |sequence| seal(&volume, sequence).unwrap();
     seal(0);
     (replica.apply(write(0, FILLED_BLOCKS * BLOCK_BYTES, 1))).unwrap();
     seal(1);
@@ -51,6 +59,11 @@ fn winner_with(limits: Limits) -> (Disk, Arc<Volume>) {
     replica.apply(write(0, BLOCK_BYTES, 2)).unwrap();
     seal(2);
     assert!(group(&volume).advance().unwrap().is_some());
+    (disk, volume)
+}
+
+fn winner_with(limits: Limits) -> (Disk, Arc<Volume>) {
+    let (disk, volume) = standby_with(limits);
     let epochs = DurableEpochs {
         won: Epoch(2),
         asked: Epoch(2),
@@ -146,7 +159,7 @@ fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
     });
     volume.become_owner_with(true).unwrap();
     volume.track(|_| Ok(())).unwrap();
-    let saved_bytes = || disk.used_bytes(std::path::Path::new("undo.0")).len() as u64;
+    let saved_bytes = || disk.used_bytes(Path::new("undo.0")).len() as u64;
     let trim = WriteOp::zero(0..SIZE_BYTES);
     volume.write_blocking(&trim).unwrap();
     let before = saved_bytes();
@@ -154,4 +167,37 @@ fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
     volume.apply_staged().unwrap();
     assert!(saved_bytes() - before <= 2 * BLOCK_BYTES);
     assert!(check_cut(&volume));
+}
+
+/// Returns a standby whose pin has an undo file, and whose journal holds a write that must be saved there.
+fn standby_about_to_save() -> (Disk, Arc<Volume>) {
+    let (disk, volume) = standby_with(Limits::default());
+    volume.replica().reset_to_last_point().unwrap();
+    (volume.replica().apply(write(BLOCK_BYTES, BLOCK_BYTES, 3))).unwrap();
+    seal(&volume, 3).unwrap();
+    (disk, volume)
+}
+
+#[test]
+fn a_standby_keeps_its_cut_while_its_drive_refuses_writes() {
+    let (disk, volume) = standby_about_to_save();
+    disk.refuse_writes(Path::new("undo.0"), true);
+    for _ in 0..3 {
+        let folded = volume.replica().reset_to_last_point();
+        assert!(
+            folded.is_err(),
+            "a block was overwritten without being saved"
+        );
+    }
+    disk.refuse_writes(Path::new("undo.0"), false);
+    volume.replica().reset_to_last_point().unwrap();
+    assert!(check_cut(&volume), "the cut was lost");
+}
+
+#[test]
+fn a_standby_keeps_its_cut_and_goes_on_past_an_unwritable_sector_in_its_undo_file() {
+    let (disk, volume) = standby_about_to_save();
+    disk.spoil(Path::new("undo.0"), 1, BadSector::Unwritable);
+    volume.replica().reset_to_last_point().unwrap();
+    assert!(check_cut(&volume), "the cut was lost");
 }

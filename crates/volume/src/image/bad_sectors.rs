@@ -99,6 +99,18 @@ impl Image {
         })
     }
 
+    /// Frees the whole blocks in `bytes`, also those that only look like holes because their first write failed.
+    pub(crate) fn free_blocks(&self, bytes: ByteRange) -> io::Result<()> {
+        self.check()?;
+        let blocks = whole_blocks_in(&bytes);
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let result = self.file.punch(blocks);
+        self.write_count.fetch_add(1, Ordering::Release);
+        result
+    }
+
     /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`
     /// must be durable elsewhere.
     pub(crate) fn relocate(

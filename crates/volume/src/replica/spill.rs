@@ -149,6 +149,13 @@ impl Spill {
         Ok(())
     }
 
+    /// Like [`Spill::put_all`], after the drive has refused `writes`. Their blocks are freed first, so that the
+    /// file system can choose other sectors. None of them may be staged already.
+    pub(super) fn put_all_elsewhere(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+        (writes.iter()).try_for_each(|write| self.data.free_blocks(write.bytes()))?;
+        self.put_all(writes)
+    }
+
     /// Returns the first run of staged blocks among `blocks`.
     pub(super) fn first_present_in(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.present.next_run(blocks)

@@ -43,6 +43,8 @@ pub(super) struct Inode {
     pub unreadable: BTreeSet<u64>,
     /// The blocks that cannot be written until they have been punched, and so get another place.
     pub unwritable: BTreeSet<u64>,
+    /// Whether no block can be written, wherever it is put.
+    pub refuses_all_writes: bool,
 }
 
 impl Content {
@@ -153,7 +155,8 @@ impl Inode {
     pub(super) fn refuses_write(&self, bytes: ByteRange) -> bool {
         let (blocks, whole) = (BlockRange::covering(bytes.clone()), self.whole_in(bytes));
         let partial = self.unreadable.iter().filter(|it| !whole.contains(it));
-        (partial.chain(&self.unwritable)).any(|block| blocks.contains(*block))
+        self.refuses_all_writes
+            || (partial.chain(&self.unwritable)).any(|block| blocks.contains(*block))
     }
 
     /// Returns the blocks of which the file has nothing outside `bytes`.

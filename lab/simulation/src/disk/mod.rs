@@ -394,6 +394,12 @@ impl Disk {
         (files.names.get(name)).is_some_and(|inode| !files.inodes[*inode].unreadable.is_empty())
     }
 
+    /// Fails every write to a file with an I/O error, until this is called with `false`.
+    pub fn refuse_writes(&self, name: &Path, refuses: bool) {
+        let files = &mut self.0.lock().files;
+        files.inodes[files.names[name]].refuses_all_writes = refuses;
+    }
+
     /// Puts a bad sector into one block of a file.
     pub fn spoil(&self, name: &Path, block: u64, how: BadSector) {
         let state = &mut *self.0.lock();

@@ -11,7 +11,7 @@
 //!
 //! A standby that has no space for an undo file gives up its pins. It would otherwise be stuck for good,
 //! since only a newer common point frees that space, and it could not be promoted either. The same goes for
-//! a bad sector that keeps an old block from being saved.
+//! an old block that cannot be read. A write that the drive refuses costs no pin: folding fails, and is tried again.
 
 mod undo;
 

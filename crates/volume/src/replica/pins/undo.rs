@@ -6,7 +6,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::PINS_MAX;
 
-use crate::error::{Corruption, VolumeError};
+use crate::error::VolumeError;
 use crate::image::Image;
 use crate::replica::spill::Spill;
 use crate::storage::{Directory, is_media_error};
@@ -129,17 +129,10 @@ impl Undo {
         }
         let mut saved = self.saved.write();
         let saved = saved.as_mut().ok_or(VolumeError::Closed)?;
-        let is_refused = |result: &io::Result<()>| result.as_ref().is_err_and(is_media_error);
-        let mut result = saved.put_all(&old);
-        if is_refused(&result) {
-            result = saved.put_all(&old);
-        }
-        match pieces.first().filter(|_| is_refused(&result)) {
-            Some(piece) => Err(Corruption::BadSector {
-                offset: piece.start,
-            }
-            .into()),
-            None => result,
+        match saved.put_all(&old) {
+            // A drive that refuses this too may take it later, so its error does not count as damage.
+            Err(error) if is_media_error(&error) => saved.put_all_elsewhere(&old),
+            result => result,
         }
     }
 
