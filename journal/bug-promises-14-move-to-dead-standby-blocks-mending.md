@@ -13,12 +13,14 @@ Mending left out every disk with a move to its standby, because the record allow
 
 ## Fix
 
-The replacement is seeded beside the move. The transaction that exchanges the standbys also fails the move, if its destination is still out of service.
+The replacement is seeded beside the move. The standbys are exchanged once the move has given up or has been aborted, and until then the replacement is listed as blocked by that move.
+
+At first the exchange failed the move. Torture reported that as `MoveFaked`, since a move may fail only at its `--give-up` time (P21), so that part was taken out again.
 
 ## Test
 
-`a_dead_standby_is_replaced_although_a_move_waits_for_it` in `controller/tests/api/whole_vms.rs`. It failed without the fix.
+`a_dead_standby_is_replaced_although_a_move_waits_for_it` in `controller/tests/api/whole_vms.rs`. It failed without the fix. It first required the move to fail, and now requires it to go on.
 
 ## Cost
 
-Such a move can fail before its `--give-up` time, if that is longer than `--replace-standby-after`.
+The seeded replacement cannot be promoted until the move has ended.

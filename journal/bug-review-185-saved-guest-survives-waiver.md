@@ -21,6 +21,9 @@ every copy stores it. Such starts are a forced one, one of a rebooted owner that
 `a_start_that_may_lose_flushed_writes_fences_every_guest_and_leaves_its_host_attached` in `ownership/tests/roll_call.rs`. `a_loss_of_flushed_writes_follows_a_guest_that_had_stopped` in `vhost` now replaces the
 attachment, where it raised the count.
 
+Torture's checker took an attachment for live through a forced start, and so reported the new fence as `WronglyFenced`. It now allows a replacement after a forced start or a waiver, unless the next
+`disk attach` shows that the write session has gone on. `only_a_forced_start_that_ends_the_write_session_may_replace_an_attachment` tests that rule.
+
 The new numbers at first made libvirt's hook give the wrong reason for refusing saved memory, which `it_is_not_resumed_over_a_disk_that_has_gone_back_in_time` showed. The hook now names the loss first.
 
 ## Cost

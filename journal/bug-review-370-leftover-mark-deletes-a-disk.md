@@ -1,6 +1,6 @@
 # A leftover `filling` has a complete disk deleted
 
-Date: 2027-01-06. Finding: review 370. Status: open.
+Date: 2027-01-06. Finding: review 370. Status: fixed.
 
 Found by a tester of the fixes for review 290 to 296, in session 2.
 
@@ -11,8 +11,16 @@ A data directory is copied in two passes that delete no files, the first while a
 
 ## Cause
 
-The fix of review 292 deletes every directory that has the file `filling`. `delete_half_filled` does not look for an identity, which only a complete copy has.
+The fix of review 292 deleted every directory that has the file `filling`. `delete_half_filled` did not look for an identity, which only a complete copy has.
 
 ## Fix
 
-None has been tried. The story is expected to fail.
+A directory that has an identity is never deleted for that file. Only the file is removed.
+
+## Test
+
+`a_complete_copy_is_kept_although_it_has_the_mark_of_a_half_filled_one` in `templates.rs`.
+
+## Cost
+
+None.

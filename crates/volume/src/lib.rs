@@ -53,7 +53,7 @@ pub use replica::{
     CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
     StandbyChanges, StandbyGroup, is_unreadable, pin_files,
 };
-pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
+pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;

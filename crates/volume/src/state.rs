@@ -13,7 +13,8 @@ use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Positi
 use crate::error::{Corruption, VolumeError};
 use crate::storage::{Directory, Slot, reuse_or_create};
 
-pub(crate) const IDENTITY_FILE: &str = "identity";
+/// The file that makes a directory a copy. It is written once the image is complete.
+pub const IDENTITY_FILE: &str = "identity";
 pub(crate) const STATE_FILE: &str = "state";
 /// An empty file which says that [`Cache::Lost`] could not be stored in the state file, or has yet to be.
 ///

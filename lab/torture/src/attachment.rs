@@ -66,6 +66,11 @@ impl AttachmentCommand {
         self.attach().is_some_and(|(_, given)| given == mode)
     }
 
+    /// The part of the printed export's name that names the disk and its write session.
+    pub fn write_session(&self) -> Option<&str> {
+        Some(self.export.as_ref()?.rsplit_once('/')?.0)
+    }
+
     /// The host and the name of the attachment that this command printed. As `docs/guests.md`
     /// says, the last part of the export names the attachment. The rest changes after a power cut.
     pub fn printed(&self) -> Option<(&str, &str)> {

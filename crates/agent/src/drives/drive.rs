@@ -17,7 +17,7 @@ use tidewater_ownership::{CopyId, DriveId, HostName};
 use tidewater_volume::storage::{
     Directory, LocalDirectory, Reserve, Slot, WithReserve, sync_plain,
 };
-use tidewater_volume::{Identity, Volume};
+use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use tokio::sync::Semaphore;
 
 use super::space::Space;
@@ -129,7 +129,9 @@ fn delete_half_filled(drive: &Path) -> io::Result<()> {
     for copy in list_ids(&copies_root(drive))? {
         let directory = copy_directory(drive, copy);
         // A thread that is still filling this image can no longer finish once the file is gone.
+        // A copy with an identity is complete, even if a program that copied it has left the file behind.
         if fs::remove_file(directory.join(FILLING_FILE)).is_ok()
+            && matches!(directory.join(IDENTITY_FILE).try_exists(), Ok(false))
             && let Err(error) = fs::remove_dir_all(&directory)
         {
             tracing::warn!(%copy, %error, "cannot delete a half-filled image");

@@ -120,8 +120,7 @@ pub(crate) fn replace_standbys(
             true => Change::ReplaceStandby { with: copy },
             false => Change::AbandonStandby { with: copy },
         };
-        let changes = fail_move_to_lost_standby(cluster, member).into_iter();
-        replacements.push((member, changes.chain([exchange]).collect()));
+        replacements.push((member, vec![exchange]));
     }
     let changes = match enrollments.is_empty() {
         true => replacements,
@@ -129,21 +128,6 @@ pub(crate) fn replace_standbys(
     };
     (changes.into_iter()).try_fold(cluster.new_update(), |update, (member, changes)| {
         revise_within(cluster, update, member, &changes, None).ok()
-    })
-}
-
-/// The change that ends a move to a standby which is out of service, since that standby cannot be replaced
-/// while the move lasts.
-fn fail_move_to_lost_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    let job = record.foreground_move()?;
-    let is_hopeless = record.is_promotion(job)
-        && !job.may_fail_over
-        && cluster.is_serving(record)
-        && assess::is_out_of_service(cluster, record, &job.to);
-    let host = &job.to.host;
-    is_hopeless.then(|| Change::Fail {
-        id: job.id,
-        reason: format!("the standby on {host} was out of service, and has been replaced"),
     })
 }
 
@@ -162,6 +146,16 @@ pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Op
         return Some(format!(
             "its new standby on {host} makes no progress{cause}. Check that host and the path to it \
              from {owner}. `tidewater host list` shows whether another could take it"
+        ));
+    }
+    if let Some(job) = record.foreground_move()
+        && record.is_promotion(job)
+        && assess::is_out_of_service(cluster, record, &job.to)
+    {
+        return Some(format!(
+            "its new standby on {host} cannot take over while a move to the old one waits. \
+             `tidewater move abort {}` ends that move",
+            job.id
         ));
     }
     let vm = record.vm.as_ref()?;

@@ -210,8 +210,14 @@ async fn a_dead_standby_is_replaced_although_a_move_waits_for_it(mut cluster: Cl
     };
     let id = cluster.client.start_move(&held).await.unwrap().id;
     lose_standbys(&mut cluster, &["db"]).await;
+    let is_seeded = |standby: &Standby| standby.moving_to.is_some();
+    cluster.standby_until("db", is_seeded).await;
+    // Only `--give-up` or an operator may end the move, however ready the replacement is.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let waiting = cluster.record("db").await.moving;
+    assert_eq!(waiting.map(|job| job.id), Some(id));
+    cluster.client.abort_move(id).await.unwrap();
     until_mended(&cluster, &["db"]).await;
-    cluster.move_until(id, MoveState::Failed).await;
 }
 
 async fn a_return_takes_along_a_disk_that_its_vm_has_gained(cluster: Cluster) {

@@ -58,6 +58,31 @@ fn a_half_filled_image_is_deleted_although_the_registry_has_forgotten_it() -> Re
     })
 }
 
+#[test]
+fn a_complete_copy_is_kept_although_it_has_the_mark_of_a_half_filled_one() -> Result<()> {
+    with_cluster(|cluster| {
+        let birch = cluster.node("birch");
+        cluster.cli().disk_create("db", MIB, "birch")?;
+        let connect = || Connection::open(&birch.follow_uri("db"));
+        let guest = connect()?;
+        guest.write(0, &[7; 4096])?;
+        guest.execute(Request::Flush)?;
+        drop(guest);
+        birch.kill();
+        let image = cluster.image("db", "birch")?;
+        fs::write(image.with_file_name("filling"), "")?;
+        birch.start()?;
+        wait_until("the mark to be removed", TIMEOUT, || {
+            Ok(!image.with_file_name("filling").exists())
+        })?;
+        let found = wait_for("the disk to be served", TIMEOUT, || {
+            connect()?.read(0, 4096)
+        })?;
+        ensure!(found[..] == [7; 4096]);
+        Ok(())
+    })
+}
+
 fn ensure_created(command: Child) -> Result<()> {
     let (code, answer) = finish(command)?;
     ensure!(code == Some(0), "it exited with {code:?}: {answer}");

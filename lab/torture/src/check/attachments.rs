@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::{activity::Activity, restores::Restores};
 use crate::{
-    attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
-    history::{Connection, DiskHistory, Export, NEVER, Outcome, Span, Time},
+    attachment::{AttachMode, AttachmentCommand, AttachmentOrder, LATE_EFFECT},
+    history::{Connection, DiskHistory, Export, History, NEVER, Order, Outcome, Span, Time},
 };
 
 /// One attachment, however often `disk attach` printed it.
@@ -120,6 +120,8 @@ impl Attachment<'_> {
 pub(super) struct Attachments<'a> {
     commands: &'a [AttachmentCommand],
     restores: &'a Restores,
+    /// The times in which an operator's word may have started the disk without some flushed writes.
+    overrulings: Vec<Span>,
     /// In the order in which they were first printed.
     pub(super) all: Vec<Attachment<'a>>,
     /// For the position of each command that printed an attachment, that attachment's position.
@@ -131,10 +133,11 @@ pub(super) struct Attachments<'a> {
 }
 
 impl<'a> Attachments<'a> {
-    pub(super) fn new(disk: &'a DiskHistory, restores: &'a Restores) -> Self {
+    pub(super) fn new(disk: &'a DiskHistory, history: &History, restores: &'a Restores) -> Self {
         let mut attachments = Self {
             commands: &disk.attachment_commands,
             restores,
+            overrulings: overrulings(disk, history),
             all: Vec::new(),
             by_command: BTreeMap::new(),
             attached: Vec::new(),
@@ -215,6 +218,9 @@ impl<'a> Attachments<'a> {
     fn earliest_making(&self, index: usize, host: &str) -> Time {
         let previous = self.all.iter().rfind(|previous| previous.host == host);
         let since = previous.map_or(0, |previous| previous.first_command.span.end);
+        let mut of_host = self.commands[..index].iter().rev();
+        let of_host = of_host.find(|it| it.printed().is_some_and(|(to, _)| to == host));
+        let replaced = of_host.map_or(NEVER, |command| self.earliest_replacement(command));
         self.commands[..index]
             .iter()
             .filter(|command| command.export.is_none())
@@ -223,6 +229,20 @@ impl<'a> Attachments<'a> {
             .find(|effect| effect.end > since)
             .unwrap_or(self.commands[index].span)
             .start
+            .min(replaced)
+    }
+
+    /// The first moment at which the attachment that `command` printed may have been replaced by a new one
+    /// on the same host. Only a forced start or a waiver does that, and only if it ends the write session.
+    fn earliest_replacement(&self, command: &AttachmentCommand) -> Time {
+        let may_have_ended_session = |overruling: &&Span| {
+            let later = self.commands.iter();
+            let later = later.filter(|later| later.span.start > overruling.end);
+            let next = later.filter_map(AttachmentCommand::write_session).next();
+            overruling.end >= command.span.start && next != command.write_session()
+        };
+        let overrulings = self.overrulings.iter().filter(may_have_ended_session);
+        overrulings.map(|span| span.start).min().unwrap_or(NEVER)
     }
 
     /// A guest is a second boot if an older attachment's write was sent after the guest had read
@@ -341,7 +361,8 @@ impl<'a> Attachments<'a> {
             });
             let end = by_command
                 .min(self.earliest_takeover(position, command.span.start))
-                .min(self.earliest_second_boot(attachment));
+                .min(self.earliest_second_boot(attachment))
+                .min(self.earliest_replacement(command));
             self.all[position].live.push(Span {
                 start: command.span.end,
                 end,
@@ -457,6 +478,29 @@ impl<'a> Attachments<'a> {
             .find(|other| fits(other));
         first.map_or(NEVER, |other| other.span.start)
     }
+}
+
+/// When a forced start of `disk` may have taken effect, or any waiver. A waiver counts for every disk, and
+/// lasts until its host is heard, which is before the next calm.
+fn overrulings(disk: &DiskHistory, history: &History) -> Vec<Span> {
+    let forced = disk.commands.iter();
+    let forced = forced.filter(|command| command.order == Order::ForceStart);
+    let waivers = history.disks.values().flat_map(|disk| &disk.commands);
+    let waivers = waivers.filter(|command| command.order == Order::Waive);
+    let effects = forced.chain(waivers).filter_map(|command| {
+        let mut span = match command.outcome {
+            Outcome::Done => command.span,
+            Outcome::Unknown(_) => command.span.extended(LATE_EFFECT),
+            Outcome::Refused(_) => return None,
+        };
+        if command.order == Order::Waive {
+            let calms = history.calms.iter().map(|calm| calm.start);
+            let next_calm = calms.filter(|start| *start >= span.end).min();
+            span.end = next_calm.unwrap_or(NEVER);
+        }
+        Some(span)
+    });
+    effects.collect()
 }
 
 /// Whether this is a `disk attach --force` for another host than `host`.

@@ -110,7 +110,7 @@ impl Counts {
                 counts.add("backups:changes-lost", (!backup.is_incremental).into());
             }
             counts.add_commands(disk, &faults);
-            counts.add_attachments(disk, &faults, &restores);
+            counts.add_attachments(disk, history, &faults, &restores);
             disk.connections
                 .iter()
                 .for_each(|connection| counts.add_requests(connection));
@@ -203,8 +203,14 @@ impl Counts {
     }
 
     /// A fence counts only once an exit status or an acknowledged write has proved it.
-    fn add_attachments(&mut self, disk: &DiskHistory, faults: &[&Fault], restores: &Restores) {
-        let attachments = Attachments::new(disk, restores);
+    fn add_attachments(
+        &mut self,
+        disk: &DiskHistory,
+        history: &History,
+        faults: &[&Fault],
+        restores: &Restores,
+    ) {
+        let attachments = Attachments::new(disk, history, restores);
         self.add("attachments", attachments.all.len() as u64);
         for fence in attachments
             .all

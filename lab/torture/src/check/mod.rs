@@ -71,7 +71,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         backups::check(disk, &mut findings);
-        let attachments = Attachments::new(disk, &restores);
+        let attachments = Attachments::new(disk, history, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
         stalls::check(history, disk, &owners, &mut findings);
         check_calms(history, disk, &attachments, &handoffs, &mut findings);

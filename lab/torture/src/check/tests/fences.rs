@@ -11,7 +11,7 @@ use crate::{
         Counts,
         ledger::{EIO, EPERM},
     },
-    history::{Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Outcome, Span},
+    history::{Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Order, Outcome, Span},
 };
 
 impl Scenario {
@@ -299,6 +299,26 @@ fn attaching_a_fenced_host_again_does_not_revive_its_old_attachment() {
     };
     assert_eq!(write_through(3), []);
     assert_eq!(write_through(1), [FencedGuestServed]);
+}
+
+#[test]
+fn only_a_forced_start_that_ends_the_write_session_may_replace_an_attachment() {
+    let replace = |outcome: Option<Outcome>, session: &str| {
+        breaches(|scenario| {
+            let order = AttachmentOrder::Attach("ash".into(), Exclusive);
+            let first = scenario.give(order.clone(), Outcome::Done, Some("db@0/1".into()));
+            let guest = scenario.open("ash", Export::Attached(first));
+            if let Some(outcome) = outcome {
+                scenario.order(Order::ForceStart, outcome);
+            }
+            scenario.write(guest, 0, Stamp(1)).answer = Answer::Error(EPERM);
+            scenario.give(order, Outcome::Done, Some(format!("db@{session}/2")));
+        })
+    };
+    assert_eq!(replace(Some(Outcome::Done), "7"), []);
+    assert_eq!(replace(Some(Outcome::Done), "0"), [WronglyFenced]);
+    assert_eq!(replace(Some(refused()), "7"), [WronglyFenced]);
+    assert_eq!(replace(None, "7"), [WronglyFenced]);
 }
 
 #[test]
