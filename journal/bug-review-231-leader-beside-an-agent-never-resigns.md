@@ -12,7 +12,7 @@ A leader resigned only if no host at all was up. But `init` and `join` put an ag
 
 ## Fix
 
-A leader that hears no follower resigns on a new complaint if less than half of the hosts are up. Since [review 323](bug-review-323-leader-on-one-of-two-hosts.md), it does so at exactly half too.
+A leader that hears no follower resigns on a new complaint if less than half of the hosts are up. Exactly half is open as [review 323](bug-review-323-leader-on-one-of-two-hosts.md).
 
 ## Test
 

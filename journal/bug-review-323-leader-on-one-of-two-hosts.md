@@ -1,6 +1,6 @@
 # A leader on one of two hosts went on leading although no other machine could reach it
 
-Date: 2027-01-06. Finding: review 323. Status: fixed. Found by a tester of the fix of review 231, in session 2.
+Date: 2027-01-06. Finding: review 323. Status: open. Found by a tester of the fix of review 231, in session 2.
 
 ## How it showed
 
@@ -10,14 +10,7 @@ Two hosts and a third machine each ran a controller. A firewall closed the leade
 
 A leader resigned only if less than half of the hosts were up. The agent on its own machine was exactly half.
 
-## Fix
+## What was tried
 
-It resigns if at most half are up. It must still hear no follower, and get a new complaint.
-
-## Test
-
-`etcd::a_leader_that_only_half_of_the_hosts_can_reach_makes_way_for_another` in the controller's API tests. It failed without the fix.
-
-## Cost
-
-If no controller can reach any other, and none is reached by more than half of the hosts, they lead in turns.
+The leader was made to resign at exactly half too. A good leader then resigned while half of the hosts were down ([review 365](bug-review-365-good-leader-resigns.md)), so that was undone.
+A complaint that says how many hosts reach its sender would tell the two cases apart, and has not been tried.

@@ -12,4 +12,4 @@ An arrival now counts as a read, and `Lineage::follow` leaves out an attachment 
 
 ## Why it is open
 
-It was found at the end of the session. No fix has been tried.
+It was found at the end of the session. No fix has been tried. The fix of review 260 stays meanwhile, because that defect corrupted data.

@@ -12,4 +12,4 @@ The controller died during a migration. The VM made no request on its new host, 
 
 ## Why it is open
 
-It was found at the end of the session. No fix has been tried.
+It was found at the end of the session. No fix has been tried. The fix of review 260 stays meanwhile, because that defect corrupted data.

@@ -1,6 +1,6 @@
 # An owner whose drive stalls advises deleting the healthy copy
 
-Date: 2027-01-06. Finding: review 364. Status: open. Found by a tester of the fix of review 321 and 322, in session 2.
+Date: 2027-01-06. Finding: review 364. Status: fixed. Found by a tester of the fix of review 321 and 322, in session 2.
 
 ## How it showed
 
@@ -10,6 +10,14 @@ An owner lost power, and its drive stopped answering while it took its last writ
 
 The 5 s in `take_back` include the owner's own writes and its sync, and the advice is the same whichever is slow.
 
-## Why it is open
+## Fix
 
-It was found at the end of the session. No fix has been tried.
+The alert now names the owner's storage as a possible cause, and says to save the standby's data with `disk recover` first.
+
+## Test
+
+`an_owner_that_is_slow_to_take_its_writes_back_says_how_to_end_the_wait` in `reverted_devices.rs` now requires that advice, and failed without the fix.
+
+## Cost
+
+None.

@@ -19,7 +19,7 @@ A directory that has an identity is never deleted for that file. Only the file i
 
 ## Test
 
-`a_complete_copy_is_kept_although_it_has_the_mark_of_a_half_filled_one` in `templates.rs`.
+`a_complete_copy_is_kept_although_it_has_the_mark_of_a_half_filled_one` in `templates.rs`. It failed without the fix.
 
 ## Cost
 

@@ -57,14 +57,18 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         "`tidewater standby remove {disk}` ends the wait. That loses a flushed write only if this host's \
          storage has been rolled back"
     );
+    let save_first = format!(
+        "first save the standby's data, which may be the only healthy copy, with `tidewater disk recover \
+         {disk} --as NEW`. Then {way_out}"
+    );
     let read = async |standby| {
         let mut reading = pin!(read_back(copy, standby, is_overruled));
         if let Ok(result) = timeout(SLOW_AFTER, &mut reading).await {
             return result;
         }
-        let why =
-            "it is still reading. A slow link, or a low cap on the standby's rack, delays that";
-        copy.set_error(WORK, format!("{why}. If it takes too long, {way_out}"));
+        let why = "it is still reading. A slow link, a low cap on the standby's rack, or a stall of this \
+                   host's own storage delays that";
+        copy.set_error(WORK, format!("{why}. If it takes too long, {save_first}"));
         reading.await
     };
     let attempt = async {
@@ -75,8 +79,7 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
                 let advice = match error {
                     ReadError::Io(_) => format!(
                         "this host's own storage refuses them: {error}. Free some space there, or repair it. \
-                         Otherwise first save the standby's data, which may be the only healthy copy, with \
-                         `tidewater disk recover {disk} --as NEW`. Then {way_out}"
+                         Otherwise {save_first}"
                     ),
                     _ => format!("{error}. If that cannot be repaired, {way_out}"),
                 };

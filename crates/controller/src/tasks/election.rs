@@ -115,7 +115,7 @@ async fn stand_for_election<Term: Future<Output = ()>>(
     }
 }
 
-/// Returns once this leader hears from no follower and from at most half of the hosts, while another
+/// Returns once this leader hears from no follower and from less than half of the hosts, while another
 /// controller says through the registry that it has been trying. Silence alone would not do, because there
 /// may be nobody to hear from. Nor is one host enough to stay, because it may be the leader's own machine.
 async fn until_out_of_reach(controller: &Controller) {
@@ -124,7 +124,7 @@ async fn until_out_of_reach(controller: &Controller) {
             && controller.read_briefly(|cluster| {
                 let hosts = &cluster.catalog.hosts;
                 let up = hosts.keys().filter(|host| cluster.is_up(host)).count();
-                cluster.fleet.has_long_listened() && 2 * up <= hosts.len()
+                cluster.fleet.has_long_listened() && 2 * up < hosts.len().max(1)
             })
     };
     let mut earlier = None;

@@ -36,12 +36,15 @@ async fn a_leader_that_only_one_of_many_hosts_can_reach_makes_way_for_another() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_that_only_half_of_the_hosts_can_reach_makes_way_for_another() {
+async fn a_leader_that_half_of_the_hosts_reach_stays_although_another_controller_complains() {
     let mut cluster = patiently(Cluster::start(Kind::Etcd)).await;
     for host in ["birch", "beech"] {
         cluster.agent(host).stop().await;
     }
-    ensure_each_leads(cluster).await;
+    // A leader that resigns does so within about ten seconds.
+    let patience = std::time::Duration::from_secs(25);
+    let both_have_led = tokio::time::timeout(patience, ensure_each_leads(cluster)).await;
+    assert!(both_have_led.is_err(), "the first leader has resigned");
 }
 
 /// Starts a leader that the other controller cannot reach, and then that other controller.

@@ -226,8 +226,15 @@ fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Re
             reason.is_some_and(|it| it.ends_with("is down")),
             "{waiting}"
         );
-        cluster.node("ash").start()?;
-        return_with_only_changes(cluster, &id)?;
+        let again: Evacuation = (cluster.cli()).json(&["evacuation", "return", &id])?;
+        ensure!(waiting["id"] == again.id, "{again:?}");
+        // The return goes on as soon as ash is back, so its old image must be read before then.
+        ensure_only_changes_are_sent(cluster, || {
+            cluster.node("ash").start()?;
+            let wait = ["evacuation", "show", &again.id, "--wait"];
+            let mut ended: Evacuation = cluster.cli().json(&wait)?;
+            ended.moves.pop().context("the return has no move")
+        })?;
         ensure_returned(cluster, &guest)
     })
 }

@@ -215,6 +215,11 @@ fn an_owner_that_is_slow_to_take_its_writes_back_says_how_to_end_the_wait() -> R
         lose_a_burst_of_writes(cluster)?;
         cluster.operate("rack set south --uplink 100KB")?;
         ensure_owner_serves_or_says(cluster, "`tidewater standby remove db`")?;
+        // The owner cannot tell a slow link from storage of its own that has stalled.
+        for alert in cluster.cli().alerts()? {
+            let advice = alert.message;
+            assert!(!advice.contains("still reading") || advice.contains("disk recover"));
+        }
         cluster.operate("standby remove db")?;
         ensure_served(cluster, "ash", OLD)
     })
