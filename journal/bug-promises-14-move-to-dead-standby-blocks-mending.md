@@ -23,4 +23,4 @@ At first the exchange failed the move. Torture reported that as `MoveFaked`, sin
 
 ## Cost
 
-The seeded replacement cannot be promoted until the move has ended.
+The seeded replacement cannot be promoted until the standbys have been exchanged, which needs the move to end while the owner lives. If the owner dies first, `standby remove` and `disk recover --from` get its data.

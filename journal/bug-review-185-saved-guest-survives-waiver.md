@@ -22,7 +22,8 @@ every copy stores it. Such starts are a forced one, one of a rebooted owner that
 attachment, where it raised the count.
 
 Torture's checker took an attachment for live through a forced start, and so reported the new fence as `WronglyFenced`. It now allows a replacement after a forced start or a waiver, unless the next
-`disk attach` shows that the write session has gone on. `only_a_forced_start_that_ends_the_write_session_may_replace_an_attachment` tests that rule.
+`disk attach` shows that the write session has gone on. `only_a_forced_start_that_ends_the_write_session_may_replace_an_attachment` tests that rule. A second reader accepted it, and noted that it allows the new
+fence without requiring it, and does not allow for a start that decides between two owners.
 
 The new numbers at first made libvirt's hook give the wrong reason for refusing saved memory, which `it_is_not_resumed_over_a_disk_that_has_gone_back_in_time` showed. The hook now names the loss first.
 
