@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -343,4 +343,28 @@ fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
     };
     let error = volume.persist_epochs(epochs).unwrap_err();
     assert!(error.to_string().contains("cut short"), "{error}");
+}
+
+#[test]
+fn an_imported_file_counts_as_reused_if_it_was_edited_before_its_copy_learnt_that_it_is_stale() {
+    for is_edited in [false, true] {
+        let (files, volume) = Files::create(true);
+        volume.track_only(&[]).unwrap();
+        write_and_flush(&volume, 1);
+        // A file system may keep its times in coarse steps.
+        let time_of_change = || {
+            let file = fs::metadata(&files.image).unwrap();
+            (file.ctime(), file.ctime_nsec())
+        };
+        let before = time_of_change();
+        while is_edited && time_of_change() == before {
+            files.edit(2, later());
+        }
+        // The copy's own late write does not hide the edit.
+        write_and_flush(&volume, 3);
+        win(&volume, Validity::Stale);
+        assert_eq!(volume.may_import_be_reused().unwrap(), is_edited);
+        volume.release_import(true).unwrap();
+        assert_eq!(volume.may_import_be_reused().unwrap(), is_edited);
+    }
 }

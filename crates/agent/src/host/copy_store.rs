@@ -44,8 +44,8 @@ pub(crate) enum StoreError {
     #[error("the copy to recover from is gone")]
     SourceGone,
     #[error(
-        "{} has been changed, replaced or removed since the disk left it, or the agent was down then \
-         and cannot tell. If it still holds what you want, import a copy of it",
+        "{} has been changed, replaced or removed since the disk last used it, or the agent \
+         cannot tell. If it still holds what you want, import a copy of it",
         .0.display()
     )]
     SourceReused(PathBuf),

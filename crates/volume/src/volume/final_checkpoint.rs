@@ -85,7 +85,7 @@ impl Volume {
         let Some((checkpoint, image)) = checkpoint.zip(self.image_version()) else {
             return Ok(());
         };
-        if hides_rollback || self.is_image_rolled_back {
+        if hides_rollback || self.is_image_rolled_back || !self.is_import_unedited() {
             return Ok(());
         }
         let contents = Contents {

@@ -214,7 +214,7 @@ impl Volume {
             // Files that were copied while in use may not fit together either, so no backlog is trusted.
             tracker.retain_peer_trackers(&[])?;
         }
-        Ok(Some(Self {
+        let volume = Self {
             open_id: directory.salt()?,
             notes,
             unreadable: UnreadableBlocks::open(&directory)?,
@@ -244,7 +244,9 @@ impl Volume {
             flushes: 0.into(),
             io_wait: IoWaits::default(),
             thread_shares: ThreadShares::default(),
-        }))
+        };
+        volume.watch_import();
+        Ok(Some(volume))
     }
 
     /// Lets the replica that is about to be created in `directory` take blocks from the imported

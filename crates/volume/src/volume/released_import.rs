@@ -2,7 +2,8 @@
 //!
 //! The file is its operator's again from then on, but a disk can still be recovered from it. So the copy
 //! stores which file it has left, and when that was last changed. Unlike the time of the last write, that
-//! time cannot be put back.
+//! time cannot be put back. A copy may learn late that it is stale, so it watches the file for as long as
+//! the disk can leave without its knowledge, which is whenever it is not serving guests.
 
 use std::io;
 use std::path::Path;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Validity};
 
 use super::Volume;
-use crate::storage::{FileTime, Slot, is_same_time};
+use crate::storage::{EditWatch, FileTime, Slot, is_same_time};
 
 const RELEASED_FILE: &str = "released";
 
@@ -19,11 +20,31 @@ const RELEASED_FILE: &str = "released";
 struct ReleasedImport {
     inode: u64,
     changed: FileTime,
-    /// Whether the copy was open when the disk left it. Otherwise the file may have been reused already.
+    /// Whether the file was watched since before the disk left it, and nothing else had changed it.
     was_watched: bool,
 }
 
 impl Volume {
+    /// Starts to watch an imported file for other programs' changes, as opening the copy does. An owner calls
+    /// this before it hands the disk over. It blocks.
+    pub fn watch_import(&self) {
+        self.import_watch().inspect(|watch| watch.start());
+    }
+
+    /// Stops watching an imported file. Call this before guests may write. It never blocks.
+    pub fn stop_watching_import(&self) {
+        self.import_watch().inspect(|watch| watch.stop());
+    }
+
+    /// Whether no other program can have changed the image since it began to be watched. It blocks.
+    pub(super) fn is_import_unedited(&self) -> bool {
+        self.import_watch().is_none_or(EditWatch::is_unedited)
+    }
+
+    fn import_watch(&self) -> Option<&EditWatch> {
+        (self.image.file().edit_watch()).filter(|_| self.identity.image.is_absolute())
+    }
+
     /// Describes the imported file of a stale copy, unless that has been done. Nothing may write to the copy
     /// any more. `was_watched` says whether it has been open since before the disk left it. It blocks.
     pub fn release_import(&self, was_watched: bool) -> io::Result<()> {
@@ -45,7 +66,7 @@ impl Volume {
         let released = ReleasedImport {
             inode: file.inode,
             changed: file.changed,
-            was_watched,
+            was_watched: was_watched && self.is_import_unedited(),
         };
         Slot::create(&*self.directory, Path::new(RELEASED_FILE), &released).map(drop)
     }
@@ -53,11 +74,13 @@ impl Volume {
     /// Returns whether the imported file may have been changed, replaced or removed since the disk left it.
     /// It blocks.
     pub fn may_import_be_reused(&self) -> io::Result<bool> {
-        let Some(then) = self.released_import()? else {
-            return Ok(false);
-        };
         // The file of a kept copy was never given back to its operator.
-        let was_right = then.was_watched || self.notes.get().kept.is_some();
+        let is_kept = self.notes.get().kept.is_some();
+        let Some(then) = self.released_import()? else {
+            let is_stale = self.epochs().validity == Validity::Stale;
+            return Ok(is_stale && !is_kept && !self.is_import_unedited());
+        };
+        let was_right = then.was_watched || is_kept;
         let is_same = (self.directory.metadata(&self.identity.image))
             .is_some_and(|now| now.inode == then.inode && is_same_time(now.changed, then.changed));
         Ok(!was_right || !is_same)
