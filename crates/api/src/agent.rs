@@ -444,6 +444,10 @@ pub struct CopyReport {
     /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,
+    /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub was_retired_whole: bool,
     /// For a [`CopyState::Missing`] copy: its directory is not gone, but opening or making the copy
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -5,10 +5,14 @@
 //! Merely restarting never renews that fingerprint. An owner renews it when it wins an epoch. A
 //! replica renews it when it accepts a stream, but stays in doubt until that stream has brought it
 //! as far as its owner was then.
+//!
+//! A stale copy's doubt never ends. But its data no longer changes either, so files from after its retirement
+//! have all that it ever had. The file `retired` marks those.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,6 +23,8 @@ use crate::state::Identity;
 use crate::storage::{Directory, LazySlot, Slot, is_corrupt};
 
 const DOUBT_FILE: &str = "doubt";
+/// This empty file says that the copy was in no doubt when it became stale.
+const RETIRED_FILE: &str = "retired";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Contents {
@@ -42,6 +48,8 @@ pub(crate) struct DoubtFile {
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
     /// Reading this never waits for a sync.
     ends_at: Mutex<Option<Position>>,
+    /// Whether [`RETIRED_FILE`] exists.
+    is_retired: AtomicBool,
 }
 
 impl DoubtFile {
@@ -76,6 +84,7 @@ impl DoubtFile {
             evidence,
             was_only_image_replaced,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
+            is_retired: directory.metadata(Path::new(RETIRED_FILE)).is_some().into(),
         })
     }
 
@@ -107,6 +116,23 @@ impl DoubtFile {
             *self.ends_at.lock() = Some(position);
         }
         Ok(())
+    }
+
+    /// Stores that a stale copy at `position` has all the data that it ever had, unless it is in doubt.
+    pub(crate) fn note_retirement(&self, position: Position) -> io::Result<()> {
+        let slot = self.slot.lock();
+        let is_open = !matches!(*slot, LazySlot::Closed);
+        if is_open && !self.is_in_doubt(position) && !self.was_retired_whole() {
+            self.directory.create(Path::new(RETIRED_FILE))?;
+            self.directory.sync()?;
+            self.is_retired.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns whether [`DoubtFile::note_retirement`] has stored that.
+    pub(crate) fn was_retired_whole(&self) -> bool {
+        self.is_retired.load(Ordering::Relaxed)
     }
 
     /// Waits for a store that is under way, and refuses later ones.

@@ -368,6 +368,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         standby_lacks_attachments: false,
         may_be_incomplete: false,
         is_retiring: false,
+        was_retired_whole: false,
         error: None,
     }
 }

@@ -57,6 +57,9 @@ impl CopyTask {
                 } else if let Err(error) = volume.release_import(was_watched) {
                     tracing::warn!(%error, "a change of the imported file would go unnoticed");
                 }
+                if let Err(error) = volume.note_retirement() {
+                    tracing::debug!(%error, "the stale copy will have no date after a reboot");
+                }
             });
         }
         (self.copy.status).send_modify(|status| status.is_retiring = false);

@@ -99,6 +99,7 @@ impl LocalCopy {
             may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
+            was_retired_whole: volume.was_retired_whole(),
             cannot_open: false,
             is_unreadable: false,
             furthest: volume.highest_known_position(),

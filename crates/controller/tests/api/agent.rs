@@ -552,6 +552,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
+        was_retired_whole: false,
         cannot_open: false,
         is_unreadable: false,
         drive: None,

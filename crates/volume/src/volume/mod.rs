@@ -362,6 +362,20 @@ impl Volume {
         self.doubt.is_in_doubt(position)
     }
 
+    /// Stores that this stale copy has all that it ever held, if it has owned the disk and is in no doubt. It blocks.
+    pub fn note_retirement(&self) -> io::Result<()> {
+        let epochs = self.epochs();
+        match epochs.validity == Validity::Stale && epochs.won > Epoch::UNINITIALIZED {
+            true => self.doubt.note_retirement(self.durable_position()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns whether [`Volume::note_retirement`] has stored that. This never waits for a sync.
+    pub fn was_retired_whole(&self) -> bool {
+        self.doubt.was_retired_whole()
+    }
+
     /// Returns a position that is as high as any which this owner has sent to a replica.
     pub fn sent_position(&self) -> Position {
         let mut position = self.durable_position();

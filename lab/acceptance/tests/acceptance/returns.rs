@@ -512,6 +512,37 @@ fn a_former_owner_has_a_date_only_if_the_registry_knows_of_its_move() -> Result<
 }
 
 #[test]
+fn a_former_owner_has_a_date_only_if_its_files_are_from_after_its_move() -> Result<()> {
+    with_cluster(|cluster| {
+        let ash = cluster.node("ash");
+        cluster.operate("disk create db --size 4M --host ash")?;
+        // This is from the very epoch that the move ends.
+        let before = ash.snapshot()?;
+        cluster.operate("move start db --to birch --wait")?;
+        wait_until("ash to note its retirement", TIMEOUT, || {
+            let mut copies = std::fs::read_dir(ash.data_dir().join("copies"))?.flatten();
+            Ok(copies.any(|copy| copy.path().join("retired").exists()))
+        })?;
+        let after = ash.snapshot()?;
+
+        let mut tries = 0;
+        for (snapshot, has_date) in [(after, true), (before, false)] {
+            ash.kill();
+            ash.roll_back(&snapshot)?;
+            ash.start()?;
+            cluster.wait_until_up()?;
+            let disk = wait_for("a recovery", TIMEOUT, || {
+                tries += 1;
+                cluster.operate(&format!("disk recover db --as db-{tries} --from ash"))
+            })?;
+            let date = &disk["recovered_from"]["point_taken_at"];
+            ensure!(date.is_string() == has_date, "{disk}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_forgotten_standby_is_recovered_from_if_it_is_newer_than_the_recorded_one() -> Result<()> {
     with_cluster(|cluster| {
         let backup = cluster.sandbox().path("registry.json");

@@ -72,11 +72,19 @@ async fn recover_disk(
         // conflict, and be decided again.
         Ok((
             insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
-            (new.id, from),
+            (new.id, from, (old.id, source.copy)),
         ))
     });
-    let (id, from) = decision.await?;
+    let (id, mut from, (old, source)) = decision.await?;
     let disk = await_created(&controller, id, &request.new_name).await?;
+    // The decision may have gone by a report from before the host was restored. This one is from the
+    // agent that has made the new disk.
+    if from.role == CopyRole::Stale {
+        from.point_taken_at = from.point_taken_at.and(controller.read(|cluster| {
+            let record = cluster.catalog.disks.get(&old)?;
+            stale_copy_date(cluster, record, record.retired_copy(source)?)
+        }));
+    }
     Ok(Json(Disk {
         recovered_from: Some(from),
         ..disk
@@ -184,9 +192,17 @@ fn choose_copy<'a>(
     Ok((record, whole.unwrap_or(kept)))
 }
 
+/// When the disk had the contents of its stale copy `old`, if that is known.
+fn stale_copy_date(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> Option<Timestamp> {
+    assess::point_taken_at(cluster, &old.location).or_else(|| handed_over_at(cluster, record, old))
+}
+
 /// When a move took the disk from `old`, if that is how it was retired. A copy that a roll call or a rebuild
-/// has retired may have been out of date long before.
+/// has retired may have been out of date long before. So may one whose host has been restored from a backup.
 fn handed_over_at(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> Option<Timestamp> {
+    cluster.copy_report(&old.location).filter(|copy| {
+        (!copy.is_in_doubt || copy.was_retired_whole) && Some(copy.durable.epoch) >= old.owned
+    })?;
     let retired_at = clock::from_unix_seconds(old.since);
     let mut endings = (cluster.catalog.moves.values())
         .filter(|entry| entry.disk == record.id && entry.from == old.location.host)
@@ -286,8 +302,7 @@ fn choose_unkept<'a>(
         .clone()
         .filter(|retired| retired.kept.is_none() && Some(&retired.location.host) == from);
     if let Some(newest) = named.max_by_key(|retired| retired.owned) {
-        let taken_at = assess::point_taken_at(cluster, &newest.location)
-            .or_else(|| handed_over_at(cluster, record, newest));
+        let taken_at = stale_copy_date(cluster, record, newest);
         return Ok(described(&newest.location, CopyRole::Stale, taken_at));
     }
 

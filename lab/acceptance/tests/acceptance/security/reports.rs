@@ -66,6 +66,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
+        was_retired_whole: false,
         cannot_open: false,
         is_unreadable: false,
         drive: None,
