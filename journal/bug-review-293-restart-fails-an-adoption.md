@@ -1,6 +1,6 @@
 # A restart of the controllers gives up a creation, and so fails an adoption
 
-Date: 2027-01-06. Finding: review 293. Status: open.
+Date: 2027-01-06. Finding: review 293. Status: fixed.
 
 Found by a tester of the fixes for restores and recoveries, in session 2.
 
@@ -13,17 +13,19 @@ The only controller restarted after `vm adopt`, before the agent had heard of th
 
 Since the fix of review 240, a cold start gives up a creation of which its host has no trace. `disk create` exits 3 in the same case, and also if the agent restarts too in the middle of a long copy.
 
-## Why it stays open
+## Fix
 
-A controller cannot tell a restart from a store that was put back from a snapshot. In the second case the disk may have been used and lost, and the hosts' answers are the same. Making it again then gives
-a guest an empty or outdated disk, which is the worse bug, so that fix stays. Going on safely needs a host that can prove it has never had the disk, and hosts keep no such record.
+A controller cannot tell a restart from a store that was put back from a snapshot. In the second case the disk may have been used and lost, and the agents' answers are the same. So the roll call still gives the creation up.
 
-The adoption's error now says what has happened, and to delete the disk and adopt again. The story checks that this works.
+But an adoption has another witness, which is the domain's definition. Once the libvirt service has surveyed the domain in the new generation, and the domain does not use the disk, nothing in that disk can matter.
+The leader then replaces the record with a new one of the same name, and the adoption goes on. The old record gets no tombstone, so a copy of it that turns up later is not deleted. If the domain uses the disk, the adoption fails as before.
+
+A `disk create` or a recovery has no such witness. Its command exits 3, and it is not carried out again, as P105 says. Its record stays, with an alert, until the operator deletes it.
 
 ## Test
 
-The story, which is expected to fail.
+`an_adoption_whose_disk_a_cold_start_has_given_up_gets_another`, in `crates/controller/tests/api/adoptions.rs`, failed without the fix. `a_lost_disk_to_which_the_guest_was_switched_is_not_made_again` checks the other side.
 
 ## Cost
 
-The operator runs two commands.
+Such an adoption waits for one survey of its host.

@@ -40,7 +40,7 @@ pub(crate) use kept::{
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
-pub(crate) use new_disks::{NewDisk, new_disk};
+pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use planner_input::{
     PlannerInput, bare_sites, placements, planner_disk, planner_input, sites,
 };

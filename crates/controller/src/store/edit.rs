@@ -118,6 +118,17 @@ impl RegistryUpdate {
             .note_about(record, None, format!("created on {}", record.owner.host))
     }
 
+    /// Gives the name of a disk that has no copy to a new one, and forgets the first. That leaves no tombstone,
+    /// so a copy which turns up after all is recovered, and not deleted.
+    pub(crate) fn supersede(self, old: &Versioned<DiskRecord>, new: &DiskRecord) -> Self {
+        assert_eq!(old.name, new.name, "no name is left without its disk");
+        self.expect(&old.id, Some(old))
+            .delete::<DiskRecord>(&old.id)
+            .replace(&new.id, None, new)
+            .put(&new.name, &NameEntry(new.id))
+            .note_about(new, None, format!("created anew on {}", new.owner.host))
+    }
+
     /// Applies `changes` in order to the record that was `read`, and returns the resulting record.
     ///
     /// This also updates the entries that depend on the record: the history of a move that starts

@@ -10,6 +10,8 @@ use tidewater_api::{AdoptVm, AdoptionState, AlertKind, ClientError, Vm};
 use crate::cluster::{Cluster, assert_refused, name, until};
 
 on_both_registries!(
+    an_adoption_whose_disk_a_cold_start_has_given_up_gets_another,
+    a_lost_disk_to_which_the_guest_was_switched_is_not_made_again,
     a_disk_that_was_switched_over_is_not_overwritten_by_a_later_adoption,
     a_definition_that_may_name_an_outdated_original_is_not_used_for_a_restart,
     a_cancelled_adoption_goes_on_and_keeps_its_disks_until_its_host_has_confirmed_that,
@@ -232,4 +234,69 @@ async fn an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover(mut clu
         error.contains("ran on while the libvirt service"),
         "{error}"
     );
+}
+
+/// Restores the registry to when web-vda had no copy yet, while ash has no trace of that disk.
+async fn lose_creation(cluster: &mut Cluster) {
+    cluster.decline_handoffs(true);
+    adopt(cluster, &["vda"]).await.unwrap();
+    let backup = cluster.backup().await;
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.decline_handoffs(false);
+    cluster.restore(Some(&backup)).await;
+    cluster.until_settled().await;
+    assert!(cluster.record("web-vda").await.is_written_off());
+}
+
+/// Reports a fresh survey in which web has these `disks`, until its adoption has ended.
+async fn finish_adoption(cluster: &Cluster, disks: &[&str]) -> AdoptionState {
+    until(async || {
+        let orders = cluster
+            .client
+            .libvirt_orders(&name("ash"), None)
+            .await
+            .ok()?;
+        let edit = |it: &mut Report| (it.surveyed_after, it.bypassed) = (orders.mark, [].into());
+        let answer = |task: &Task| matches!(task, Task::Adopt { .. }).then(|| Ok(String::new()));
+        report_edited(cluster, disks, answer, edit).await?;
+        let adoption = cluster.client.vm("web").await.ok()?.adoption?;
+        Some(adoption.state).filter(|state| *state != AdoptionState::Running)
+    })
+    .await
+}
+
+async fn an_adoption_whose_disk_a_cold_start_has_given_up_gets_another(mut cluster: Cluster) {
+    lose_creation(&mut cluster).await;
+    until(async || {
+        let orders = cluster
+            .client
+            .libvirt_orders(&name("ash"), None)
+            .await
+            .ok()?;
+        report_edited(
+            &cluster,
+            &[],
+            |_| None,
+            |it| it.surveyed_after = orders.mark,
+        )
+        .await?;
+        assert_eq!(adoption_state(&cluster).await, AdoptionState::Running);
+        (orders
+            .tasks
+            .values()
+            .any(|task| matches!(task, Task::Adopt { .. })))
+        .then_some(())
+    })
+    .await;
+    cluster.until_served_by("web-vda", "ash").await;
+}
+
+async fn a_lost_disk_to_which_the_guest_was_switched_is_not_made_again(mut cluster: Cluster) {
+    lose_creation(&mut cluster).await;
+    assert_eq!(
+        finish_adoption(&cluster, &["web-vda"]).await,
+        AdoptionState::Failed
+    );
+    assert!(cluster.record("web-vda").await.is_written_off());
 }

@@ -12,15 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::libvirt::{Definition, LocalDisk};
 use tidewater_api::units::show_size;
-use tidewater_ownership::{AttachMode, Change, DiskId, DiskRecord, Epoch, HostName};
+use tidewater_ownership::{AttachMode, Change, DiskId, DiskRecord, Epoch, HostName, Origin};
 
 use super::store;
 use crate::assess;
-use crate::changes::random_id;
+use crate::changes::{new_copy_on, random_id};
 use crate::cluster::Cluster;
-use crate::decide::revise_within;
+use crate::decide::{new_record, revise_within};
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Adoption, RegistryUpdate, VmEntry};
+use crate::store::{Adoption, RegistryUpdate, Versioned, VmEntry};
 
 /// Refuses to adopt a domain on `host` if a VM of that name is somewhere else, or is on its way.
 pub(crate) fn expect_adoptable(cluster: &Cluster, vm: &str, host: &HostName) -> ApiResult<()> {
@@ -195,11 +195,15 @@ pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Re
             return None;
         } else if record.attachments.on(host).is_none() {
             if record.is_written_off() && record.last_known_owner().0 == Epoch::UNINITIALIZED {
-                let disk = &record.name;
-                return fail(format!(
-                    "no copy of {disk} has been found since the registry restarted. If the domain \
-                     still uses its original, run `tidewater disk delete {disk}` and adopt it again"
-                ));
+                return match is_certainly_unused(cluster, vm, entry, target, record)? {
+                    true => create_anew(cluster, vm, entry, target, record),
+                    false => fail(format!(
+                        "no copy of {0} has been found since the registry restarted, and the guest \
+                         may have used it. If the domain still uses its original, run `tidewater \
+                         disk delete {0}` and adopt it again",
+                        record.name
+                    )),
+                };
             }
             let attach = [Change::Attach(host.clone(), AttachMode::Exclusive)];
             let so_far = update.unwrap_or_else(|| cluster.new_update());
@@ -210,6 +214,58 @@ pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Re
         }
     }
     update
+}
+
+/// Whether the guest has never been switched to `record`, a disk whose creation a roll call has given up. A
+/// restored registry cannot tell, but the domain's definition can. Returns `None` until that has been read.
+fn is_certainly_unused(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    target: &str,
+    record: &DiskRecord,
+) -> Option<bool> {
+    let report = &cluster.libvirt(&entry.host)?.report;
+    let domain = report.domains.get(vm);
+    let is_fresh = report.surveyed_after.generation == cluster.catalog.mark().generation;
+    if !is_fresh || domain.is_some_and(|domain| domain.is_unread) {
+        return None;
+    }
+    let has_original = domain.is_some_and(|domain| {
+        !domain.disks.contains(&record.name) && (entry.uuid.is_none() || domain.uuid == entry.uuid)
+    });
+    // A disk that has lost its name to a namesake has been followed by another adoption.
+    let has_its_name = record.name.as_str() == format!("{vm}-{target}");
+    let was_switched = entry.adopting()?.switched.contains(&record.id);
+    Some(has_original && has_its_name && !was_switched && record.retired.is_empty())
+}
+
+/// The update that gives the adoption a new, empty disk for `target`, in place of `old`.
+fn create_anew(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    target: &str,
+    old: &Versioned<DiskRecord>,
+) -> Option<RegistryUpdate> {
+    let (name, owner) = (old.name.clone(), new_copy_on(&entry.host));
+    let new = new_record(
+        cluster,
+        name,
+        old.size_bytes,
+        Origin::Zeroes,
+        owner,
+        old.vm.clone(),
+    );
+    let new = DiskRecord {
+        generation: cluster.catalog.mark().generation,
+        ..new.ok()?
+    };
+    let mut entry = entry.clone();
+    (entry.adoption.as_mut()?.disks).insert(target.to_owned(), new.id);
+    let host = cluster.host_entry(&entry.host).ok()?;
+    let update = cluster.new_update().expect(&entry.host, Some(host));
+    Some(update.supersede(old, &new).and(store(cluster, vm, &entry)))
 }
 
 fn end(

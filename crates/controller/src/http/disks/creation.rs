@@ -11,14 +11,14 @@ use axum::{Extension, Json};
 use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
-use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
 use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::{self, NewDisk};
+use crate::decide::{self, NewDisk, new_record};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
@@ -120,48 +120,6 @@ pub(in crate::http) fn check_size(size_bytes: u64) -> ApiResult<()> {
         )));
     }
     Ok(())
-}
-
-/// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
-pub(in crate::http) fn new_record(
-    cluster: &Cluster,
-    name: DiskName,
-    size_bytes: u64,
-    origin: Origin,
-    owner: CopyLocation,
-    vm: Option<String>,
-) -> ApiResult<DiskRecord> {
-    vm.as_deref()
-        .map(str::parse::<DiskName>)
-        .transpose()
-        .map_err(ApiError::invalid)?;
-    let catalog = cluster.catalog;
-    Ok(DiskRecord {
-        vm,
-        created_in: (catalog.cluster_version() >= Version::CREATION_GENERATIONS)
-            .then(|| catalog.mark().generation),
-        ..DiskRecord::new(new_disk_id(cluster), name, size_bytes, origin, owner)
-    })
-}
-
-/// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,
-/// that order decides which of two disks keeps their name.
-///
-/// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
-fn new_disk_id(cluster: &Cluster) -> DiskId {
-    // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
-    const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
-    const MILLISECOND: u128 = 1 << 80;
-    let id = DiskId::now_v7().as_u128();
-    let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
-    let highest = cluster
-        .catalog
-        .highest_disk_id(limit)
-        .map(|it| it.as_u128());
-    DiskId::from_u128(match highest.filter(|highest| *highest >= id) {
-        Some(highest) => (highest / MILLISECOND + 1) * MILLISECOND + id % MILLISECOND,
-        None => id,
-    })
 }
 
 /// Decides the update that stores a new record, provided that its name and any imported image are

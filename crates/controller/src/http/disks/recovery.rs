@@ -8,7 +8,7 @@ use tidewater_api::{CopyRole, Disk, MoveState, RecoverDisk, RecoveredFrom};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, Origin, Retired};
 use utoipa_axum::routes;
 
-use super::creation::{await_created, insertion, new_record};
+use super::creation::{await_created, insertion};
 use crate::assess;
 use crate::changes::new_copy_on;
 use crate::clock;
@@ -60,7 +60,7 @@ async fn recover_disk(
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
-        let new = new_record(
+        let new = decide::new_record(
             cluster,
             name,
             recovered_size_bytes(cluster, old, source),

@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide::{self, machines};
 use crate::failure::{ApiError, ApiResult};
-use crate::http::disks::creation::{check_size, insertion, new_record};
+use crate::http::disks::creation::{check_size, insertion};
 use crate::http::reply::{Reply, Routes, Shared};
 use crate::render;
 
@@ -57,7 +57,7 @@ async fn adopt_vm(
                 .parse()
                 .map_err(ApiError::invalid)?;
             let owner = new_copy_on(&host);
-            let record = new_record(
+            let record = decide::new_record(
                 cluster,
                 name,
                 size_bytes,

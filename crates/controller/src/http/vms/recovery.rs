@@ -20,7 +20,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
-use crate::http::disks::creation::{await_created, insertion, new_record};
+use crate::http::disks::creation::{await_created, insertion};
 use crate::http::disks::recovery::recovered_size_bytes;
 use crate::http::reply::{Reply, Shared};
 use crate::store::RegistryUpdate;
@@ -246,7 +246,7 @@ fn new_disks(
             from,
             cut: cut.id,
         });
-        let new = new_record(
+        let new = decide::new_record(
             cluster,
             name,
             recovered_size_bytes(cluster, old, source),
