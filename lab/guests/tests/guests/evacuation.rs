@@ -239,6 +239,38 @@ fn the_example_does_not_resume_a_copy_whose_source_has_ended() -> Result<()> {
 }
 
 #[test]
+fn the_example_does_not_resume_the_older_of_two_abandoned_copies() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let guest = start(cluster, "ash", DISK)?;
+        // The usual stand-in for ssh would refuse to resume a QEMU that has no twin.
+        let plain = ssh(cluster).replace(COMPARE_MEMORY, ":");
+        let broken =
+            ssh(cluster).replace(COMPARE_MEMORY, r#"case $2 in *\"cont\"*) exit 255; esac"#);
+        let run = |ssh: &str, script: &str| {
+            let mut shell = shell(cluster, script)?;
+            succeeds(
+                cluster
+                    .sandbox()
+                    .spawn("operator", shell.env("VM_SSH", ssh))?,
+            )
+        };
+        let migrate = |ssh: &str, to: &str| {
+            let order = "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=ash";
+            run(ssh, &format!("{order} TIDEWATER_TO={to} qemu-vm migrate"))
+        };
+        ensure!(!migrate(&broken, "birch")?);
+        ensure!(run(&plain, "qemu-vm qmp web ash cont")?);
+        guest.wait_for_more()?;
+        ensure!(!migrate(&broken, "cedar")?);
+        ensure!(qmp(cluster, "ash", "query-status")?["status"] == "postmigrate");
+
+        ensure!(!migrate(&plain, "birch")?, "it has resumed the older copy");
+        ensure!(qmp(cluster, "ash", "query-status")?["status"] == "running");
+        guest.wait_for_more()
+    })
+}
+
+#[test]
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;
