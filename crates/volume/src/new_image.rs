@@ -58,7 +58,7 @@ impl NewImage {
             let data = snapshot.read(piece.clone()).map_err(io::Error::other)?;
             self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
         }
-        (snapshot.failure()).map_or(Ok(()), |why| Err(io::Error::other(why.to_owned())))
+        snapshot.check().map_err(io::Error::other)
     }
 
     /// Makes `bytes` a hole again.

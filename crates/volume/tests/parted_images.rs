@@ -60,6 +60,18 @@ impl Files {
         image.sync_all().unwrap();
     }
 
+    /// Edits the image until that shows in its time of change, which may have coarse steps.
+    fn reuse(&self) {
+        let time_of_change = || {
+            let file = fs::metadata(&self.image).unwrap();
+            (file.ctime(), file.ctime_nsec())
+        };
+        let before = time_of_change();
+        while time_of_change() == before {
+            self.edit(2, later());
+        }
+    }
+
     fn first_byte(&self) -> u8 {
         fs::read(&self.image).unwrap()[0]
     }
@@ -351,14 +363,8 @@ fn an_imported_file_counts_as_reused_if_it_was_edited_before_its_copy_learnt_tha
         let (files, volume) = Files::create(true);
         volume.track_only(&[]).unwrap();
         write_and_flush(&volume, 1);
-        // A file system may keep its times in coarse steps.
-        let time_of_change = || {
-            let file = fs::metadata(&files.image).unwrap();
-            (file.ctime(), file.ctime_nsec())
-        };
-        let before = time_of_change();
-        while is_edited && time_of_change() == before {
-            files.edit(2, later());
+        if is_edited {
+            files.reuse();
         }
         // The copy's own late write does not hide the edit.
         write_and_flush(&volume, 3);
@@ -367,4 +373,20 @@ fn an_imported_file_counts_as_reused_if_it_was_edited_before_its_copy_learnt_tha
         volume.release_import(true).unwrap();
         assert_eq!(volume.may_import_be_reused().unwrap(), is_edited);
     }
+}
+
+#[test]
+fn a_snapshot_is_given_up_once_its_imported_file_has_been_reused() {
+    let (files, volume) = Files::create(true);
+    write_and_flush(&volume, 1);
+    volume.gate().open();
+    let snapshot = volume.open_snapshot_if_serving(u64::MAX).unwrap().unwrap();
+    volume.watch_import();
+    win(&volume, Validity::Stale);
+    volume.release_import(true).unwrap();
+    assert_eq!(snapshot.read(0..512).unwrap(), [1; 512]);
+
+    files.reuse();
+    assert!(snapshot.read(0..512).is_err());
+    assert!(snapshot.failure().is_some());
 }

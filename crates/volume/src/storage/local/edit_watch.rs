@@ -7,7 +7,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 pub struct EditWatch {
     file: Arc<fs::File>,
     is_on: AtomicBool,
+    /// How often the file has been found changed by another program.
+    edits: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -23,8 +25,10 @@ pub struct EditWatch {
 struct State {
     /// How many of this process's changes are under way.
     changes: usize,
-    /// The time of change that this process has left. It is `None` once the file has had another.
+    /// The time of change that this process has left. It is `None` if that could not be read.
     expected: Option<(i64, i64)>,
+    /// Whether an edit has been found since [`EditWatch::start`].
+    is_edited: bool,
 }
 
 /// A change by this process that is under way, until this is dropped.
@@ -36,6 +40,7 @@ impl EditWatch {
         Self {
             file: Arc::clone(file),
             is_on: false.into(),
+            edits: 0.into(),
             state: Mutex::default(),
         }
     }
@@ -44,7 +49,7 @@ impl EditWatch {
     pub(crate) fn start(&self) {
         let mut state = self.state.lock();
         self.is_on.store(true, SeqCst);
-        state.expected = self.time_of_change();
+        (state.expected, state.is_edited) = (self.time_of_change(), false);
     }
 
     /// Stops watching. This never blocks.
@@ -54,9 +59,17 @@ impl EditWatch {
 
     /// Whether the file is being watched, and nothing else has changed it since that began. It blocks.
     pub(crate) fn is_unedited(&self) -> bool {
-        let mut state = self.state.lock();
-        self.compare(&mut state);
-        self.is_on.load(SeqCst) && state.expected.is_some()
+        self.edits();
+        self.is_on.load(SeqCst) && !self.state.lock().is_edited
+    }
+
+    /// Returns a number that rises whenever another program has changed the file while it was watched. It
+    /// blocks only while the file is watched.
+    pub(crate) fn edits(&self) -> u64 {
+        if self.is_on.load(SeqCst) {
+            self.compare(&mut self.state.lock());
+        }
+        self.edits.load(SeqCst)
     }
 
     /// Call before the file or its attributes are changed.
@@ -70,8 +83,13 @@ impl EditWatch {
     }
 
     fn compare(&self, state: &mut State) {
-        if state.changes == 0 {
-            (state.expected).take_if(|expected| Some(*expected) != self.time_of_change());
+        if state.changes > 0 {
+            return;
+        }
+        let found = self.time_of_change();
+        if found.is_none() || found != state.expected {
+            (state.expected, state.is_edited) = (found, true);
+            self.edits.fetch_add(1, SeqCst);
         }
     }
 
@@ -85,7 +103,7 @@ impl Drop for OwnChange<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.changes -= 1;
-        if state.changes == 0 && state.expected.is_some() {
+        if state.changes == 0 {
             state.expected = self.0.time_of_change();
         }
     }
