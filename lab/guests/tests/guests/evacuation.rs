@@ -271,6 +271,25 @@ fn the_example_does_not_resume_the_older_of_two_abandoned_copies() -> Result<()>
 }
 
 #[test]
+fn the_example_keeps_a_disk_in_its_slot_although_its_vm_has_gained_another() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let mut guest = start(cluster, "birch", DISK)?;
+        let script = "tidewater disk create archive --size 4M --host ash --vm web && \
+            TIDEWATER_VM=web TIDEWATER_DISKS='archive db' TIDEWATER_FROM=birch TIDEWATER_TO=cedar \
+            qemu-vm migrate";
+        ensure!(succeeds(spawn(cluster, script)?)?);
+        let slot = r#"qom-get '{"path": "/chardevs/disk0", "property": "addr"}'"#;
+        let socket = qmp(cluster, "cedar", slot)?["path"].take();
+        ensure!(
+            socket.as_str().is_some_and(|it| it.ends_with("/db.sock")),
+            "{socket}"
+        );
+        guest.host = "cedar".into();
+        guest.wait_for_more()
+    })
+}
+
+#[test]
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;
