@@ -33,6 +33,9 @@ An edit within that minute is missed. So is one whose times a power cut has undo
 **The attempt.** An imported owner dropped its backlogs whenever its file system had been mounted anew. The story then passed. But that happens at every reboot, so it breaks two promises for every
 imported disk: that a move or a standby goes on from where it was after a crash (P24), and that the record of changes for backups survives a power cut (P103). It was not kept.
 
+**The second attempt.** [A clone of the file](bug-review-140-return-overwrites-edited-file.md) makes an edit's time durable on XFS, and with one the story passed. But ext4 has no clones, and an agent that crashes cannot make one.
+While it exists, every overwrite needs free space, so the edit itself can fill the host. It was not kept.
+
 **Why no narrower rule exists.** After that power cut, the copy's files and the image's attributes are exactly what an ordinary reboot leaves. Only reading the whole file can tell the two apart. An owner that keeps those
 promises calls its standby current before it can have read the file, and a promotion in that time changes the disk. A comparison in the background only shortens that time, and
 [scrubbing](../docs/protection.md) is such a comparison.

@@ -14,7 +14,7 @@ takes the file for untouched, and replaces those bytes with the disk's. [The dis
 The file's attributes and the copy's files are exactly what they would be after an ordinary reboot. The return does see that the block differs from the disk, but so does every block that the guest has written since.
 Only a record of the file's whole contents can tell the two cases apart.
 
-## The attempt
+## The first attempt: a digest
 
 A retired copy read its whole image and stored a digest with its final checkpoint, and the return read the image again before it wrote to it. The story then passed. With 1.5 GiB on a drive
 in memory, and a busy machine, one evacuation took 7.2 s instead of 3.3 s, and its return 9.0 s instead of 6.6 s.
@@ -27,7 +27,15 @@ It was not kept, because it does not hold for a disk of ordinary size:
 
 Never writing to a file after a reboot breaks that promise too, for every host that has been patched.
 
-## What could still work
+## The second attempt: making the time durable
 
-The source could keep a digest for each region while the move reads it, and read only the regions again that the guest has written since. The return would also have to check the file without counting
-that time towards `--give-up`. That has not been built.
+The time is lost because `fdatasync` of an overwrite commits nothing to the file system's journal. Two ways to force that commit were tried on the story's drive, without changing the agent.
+
+- `chattr +S` had no effect. The power cut undid the time on both XFS and ext4.
+- A clone of the file (`cp --reflink`) makes every overwrite take new blocks. On XFS the story then passed, and a file that nothing had touched was still returned into. But ext4 has no clones, and a clone must be on the file's own file system.
+  It also makes the ordinary reuse of the file need as much space again. Overwriting a file of 260 MiB on a drive of 512 MiB failed with ENOSPC, and left the host full. That needs no fault at all, so it is the worse bug.
+
+## A digest that is taken while the move reads
+
+This design saves the first attempt's extra read only for regions that the guest has not written since the move read them. A prepared evacuation, or a handoff to a standby, has read the file hours or months before.
+Every region that the guest has written since must then be read after the handoff, within the same wait, which is the first attempt again. It was not built for that reason.

@@ -16,7 +16,19 @@ counts errors. In the same experiment XFS answered the later read of the image w
 
 The drive's count of flushes cannot even show that another program has flushed, because the kernel merges flushes and adds its own. A block that is written as a canary proves nothing, because a drive may drop any part of its cache.
 
-## What is left to try
+## The second attempt: reading writes back
 
-The loss itself can be seen. The agent could keep a checksum of every unsynced sector, and read those sectors back after each flush. That is needed only on a drive whose `queue/write_cache` says `write back`. It must cover a
-move's destination and the logs too, needs a bound for a guest that never flushes, and must keep its checksums through a kill. On such a drive it would read everything that is written, so it should be built together with the benchmarks. It has not been built.
+The loss itself can be seen. On a drive whose `queue/write_cache` says `write back`, every file kept a checksum of each sector that it had written directly and not synced. After each flush it read those sectors back,
+and a mismatch counted as a failed flush. The story then passed, and so did those of volume 3, 6 and 7 and of mirror 5 and 9. It was not kept:
+
+- **A kill still hid the loss.** With the agent killed just before the other program's flush, the guest's next flush succeeded as before. The checksums would have to outlive the process, and be stored before each write is acknowledged.
+- **It caused a new failure.** A mismatch does not say whether the drive dropped its cache or one block was damaged. Taken for a failed flush, one damaged block fails every disk on that drive that has unsynced writes.
+  `a_difference_ends_only_once_its_repair_has_reached_the_replica` failed in 4 of 4 runs, because a replica that should have been repaired was closed. It passed in 3 of 3 without the change.
+- **It covered only direct writes.** The logs and small files go through the page cache, and so do the file system's own records of where an image's blocks are. Reads of those records are answered from memory until the next mount, so no read of the file can check them.
+
+It also read everything that was written. On a busy machine, the flush after 256 MiB took 0.4 to 0.6 s instead of 0.01 s, and the checksums took 25 MiB of memory, with no bound for a guest that never flushes.
+
+## What is left
+
+Checksums in shared memory, with a mismatch that fails only its own copy, would narrow the defect further. They cannot close it, because of the file system's own records. A drive whose cache is turned off, or survives
+a power cut, has nothing to drop.
