@@ -15,5 +15,13 @@ reach, and those go on deciding.
   the registry the newcomer. The VM would be left with no guest that may write, or with acknowledged writes from the guest that was destroyed.
 - A VM's disks may have different owners. Only the registry makes them all choose the same guest. Without it, two guests can each write one disk, which was [libvirt 2](bug-libvirt-2-two-guests-write-one-disk-each.md).
 
-Both could be avoided only if the registry gave up its right to end an attachment once it has allowed a migration. A silent owner would then block every abandoned migration instead, which is the more common fault.
+## Why no fix is possible
+
+Take the story, and a second history in which the controllers are up but cut off from the owner and the new host. In the second, the operator gives the migration up and detaches the new host, which the registry
+confirms. The owner and the new host receive the same messages in both, and no promise may rest on a clock. So an owner that serves the write in the story serves it in the second history too, where it comes from a
+guest that has been fenced (P58), and where it fences the source that the registry has kept.
+
+The only way out is for the registry to give up its right to end an attachment without the owner, once it has allowed a migration. Then an owner that has died blocks the failover of its disk, which is promised to work.
+Having the owner ask its standby instead helps only disks with a sync standby, and still lets a VM's disks choose different guests. The wait costs time and no data.
+
 So the wait stays, and [concepts.md](../docs/concepts.md) now lists it. The story stays as an expected failure.

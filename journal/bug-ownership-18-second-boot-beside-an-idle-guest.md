@@ -22,8 +22,21 @@ A second boot that comes sooner is the story `soon`, listed as ownership 18b. Th
 Before that guest's first request it tells the owner, which has each later newcomer that is connected recorded as having read. `a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read`
 in `second_boots.rs` was seen to fail without that, and `only_a_guest_that_follows_a_goodbye_is_a_new_boot` covers the agent's memory.
 
-What stays open is `soon restart`, in which the old host's agent is down when the source ends. It then sees a connection that broke and a new one that writes, just as when the source reconnects in the middle
-of a migration. Marking the newcomer there would fence a migrating VM for an ordinary restart of an agent, which is promised to cost only a pause.
+## Why `soon restart` cannot be fixed on NBD
+
+In that story the old host's agent is down when the source ends. Set it beside a sound migration in which that agent restarts:
+
+| step | a second boot | a sound migration |
+| --- | --- | --- |
+| The new host's hypervisor connects and reads the first sector. | The switch follows, and the VM is idle. | The memory is being sent. |
+| The old host's agent is killed, and starts again. | The source ends meanwhile. | The source waits. |
+| A client connects on the old host, reads and writes. | It is the second boot. | It is the source. |
+| The new host's guest writes. | It must be fenced. | It must be served (P59). |
+
+Every agent receives the same bytes in both, and either may take any time over a step. NBD gives a client no name that outlasts its connection, and says nothing of a switch. So any rule decides both alike.
+One that fences the second boot's victim also destroys each VM whose source's agent restarts during its migration, with no mistake by anyone. Waiting does not help, since no later request tells them apart.
+
+On vhost-user the hypervisor's inflight region does tell them apart, and [that case is fixed](bug-review-265-paused-vm-writes-after-a-second-boot.md). Under libvirt the hook refuses the second boot.
 
 ## Cost
 

@@ -26,3 +26,5 @@ A guest that arrives paused is checked when it is resumed. By then its old attac
 Each migration on vhost-user makes one more read and commit, as a guest that read always did. While no controller is up, a VM that has just arrived cannot be paused.
 
 A VM gets errors if it has migrated twice without writing, has not run since, and its second host is detached before its first.
+
+Both faults have since been mended, as [review 363](bug-review-363-idle-vm-cannot-be-paused.md) and [review 361](bug-review-361-detach-bars-an-idle-vm.md).

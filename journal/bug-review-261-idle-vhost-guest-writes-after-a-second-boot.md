@@ -14,9 +14,7 @@ A VM migrated and was idle. It was at once booted again on its old host, where i
 
 [Its arrival now counts as a read](bug-review-260-second-boot-migrates-before-the-write.md).
 
-A VM that arrives paused has started no queue, so it counts as having read only once its old host has had no guest for 15 s. That rest is open as review 265. The owner could ask the new host whether a hypervisor
-is connected there. But a guest on vhost-user is announced as a new boot at its first request, which for a data disk can come long after its start. A VM whose migration began in between would be fenced
-as it arrived. A right fix has to announce the boot when its hypervisor connects. It was not tried, for lack of time.
+A VM that arrives paused has started no queue. That rest was [review 265](bug-review-265-paused-vm-writes-after-a-second-boot.md).
 
 ## Test
 

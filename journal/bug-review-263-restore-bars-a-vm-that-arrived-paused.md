@@ -14,8 +14,7 @@ The VM's memory still named its old attachment. [A plain attach](bug-review-189-
 
 A domain that starts on the host where its machine already is replaces no guest, so the hook leaves the lineage's sources alone. Saved memory is still checked against the registry's notes.
 
-Two plain `disk attach` commands by hand still bar such a VM, which is open as review 266. The registry sees the same requests when a detached guest's successor is booted twice on a leftover attachment. To admit
-the one VM is to admit the other, which would overwrite its successor's data. The barred VM has flushed its writes, and works again once it is booted.
+Two plain `disk attach` commands by hand still barred such a VM, which was [review 266](bug-review-266-repeated-attach-bars-a-paused-vm.md).
 
 ## Test
 

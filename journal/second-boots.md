@@ -66,6 +66,18 @@ a live one, and after `--force` a guest on the host's older attachment went on w
 was dead. The registry was then restored, no copy knew the number, and it was issued to the same host again. The guest that held the first
 attachment could then write through the second. The price is exit 3 while the owner is silent, as with the other modes.
 
+## The states of a guest on vhost-user
+
+This section was added on 2027-01-06. One rule covers them: **a guest's memory names an attachment only once the registry would hear of any write that outdates that memory.**
+
+| state | its rings name | what protects the disk from its cache |
+| --- | --- | --- |
+| It has booted, and made no request. | nothing | It has no cache. |
+| It is bound to the writer's attachment. | that attachment | Another guest's write fences the attachment. |
+| It has arrived, and is paused or waits for the registry. | the attachment that it came from | A new boot on an older attachment has its new one recorded as having read. The lineage is checked when it is bound. |
+| It has arrived, and is bound to a newcomer's attachment. | that attachment | The attachment has read, so an older one's write marks it as a second boot. |
+| It has left a newcomer's attachment, which was then detached. | that attachment | The lineage keeps the attachment only while every write passes through the registry. |
+
 ## What was checked
 
 The fence's model has two new properties. No guest writes if another has written since it first read, and a newcomer is taken for a second

@@ -157,6 +157,10 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub mute_guests: BTreeSet<DiskName>,
+    /// The disks whose vhost-user socket on this host has a hypervisor, or one that may be about to reconnect.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub hypervisors: BTreeSet<DiskId>,
     /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
     /// Such a disk may have been deleted, and another may have its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -69,6 +69,11 @@ impl Lineage {
         })
     }
 
+    /// Whether a request for a boot would do no more than bar the guests that an earlier one has replaced.
+    pub fn has_only_replaced(&self) -> bool {
+        self.sources.is_empty() && !self.replaced.is_empty()
+    }
+
     /// Bars the guests that have been replaced. This comes before each request to attach the disk, and after a
     /// takeover that leaves a later attachment.
     pub(crate) fn forget_replaced(&mut self) {
@@ -77,13 +82,13 @@ impl Lineage {
 
     /// Follows a change of the attachments from `before` to `after`.
     pub(crate) fn follow(&mut self, before: &Attachments, after: &Attachments, ending: Ending) {
-        // Once an attachment has ended, nothing records a write that outdates what its guest has read.
-        let may_be_outdated = |attachment: &Attachment| {
-            attachment.stage == NewcomerStage::Reading
+        let has_lost_to_older = |attachment: &Attachment| {
+            ending != Ending::Left
+                && attachment.stage == NewcomerStage::Reading
                 && after.writer().is_some_and(|it| it < attachment.number)
         };
         let ended = rightful(before).filter(|it| after.get(it.number).is_none());
-        let ended = (ended.filter(|it| !may_be_outdated(it))).map(|it| it.number);
+        let ended = (ended.filter(|it| !has_lost_to_older(it))).map(|it| it.number);
         match ending {
             Ending::Left => self.sources.extend(ended),
             Ending::Fenced | Ending::Replaced => self.replaced.extend(ended),
@@ -96,12 +101,25 @@ impl Lineage {
         // A guest can have gone on only to a later attachment, and only to one that existed in its time.
         let going_on = rightful(after).map(|attachment| attachment.number);
         let latest = going_on.filter(|number| before.has_issued(*number)).last();
+        // A write through an older attachment outdates what a guest has read on a later one that has ended. So
+        // that one counts only for as long as such a write has to pass through the registry.
+        let unwatched = unwatched_writer(before, after);
         for list in [&mut self.sources, &mut self.replaced] {
-            list.retain(|number| Some(*number) < latest);
+            list.retain(|number| Some(*number) < latest && unwatched.is_none_or(|it| *number < it));
             list.sort_unstable();
             list.drain(..list.len().saturating_sub(SOURCES_MAX));
         }
     }
+}
+
+/// The attachment that may have written during a change from `before` to `after`, or may now write, without the
+/// registry hearing of it.
+fn unwatched_writer(before: &Attachments, after: &Attachments) -> Option<AttachmentNumber> {
+    let is_reading = |attachment: &Attachment| attachment.stage == NewcomerStage::Reading;
+    let mut reading = after.newcomers().iter().filter(|it| is_reading(it));
+    let is_watched = reading.any(|it| before.get(it.number).is_some_and(is_reading));
+    let oldest = after.live().first()?;
+    (oldest.stage == NewcomerStage::Writer && !is_watched).then_some(oldest.number)
 }
 
 /// The live attachments whose guests are not known to be second boots, oldest first.

@@ -449,6 +449,25 @@ fn a_guest_that_has_read_cannot_come_from_a_host_that_was_detached_before_the_wr
 }
 
 #[test]
+fn a_guest_may_come_from_a_detached_host_until_an_older_attachment_writes() {
+    let read = |number| step(number, NewcomerStep::MarkReading);
+    let detach = |name| Change::Detach(host(name));
+    // The older attachment is a leftover, which must take the disk over before it writes.
+    let mut history = vec![migrate("cedar"), migrate("birch"), read(3), detach("ash")];
+    history.extend([migrate("ash"), detach("birch")]);
+    assert_eq!(ancestors(&history), [1, 2, 3]);
+    history.push(take_over(2));
+    assert_eq!(ancestors(&history), [2]);
+
+    // The older attachment is the writer, which must first mark a newcomer that has read.
+    let mut history = vec![migrate("birch"), read(2), migrate("cedar"), read(3)];
+    history.extend([detach("birch"), migrate("dogwood")]);
+    assert_eq!(ancestors(&history), [1, 2, 3]);
+    history.push(step(3, NewcomerStep::MarkSecondBoot));
+    assert_eq!(ancestors(&history), [1]);
+}
+
+#[test]
 fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
     let stops = [
         attach("ash", AttachMode::Force),

@@ -17,8 +17,6 @@ pub struct Provenance {
     pub attachment: u32,
     /// The other attachments from which a guest may come.
     pub ancestors: Vec<u32>,
-    /// Whether a guest's arrival must count as a read, because another guest may still write.
-    pub is_unread: bool,
     /// Whether every server that the guest may migrate to understands a ring that names an attachment.
     pub is_carried: bool,
     /// Whether a guest whose rings name no attachment has been replaced, or may have been.
@@ -61,7 +59,11 @@ pub trait Disk: 'static {
 
     /// Waits until the disk is being served, and returns its current write session. The server may
     /// drop this future and call again.
-    fn current_write_session(&self) -> impl Future<Output = WriteSessionId>;
+    ///
+    /// A guest that `has_arrived` brings a cache along, which another guest's write would outdate. So this also
+    /// waits until the disk counts that guest as having read. Until then its memory stays as it came, and the
+    /// guest can be stopped, migrated again or served by a later server.
+    fn current_write_session(&self, has_arrived: bool) -> impl Future<Output = WriteSessionId>;
 
     /// Returns the provenance of a guest that is bound to `write_session`.
     fn provenance(&self, _write_session: WriteSessionId) -> Provenance {

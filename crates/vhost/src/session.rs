@@ -45,11 +45,6 @@ const BATCH_BYTES: usize = 128 << 10;
 /// A polling thread returns to its runtime this often. A turn of the runtime takes about 3 µs, in
 /// which nothing is noticed, and the thread's other connections wait for as long as this.
 const POLL_SLICE: Duration = Duration::from_micros(15);
-/// The read that stands for an arriving guest's cache. A read of the first 4 KiB would pass for a hypervisor's.
-const ARRIVAL_READ: Request = Request::Read {
-    offset: 4096,
-    length: 512,
-};
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to end. Those that
 /// have not reached the disk are cancelled.
@@ -62,7 +57,6 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     let mut session = Session {
         disk,
         device: None,
-        has_had_request: false,
         setup: &setup,
         running: FuturesUnordered::new(),
         held_bytes: 0,
@@ -89,8 +83,6 @@ struct Session<'a, D: Disk> {
     disk: &'a D,
     /// The open device, and the write session that it was opened for.
     device: Option<(WriteSessionId, Arc<D::Device>)>,
-    /// Whether the guest has made a request on this connection.
-    has_had_request: bool,
     /// The state that the hypervisor's messages build. Only this thread uses it. It is in a mutex
     /// because the `vhost` crate's message handler requires that.
     setup: &'a Mutex<Setup>,
@@ -105,8 +97,8 @@ struct Session<'a, D: Disk> {
     size_notifier: SizeNotifier,
 }
 
-/// A request that has finished, and its result. It has no job if the server has made it by itself.
-type Finished = (Option<Job>, Result<Outcome, WritesLost>);
+/// A request that has finished, and its result.
+type Finished = (Job, Result<Outcome, WritesLost>);
 
 /// What is needed to complete a request once it has finished.
 struct Job {
@@ -132,6 +124,7 @@ impl<'a, D: Disk> Session<'a, D> {
         loop {
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.needs_write_session();
+            let has_arrived = needs_write_session && self.setup().has_arrived();
             let stays_awake = self.poll_for_a_slice() || self.setup().resume_kicks();
             self.check_memory()?;
             let setup = self.setup;
@@ -195,7 +188,7 @@ impl<'a, D: Disk> Session<'a, D> {
                         tokio::task::yield_now().await;
                     }
                 }
-                write_session = self.disk.current_write_session(), if needs_write_session => {
+                write_session = self.disk.current_write_session(has_arrived), if needs_write_session => {
                     self.bind(write_session);
                 }
                 Some(()) = OptionFuture::from(unmap_at.map(sleep_until)) => {
@@ -207,23 +200,12 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     /// Binds the guest to a write session, and checks where it has come from.
-    ///
-    /// A guest that arrives brings a cache along, which another guest's write would outdate. So the server reads on
-    /// its behalf, and the disk then treats it like any guest that has read.
     fn bind(&mut self, write_session: WriteSessionId) {
         let setup = &mut *self.setup();
-        let has_arrived = setup.has_inherited() || setup.has_past();
         setup.provenance = self.disk.provenance(write_session);
         setup.check_inherited(SessionState::Bound(write_session));
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
-        }
-        if has_arrived
-            && setup.provenance.is_unread
-            && let Some(device) = self.device(setup.session_state())
-        {
-            let reading = async move { (None, execute(&*device, ARRIVAL_READ).await) };
-            self.running.push(reading.boxed());
         }
     }
 
@@ -262,8 +244,7 @@ impl<'a, D: Disk> Session<'a, D> {
     /// nothing until its first request. One that has migrated relies on the disk from the start.
     fn needs_write_session(&self) -> bool {
         let setup = &*self.setup();
-        setup.session_state() == SessionState::New
-            && (setup.has_requests() || setup.has_inherited() || setup.has_past())
+        setup.session_state() == SessionState::New && (setup.has_requests() || setup.has_arrived())
     }
 
     /// Takes, runs and completes requests without the runtime's help, for up to [`POLL_SLICE`] or one
@@ -348,13 +329,12 @@ impl<'a, D: Disk> Session<'a, D> {
                 _ => 0,
             };
         self.held_bytes += held_bytes;
-        self.has_had_request = true;
-        let job = Some(Job {
+        let job = Job {
             ring,
             head,
             writable: chain.writable,
             held_bytes,
-        });
+        };
         let outcome = match (command, self.device(setup.session_state())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 return self
@@ -393,7 +373,6 @@ impl<'a, D: Disk> Session<'a, D> {
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
             let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
-            let Some(job) = job else { continue };
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let code = setup.code();
@@ -404,10 +383,6 @@ impl<'a, D: Disk> Session<'a, D> {
         }
         for ring in &mut setup.rings {
             ring.call_if_due(&setup.memory);
-        }
-        // An idle guest needs no connection to an owner, which would keep that host from being powered off.
-        if !self.has_had_request {
-            self.device = None;
         }
     }
 

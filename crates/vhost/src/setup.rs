@@ -88,6 +88,11 @@ impl Setup {
         (self.rings.iter()).any(|ring| ring.is_started() && ring.has_past)
     }
 
+    /// Whether the guest has brought memory from another hypervisor.
+    pub(crate) fn has_arrived(&self) -> bool {
+        self.has_inherited() || self.has_past()
+    }
+
     /// The code for the rings of a guest that runs here.
     pub(crate) fn code(&self) -> WriteSessionCode {
         WriteSessionCode::of(self.session_state(), &self.provenance)

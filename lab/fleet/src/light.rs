@@ -217,6 +217,7 @@ impl Agent {
             guests: Default::default(),
             failing_guests: Default::default(),
             mute_guests: Default::default(),
+            hypervisors: Default::default(),
             foreign_disks: Default::default(),
             used_attachments: Default::default(),
             orders_generation: None,

@@ -2,6 +2,7 @@
 //! a second boot from a migration, and the reports list the guests that get only errors.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -62,6 +63,10 @@ impl KnownDisks {
 #[derive(Debug, Default)]
 pub(crate) struct Guests {
     connected: Mutex<Vec<Connected>>,
+    /// The disk of each hypervisor that is connected over vhost-user, or may be about to reconnect.
+    hypervisors: Mutex<Vec<Weak<DiskId>>>,
+    /// Whether the agent has opened its sockets since it started. Until then it does not know who may return.
+    pub has_opened_sockets: AtomicBool,
     /// For each disk, when a client last asked for an export that will never work again.
     refused_at: Mutex<HashMap<DiskName, Instant>>,
 }
@@ -78,6 +83,26 @@ impl Guests {
             activity: Arc::downgrade(&entry),
         });
         entry
+    }
+
+    /// Counts a hypervisor on the vhost-user socket of `disk`, for as long as the result is kept.
+    pub(crate) fn add_hypervisor(&self, disk: DiskId) -> Arc<DiskId> {
+        let entry = Arc::new(disk);
+        let mut hypervisors = self.hypervisors.lock();
+        hypervisors.retain(|other| other.strong_count() > 0);
+        hypervisors.push(Arc::downgrade(&entry));
+        entry
+    }
+
+    /// The disks whose vhost-user socket has a hypervisor, or one that may be about to reconnect.
+    pub(crate) fn hypervisors(&self) -> BTreeSet<DiskId> {
+        let hypervisors = self.hypervisors.lock();
+        (hypervisors.iter().filter_map(|it| Some(*it.upgrade()?))).collect()
+    }
+
+    /// Whether `disk` is one of those, or the agent has only just started and cannot tell yet.
+    pub(crate) fn may_have_hypervisor(&self, disk: DiskId) -> bool {
+        !self.has_opened_sockets.load(Ordering::SeqCst) || self.hypervisors().contains(&disk)
     }
 
     /// Notes that a guest of `disk` tried to reconnect to an export that will never work again.

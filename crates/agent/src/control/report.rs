@@ -279,6 +279,7 @@ impl Reporter {
             foreign_disks,
             failing_guests: context.guests.failing(&known),
             mute_guests: context.guests.mute(&known),
+            hypervisors: context.guests.hypervisors(),
             used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),

@@ -164,20 +164,39 @@ async fn record_newcomer_steps(copy: &LocalCopy) {
 
 /// Whether the attachment's host says that its guest is running.
 async fn is_running(copy: &LocalCopy, attachment: &Attachment) -> bool {
-    let context = &copy.context;
-    let identity = copy.volume.identity();
-    if attachment.host == *context.name() {
-        return context.guests.is_running(identity.disk, attachment.number);
+    if attachment.host == *copy.context.name() {
+        let disk = copy.volume.identity().disk;
+        return copy.context.guests.is_running(disk, attachment.number);
     }
+    let request = PeerRequest::IsGuestRunning(attachment.number);
+    let answer = ask_host(copy, attachment, request).await;
+    matches!(answer, Some(PeerResponse::IsGuestRunning(true)))
+}
+
+/// Returns false only if the attachment's host says that no hypervisor is connected to the disk's socket.
+pub(crate) async fn may_have_hypervisor(copy: &LocalCopy, attachment: &Attachment) -> bool {
+    if attachment.host == *copy.context.name() {
+        let disk = copy.volume.identity().disk;
+        return copy.context.guests.may_have_hypervisor(disk);
+    }
+    let answer = ask_host(copy, attachment, PeerRequest::HasHypervisor).await;
+    !matches!(answer, Some(PeerResponse::HasHypervisor(false)))
+}
+
+async fn ask_host(
+    copy: &LocalCopy,
+    attachment: &Attachment,
+    request: PeerRequest,
+) -> Option<PeerResponse> {
     let hello = PeerHello {
-        disk: identity.disk,
+        disk: copy.volume.identity().disk,
         copy: copy.id(),
-        request: PeerRequest::IsGuestRunning(attachment.number),
+        request,
     };
     let host = CopyLocation {
         host: attachment.host.clone(),
         copy: copy.id(),
     };
-    let answer = timeout(ANSWER_TIMEOUT, dial(context, &host, &hello)).await;
-    matches!(answer, Ok(Ok((_, PeerResponse::IsGuestRunning(true)))))
+    let answer = timeout(ANSWER_TIMEOUT, dial(&copy.context, &host, &hello)).await;
+    Some(answer.ok()?.ok()?.1)
 }

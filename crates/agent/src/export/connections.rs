@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, NewcomerStage, Requester,
+    Attachment, AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName,
+    NewcomerStage, Requester,
 };
 use tidewater_transport::LivenessProbe;
 use tidewater_volume::Volume;
@@ -22,6 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::copy::{LocalCopy, may_have_hypervisor};
 use crate::peer::handshake::Standing;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
@@ -47,6 +50,10 @@ pub(super) struct Group {
     key: (DiskId, Requester),
     /// Whether the guest is known to be a new boot, and the owner has yet to hear of that.
     pub is_new_boot: AtomicBool,
+    /// Whether that guest uses vhost-user.
+    pub is_vhost_user: AtomicBool,
+    /// Held while the owner is being told of the new boot, so that it is told only once.
+    pub announcing: tokio::sync::Mutex<()>,
     vacated: Arc<Vacated>,
     order: Mutex<ConnectionOrder>,
     write_ended: Notify,
@@ -101,6 +108,8 @@ impl Connections {
             let group = Arc::new(Group {
                 key,
                 is_new_boot: (self.vacated.lock().get(&disk) == Some(&requester)).into(),
+                is_vhost_user: false.into(),
+                announcing: tokio::sync::Mutex::default(),
                 vacated: Arc::clone(&self.vacated),
                 order: Mutex::default(),
                 write_ended: Notify::new(),
@@ -121,25 +130,36 @@ impl Connections {
         (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
     }
 
-    /// Prepares this owner for a new boot through the attachment `boot`. A VM that has migrated
-    /// from there has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer that is
+    /// Prepares the owner `copy` for a new boot through the attachment `boot`. A VM that has migrated from there
+    /// has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer that is
     /// connected counts as having read. Returns false if the copy is not the owner.
-    pub(crate) async fn note_boot(&self, volume: &Volume, boot: AttachmentNumber) -> bool {
-        let attachments = volume.gate().enforced_attachments();
-        if (attachments.get(boot)).is_none_or(|it| it.stage == NewcomerStage::SecondBoot) {
+    ///
+    /// A guest on vhost-user has no connection to the owner until it runs. So for such a boot the newcomers' hosts
+    /// are asked too, and one that is silent is taken to have a hypervisor.
+    pub(crate) async fn note_boot(
+        &self,
+        copy: &LocalCopy,
+        boot: AttachmentNumber,
+        is_vhost_user: bool,
+    ) -> bool {
+        let gate = copy.volume.gate();
+        let attachments = gate.enforced_attachments();
+        let boot = attachments.get(boot);
+        let Some(boot) = boot.filter(|it| it.stage != NewcomerStage::SecondBoot) else {
             return true;
-        }
-        for newcomer in attachments.newcomers().iter().filter(|it| it.number > boot) {
-            if self.is_used(volume.identity().disk, newcomer.number)
-                && !(volume
-                    .gate()
-                    .count_as_read(Requester::Attached(newcomer.number)))
-                .await
-            {
-                return false;
-            }
-        }
-        true
+        };
+        let note = async |newcomer: &Attachment| {
+            // The socket on the boot's own host is taken by that boot.
+            let must_ask = is_vhost_user
+                && newcomer.stage == NewcomerStage::Unread
+                && newcomer.host != boot.host;
+            let is_connected = self.is_used(copy.volume.identity().disk, newcomer.number)
+                || (must_ask && may_have_hypervisor(copy, newcomer).await);
+            !is_connected || (gate.count_as_read(Requester::Attached(newcomer.number))).await
+        };
+        let later = (attachments.newcomers().iter()).filter(|it| it.number > boot.number);
+        let noted = Vec::from_iter(later.map(note));
+        !join_all(noted).await.contains(&false)
     }
 
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign
@@ -167,6 +187,20 @@ impl Connections {
 }
 
 impl Group {
+    /// Notes that a hypervisor has connected over vhost-user. Returns whether the owner must hear of a new boot.
+    pub(super) fn note_hypervisor(&self, is_new: bool) -> bool {
+        self.is_vhost_user.store(true, Ordering::SeqCst);
+        self.is_new_boot.fetch_or(is_new, Ordering::SeqCst) || is_new
+    }
+
+    /// Notes that the owner has heard of the new boot. A hypervisor's guest may use another group later.
+    pub(super) fn note_announced(&self) {
+        self.is_new_boot.store(false, Ordering::SeqCst);
+        if self.is_vhost_user.swap(false, Ordering::SeqCst) {
+            self.vacated.lock().remove(&self.key.0);
+        }
+    }
+
     /// Returns a number that is later than all that has happened so far.
     pub(super) fn now(&self) -> ConnectionNumber {
         ConnectionNumber(next(&self.last_number))

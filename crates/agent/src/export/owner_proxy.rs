@@ -468,16 +468,18 @@ impl OwnerProxy {
 
     /// Tells the owner if the guest is a new boot. Returns false if it has yet to hear that.
     async fn announce_boot(&self, route: &Route, owner: &Redirect) -> bool {
-        let is_new_boot = &self.group.is_new_boot;
-        let (Requester::Attached(number), true) =
-            (self.requester, is_new_boot.load(Ordering::SeqCst))
-        else {
+        let Requester::Attached(number) = self.requester else {
             return true;
         };
-        let context = &self.host.context;
+        let _announcing = self.group.announcing.lock().await;
+        if !self.group.is_new_boot.load(Ordering::SeqCst) {
+            return true;
+        }
+        let is_vhost_user = self.group.is_vhost_user.load(Ordering::SeqCst);
+        let (context, connections) = (&self.host.context, &self.host.connections);
         let has_heard = match route {
             Route::Local(copy, _) => tokio::select! {
-                has_heard = self.host.connections.note_boot(&copy.volume, number) => has_heard,
+                has_heard = connections.note_boot(copy, number, is_vhost_user) => has_heard,
                 () = copy.await_closed() => false,
             },
             Route::Remote(remote, _) => {
@@ -487,6 +489,7 @@ impl OwnerProxy {
                     request: PeerRequest::Boot {
                         session: self.session(remote.session_number),
                         cert_proof: self.cert_proof.clone(),
+                        is_vhost_user,
                     },
                 };
                 let Some(address) = self.address_of(owner) else {
@@ -496,7 +499,9 @@ impl OwnerProxy {
                 matches!(dialled, Ok((_, PeerResponse::Boot, _)))
             }
         };
-        is_new_boot.fetch_and(!has_heard, Ordering::SeqCst);
+        if has_heard {
+            self.group.note_announced();
+        }
         has_heard
     }
 
@@ -688,6 +693,28 @@ impl BlockDevice for OwnerProxy {
 impl Follower {
     pub(crate) fn new(proxy: OwnerProxy) -> Self {
         Self(Arc::new(proxy))
+    }
+
+    /// Makes one read, whose outcome does not matter. Unlike a request, this future may be dropped at any time.
+    pub(super) async fn read_apart(self, read: Request) {
+        let proxy = Arc::clone(&self.0);
+        let reading = async move {
+            if read.check(&*proxy).is_ok() {
+                proxy.execute(read).await.ok();
+            }
+        };
+        tokio::spawn(reading).await.ok();
+    }
+
+    /// Tells the owner of a hypervisor that has just connected over vhost-user, if that `is_new` or follows
+    /// another client's goodbye. This goes on until the owner has heard, or the result is dropped.
+    pub(super) fn announce_hypervisor(self, is_new: bool) -> Option<DropGuard> {
+        self.group.note_hypervisor(is_new).then(|| {
+            let connected = CancellationToken::new();
+            let announcing = async move { self.search(None).await.map(drop) };
+            tokio::spawn(connected.clone().run_until_cancelled_owned(announcing));
+            connected.drop_guard()
+        })
     }
 }
 

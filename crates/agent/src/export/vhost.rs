@@ -10,12 +10,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use tidewater_device::BlockDevice;
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Request};
 use tidewater_ownership::{
-    AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, NewcomerStage, Requester, WriteSession,
+    Attachment, AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, NewcomerStage, Requester,
+    WriteSession,
 };
 use tidewater_transport::check_open;
 use tidewater_vhost::{GuestState, Provenance, WriteSessionId};
@@ -24,6 +27,7 @@ use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::DropGuard;
 
 use super::connections::Ordered;
 use super::nbd::Exports;
@@ -41,6 +45,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A hypervisor that has connected and sends nothing for this long is reported. It is a judgement, which allows
 /// for QEMU to allocate a large guest's memory between the two.
 const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The read that stands for an arriving guest's cache. A read of the first 4 KiB would pass for a hypervisor's.
+const ARRIVAL_READ: Request = Request::Read {
+    offset: 4096,
+    length: 512,
+};
 
 /// One disk's listening sockets. Dropping it closes the listeners. The files stay, which tells the
 /// agent's next run that a guest may return.
@@ -53,6 +62,16 @@ impl Drop for Socket {
     fn drop(&mut self) {
         self.listening.iter().for_each(AbortHandle::abort);
     }
+}
+
+/// What has become of the hypervisor that had a socket before the present one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Predecessor {
+    None,
+    /// It has closed its connection, so the present one is another.
+    Left,
+    /// Its connection has broken, so the present one may be the same.
+    CutOff,
 }
 
 /// Keeps one socket open for each disk that the orders attach to this host.
@@ -92,6 +111,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             }
             states.insert(record.name.clone(), state);
         }
+        (host.context.guests.has_opened_sockets).store(true, Ordering::SeqCst);
         let is_retrying = states.values().any(Result::is_err);
         let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
         for (disk, state) in &before {
@@ -117,9 +137,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 /// Starts listening on `path`. It blocks.
 fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let name = disk.record().name.clone();
-    let mut returning = path
-        .exists()
-        .then(|| disk.host.count_guest(disk.record().id, &name));
+    let mut returning = path.exists().then(|| disk.count_hypervisor());
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {
         fs::DirBuilder::new()
@@ -136,14 +154,23 @@ fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let security = disk.host.context.security.clone();
     let serving_nbd = tokio::spawn(tidewater_nbd::serve(nbd_listener, security, exports));
     let listening = tokio::spawn(async move {
+        let mut predecessor = match returning {
+            Some(_) => Predecessor::CutOff,
+            None => Predecessor::None,
+        };
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
             let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
-            let serving = accepted.map(|socket| serve_hypervisor(socket, Arc::clone(&disk)));
+            let serving =
+                accepted.map(|socket| serve_hypervisor(socket, Arc::clone(&disk), predecessor));
             drop(returning.take());
-            if let Ok(serving) = serving
-                && let Err(error) = serving.await
-            {
+            let Ok(serving) = serving else { continue };
+            let ended = serving.await;
+            predecessor = match ended {
+                Ok(()) => Predecessor::Left,
+                Err(_) => Predecessor::CutOff,
+            };
+            if let Err(error) = ended {
                 tracing::warn!(disk = %disk.record().name, %error, "a hypervisor's connection ended");
             }
         }
@@ -175,19 +202,24 @@ async fn accept(listener: &UnixListener) -> UnixStream {
 fn serve_hypervisor(
     socket: UnixStream,
     disk: Arc<AttachedDisk>,
+    predecessor: Predecessor,
 ) -> impl Future<Output = io::Result<()>> {
     let name = disk.record().name.clone();
     let _span = tracing::info_span!("vhost", disk = %name).entered();
-    let attachment = disk.host.count_guest(disk.record().id, &name);
+    let counted = disk.count_hypervisor();
     let group = threads::group_of_guest(&disk.host, &disk.record());
     let served = threads::VHOST.run(group, async move || {
-        let _attachment = attachment;
+        let _counted = counted;
         let hypervisor = Hypervisor {
             guest: disk.host.context.guests.add(disk.record().id, &name),
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
             stated_size_bytes: watch::Sender::new(0),
+            may_be_new: (predecessor == Predecessor::CutOff).into(),
+            announcing: None.into(),
         };
+        // The guest's first request may come much later, when a migration of its own has begun.
+        hypervisor.announce(predecessor == Predecessor::Left);
         let socket = await_first_message(socket, &hypervisor.guest, FIRST_MESSAGE_TIMEOUT).await?;
         tidewater_vhost::serve(socket, &hypervisor).await
     });
@@ -234,6 +266,27 @@ impl AttachedDisk {
     fn record(&self) -> Arc<DiskRecord> {
         self.cached_record().record
     }
+
+    /// The attachment that a guest gets if it is bound now.
+    fn attachment(&self) -> Option<Attachment> {
+        let record = self.record();
+        record.attachments.on(self.host.context.name()).cloned()
+    }
+
+    fn proxy(&self, number: AttachmentNumber) -> OwnerProxy {
+        OwnerProxy::new(
+            &self.host,
+            self.cached_record(),
+            Requester::Attached(number),
+        )
+    }
+
+    /// Counts a hypervisor as present for as long as the result is kept.
+    fn count_hypervisor(&self) -> impl Send + use<> {
+        let DiskRecord { id, name, .. } = &*self.record();
+        let present = self.host.context.guests.add_hypervisor(*id);
+        (present, self.host.count_guest(*id, name))
+    }
 }
 
 /// The disk as one hypervisor's connection uses it.
@@ -243,6 +296,17 @@ struct Hypervisor {
     guest: GuestEntry,
     /// The size that the owner has stated. It exceeds the record's if this host has missed a resize.
     stated_size_bytes: watch::Sender<u64>,
+    /// Whether it is not known yet if the hypervisor has reconnected or is a new boot.
+    may_be_new: AtomicBool,
+    announcing: Mutex<Option<DropGuard>>,
+}
+
+impl Hypervisor {
+    /// Tells the owner of a new boot, if this hypervisor `is_new` or follows another client's goodbye.
+    fn announce(&self, is_new: bool) {
+        let proxy = (self.disk.attachment()).map(|it| Follower::new(self.disk.proxy(it.number)));
+        *self.announcing.lock() = proxy.and_then(|it| it.announce_hypervisor(is_new));
+    }
 }
 
 /// The attachment that a guest was bound to, as `current_write_session` encoded it.
@@ -285,13 +349,20 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// part of that session in the low 32 bits, and the attachment's number above them. The
     /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
     /// hypervisor reconnects, even if the disk has been attached to this host again.
-    async fn current_write_session(&self) -> WriteSessionId {
+    async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
+        // A hypervisor that reconnects brings a guest that is bound already, or has used its rings.
+        if self.may_be_new.swap(false, Ordering::SeqCst) && !has_arrived {
+            self.announce(true);
+        }
         let stated = OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
         (self.stated_size_bytes).send_modify(|known| *known = stated.size_bytes.max(*known));
         let WriteSession { since, disk } = stated.write_session;
-        let attachments = self.disk.record().attachments.clone();
-        let attachment = attachments.on(self.disk.host.context.name());
-        let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
+        let attachment = self.disk.attachment();
+        let number = (attachment.as_ref()).map_or(AttachmentNumber::NONE, |it| it.number);
+        if has_arrived && attachment.is_some_and(|it| it.stage == NewcomerStage::Unread) {
+            let reader = self.disk.proxy(number).relying_on(stated.write_session);
+            Follower::new(reader).read_apart(ARRIVAL_READ).await;
+        }
         [since.0, u64::from(number.0) << 32 | disk]
     }
 
@@ -304,8 +375,6 @@ impl tidewater_vhost::Disk for Hypervisor {
             disk: id[1] & u64::from(u32::MAX),
             attachment: own.0,
             ancestors: ancestors.into_iter().map(|number| number.0).collect(),
-            is_unread: (record.attachments.get(own))
-                .is_some_and(|it| it.stage == NewcomerStage::Unread),
             is_carried,
             needs_attachment: is_carried && !lineage.admits_founder(own, &record.attachments),
         }
@@ -319,8 +388,7 @@ impl tidewater_vhost::Disk for Hypervisor {
             disk,
         };
         let requester = Requester::Attached(attachment_in(id));
-        let proxy = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
-            .relying_on(write_session);
+        let proxy = self.disk.proxy(attachment_in(id)).relying_on(write_session);
         proxy.grow(*self.stated_size_bytes.borrow());
         let device =
             self.disk
@@ -341,6 +409,9 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn guest_changed(&self, state: GuestState) {
+        if matches!(state, GuestState::Running(Some(_))) {
+            self.may_be_new.store(false, Ordering::SeqCst);
+        }
         *self.guest.lock() = match state {
             GuestState::Stopped => GuestActivity::Unknown,
             GuestState::Running(id) => GuestActivity::Running(id.map(attachment_in)),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneId;
 use tidewater_ownership::{
-    ATTACHED_MAX, AttachmentNumber, Backup, BackupId, BackupState, CopyId, DiskId, DiskName,
-    DiskRecord, Epoch, Origin, Position, Requester, Role,
+    ATTACHED_MAX, Backup, BackupId, BackupState, CopyId, DiskId, DiskName, DiskRecord, Epoch,
+    Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tidewater_version::Version;
@@ -100,8 +100,8 @@ impl PeerAuthorizer {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
             return Err(PeerResponse::Forbidden(format!("{peer} is not a host")));
         }
-        if let PeerRequest::IsGuestRunning(attachment) = hello.request {
-            return Err(self.describe_guest(hello, peer, attachment).await?);
+        if let PeerRequest::IsGuestRunning(_) | PeerRequest::HasHypervisor = hello.request {
+            return Err(self.describe_guest(hello, peer).await?);
         }
         if version >= Version::REDIRECTS
             && let Some(redirect) = self.redirect(hello, peer).await
@@ -128,6 +128,7 @@ impl PeerAuthorizer {
             | PeerRequest::Boot {
                 ref session,
                 ref cert_proof,
+                ..
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -140,10 +141,13 @@ impl PeerAuthorizer {
                     .check_forwarder(&disk, peer, cert_proof.as_ref())
                     .await?;
                 self.check_attachment(&disk, &copy, session).await?;
-                if let (PeerRequest::Boot { .. }, Requester::Attached(number)) =
+                if let (&PeerRequest::Boot { is_vhost_user, .. }, Requester::Attached(number)) =
                     (&hello.request, session.requester)
                 {
-                    let noted = self.host.connections.note_boot(&copy.volume, number);
+                    let noted = self
+                        .host
+                        .connections
+                        .note_boot(&copy, number, is_vhost_user);
                     return Err(match timeout(COPY_TIMEOUT, noted).await {
                         Ok(true) => PeerResponse::Boot,
                         _ => {
@@ -237,7 +241,9 @@ impl PeerAuthorizer {
             PeerRequest::Mirror { from, epoch, .. } | PeerRequest::Lane { from, epoch, .. } => {
                 (from, epoch)
             }
-            PeerRequest::IsGuestRunning(_) => unreachable!("handled above"),
+            PeerRequest::IsGuestRunning(_) | PeerRequest::HasHypervisor => {
+                unreachable!("handled above")
+            }
         };
         let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
@@ -326,12 +332,12 @@ impl PeerAuthorizer {
         ))
     }
 
-    /// Tells a disk's owner whether the guest of an attachment to this host is running.
+    /// Tells a disk's owner whether the guest of an attachment to this host is running, or whether a
+    /// hypervisor is connected here.
     async fn describe_guest(
         &self,
         hello: &PeerHello,
         peer: Option<&Identity>,
-        attachment: AttachmentNumber,
     ) -> Result<PeerResponse, PeerResponse> {
         let disk = self.host.disk(hello.disk);
         let disk = disk.ok_or(PeerResponse::Refused("the disk is unknown".into()))?;
@@ -339,7 +345,12 @@ impl PeerAuthorizer {
         let record = self.record(&disk, may_ask).await?;
         let guests = &self.host.context.guests;
         may_ask(&record)
-            .then(|| PeerResponse::IsGuestRunning(guests.is_running(record.id, attachment)))
+            .then(|| match hello.request {
+                PeerRequest::IsGuestRunning(attachment) => {
+                    PeerResponse::IsGuestRunning(guests.is_running(record.id, attachment))
+                }
+                _ => PeerResponse::HasHypervisor(guests.may_have_hypervisor(record.id)),
+            })
             .ok_or(PeerResponse::Forbidden(
                 "only the disk's owner may ask that".into(),
             ))

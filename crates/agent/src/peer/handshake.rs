@@ -140,7 +140,13 @@ pub enum PeerRequest {
         session: Session,
         /// Proof of the guest's certificate.
         cert_proof: Option<ClientCertProof>,
+        /// Whether the guest uses vhost-user.
+        is_vhost_user: bool,
     },
+    /// An owner asks whether a hypervisor is connected to the disk's vhost-user socket on the accepting host. The
+    /// hello names the owner's own copy.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    HasHypervisor,
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -262,6 +268,9 @@ pub enum PeerResponse {
     /// The owner has heard of the new boot.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Boot,
+    /// Whether a hypervisor is connected, or may be about to reconnect.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    HasHypervisor(bool),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -379,6 +388,9 @@ async fn connect(
     }
     if matches!(hello.request, PeerRequest::Boot { .. }) && version < Version::BOOTS {
         return Ok((connection, PeerResponse::Boot, version));
+    }
+    if matches!(hello.request, PeerRequest::HasHypervisor) && version < Version::BOOTS {
+        return Ok((connection, PeerResponse::HasHypervisor(false), version));
     }
     match ask(&mut connection, &hello.for_version(version)).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),

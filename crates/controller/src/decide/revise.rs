@@ -7,6 +7,7 @@ use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
 use super::machines::fence_outdated_guest;
 use super::preparation::discard_prepared_copies;
+use super::second_boots::note_passage;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, Versioned};
@@ -30,6 +31,7 @@ pub(crate) fn revise(
 /// - A seed that was never used is a stale copy again.
 /// - A copy that was only prepared is discarded when its move ends.
 /// - A migrated guest whose memory may be out of date does not become the writer.
+/// - A VM that has passed through a host without writing can go on after that host is detached.
 /// - A disk of a VM that is being recovered is not attached before all are made.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
@@ -44,7 +46,9 @@ pub(crate) fn revise_within(
     if changes.iter().any(|it| matches!(it, Change::Attach(..))) {
         expect_whole_recovery(cluster, record)?;
     }
-    let mut changes = changes.to_vec();
+    let mut changes = Vec::from_iter(
+        (note_passage(cluster, record, changes).into_iter()).chain(changes.iter().cloned()),
+    );
     if changes.iter().any(|it| {
         matches!(
             it,

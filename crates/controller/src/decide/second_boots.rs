@@ -4,7 +4,7 @@
 //! that has migrated and is idle has read nothing, but its memory is just as outdated by such a write. Only the
 //! hosts' reports show that it has arrived: its source has gone, and it is connected.
 
-use tidewater_ownership::{Change, DiskRecord, HostName, NewcomerStage, NewcomerStep};
+use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, NewcomerStage, NewcomerStep};
 
 use super::revise::revise;
 use crate::cluster::Cluster;
@@ -41,6 +41,42 @@ fn arrival(cluster: &Cluster, record: &DiskRecord, vacant: &HostName) -> Option<
     (has_left && has_guest).then_some(Change::Newcomer {
         copy: record.owner.copy,
         attachment: newcomer.number,
+        step: NewcomerStep::MarkReading,
+    })
+}
+
+/// The change that must precede `changes`, if they detach a host through which the VM has passed without writing,
+/// while an older attachment may still write.
+///
+/// The VM's memory names that host's attachment until it runs again, and the lineage keeps the attachment only while
+/// every write is recorded. So the newest attachment counts as having read if its socket has a hypervisor, and no
+/// guest is left on an older one.
+pub(super) fn note_passage(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    changes: &[Change],
+) -> Option<Change> {
+    let is_detached = |it: &Attachment| changes.contains(&Change::Detach(it.host.clone()));
+    let (newest, older) = record.attachments.live().split_last()?;
+    let writer = older.first()?;
+    let has_guest = |it: &Attachment| {
+        cluster.host_status(&it.host).is_none_or(|status| {
+            let used = status.used_attachments.get(&record.name);
+            match it.host == newest.host {
+                true => used.is_some_and(|used| used.contains(&it.number)),
+                false => status.guests.contains_key(&record.name),
+            }
+        })
+    };
+    let has_passed = record.lineage.is_some()
+        && (cluster.host_status(&newest.host)?.hypervisors).contains(&record.id)
+        && (writer.stage == NewcomerStage::Writer && !is_detached(writer))
+        && (newest.stage == NewcomerStage::Unread && !is_detached(newest))
+        && (older.iter()).any(|it| it.stage == NewcomerStage::Reading && is_detached(it))
+        && (older.iter()).all(|it| is_detached(it) || !has_guest(it));
+    has_passed.then_some(Change::Newcomer {
+        copy: record.owner.copy,
+        attachment: newest.number,
         step: NewcomerStep::MarkReading,
     })
 }

@@ -55,6 +55,7 @@ pub(crate) struct HostStatus {
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
+    pub hypervisors: BTreeSet<DiskId>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived.
@@ -134,6 +135,7 @@ impl HostStatus {
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
+            hypervisors: report.hypervisors,
             foreign_disks: report.foreign_disks,
             used_attachments: report.used_attachments,
             vacant_since,

@@ -464,6 +464,7 @@ impl State {
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             mute_guests: Default::default(),
+            hypervisors: Default::default(),
             foreign_disks: Default::default(),
             used_attachments: Default::default(),
             orders_generation: None,

@@ -16,6 +16,8 @@ on_both_registries! {
     an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
     a_repeated_attach_does_not_believe_a_report_from_before_it,
     a_newcomer_whose_source_has_gone_counts_as_having_read,
+    a_vm_that_has_passed_through_a_host_can_go_on_after_that_is_detached,
+    a_repeated_attach_does_not_bar_a_guest_that_is_connected,
     a_restored_registry_gives_an_async_standby_time_to_report_its_fences,
 }
 
@@ -131,6 +133,59 @@ async fn a_newcomer_whose_source_has_gone_counts_as_having_read(cluster: Cluster
     });
     let marked = until(async || cluster.record("db").await.attachments.reading_newcomer());
     assert_eq!(marked.await, AttachmentNumber(2));
+}
+
+/// Makes `host` report a socket for the disk, and whether a guest is connected there.
+async fn set_guest(cluster: &Cluster, host: &str, is_connected: bool) {
+    let id = cluster.record("db").await.id;
+    cluster.agents[host].script(move |report| {
+        report.hypervisors = is_connected.then_some(id).into_iter().collect();
+        report.sockets.insert(name("db"), Ok("/db.sock".into()));
+        report.attachments.insert(name("db"), AttachmentNumber(2));
+        report.guests.extend(is_connected.then(|| (name("db"), 1)));
+    });
+}
+
+async fn detach(cluster: &Cluster, host: &str) {
+    let request = cluster.request(Method::DELETE, &format!("/v1/disks/db/attachments/{host}"));
+    assert_eq!(request.send().await.unwrap().status(), StatusCode::OK);
+}
+
+/// Whether a guest may come from the attachment `number` to the disk's newest.
+async fn may_come_from(cluster: &Cluster, number: u32) -> bool {
+    let record = cluster.record("db").await;
+    let newest = record.attachments.live().last().unwrap().number;
+    let ancestors = (record.lineage.unwrap()).ancestors(newest, &record.attachments);
+    ancestors.contains(&AttachmentNumber(number))
+}
+
+async fn a_vm_that_has_passed_through_a_host_can_go_on_after_that_is_detached(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    attach(&cluster, "ash", 1).await.abort();
+    attach(&cluster, "birch?mode=migrating", 2).await.abort();
+    for (host, is_connected) in [("ash", false), ("birch", true), ("beech", true)] {
+        set_guest(&cluster, host, is_connected).await;
+    }
+    until(async || cluster.record("db").await.attachments.reading_newcomer()).await;
+    attach(&cluster, "beech?mode=migrating", 3).await.abort();
+    set_guest(&cluster, "birch", false).await;
+    detach(&cluster, "birch").await;
+    assert!(may_come_from(&cluster, 2).await);
+}
+
+async fn a_repeated_attach_does_not_bar_a_guest_that_is_connected(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    attach(&cluster, "ash", 1).await.abort();
+    attach(&cluster, "birch?mode=migrating", 2).await.abort();
+    set_guest(&cluster, "birch", true).await;
+    detach(&cluster, "ash").await;
+    let attachments = cluster.record("db").await.attachments;
+    cluster.agents["ash"].script(move |report| report.copies[0].attachments = attachments.clone());
+    for is_connected in [true, true, false] {
+        set_guest(&cluster, "birch", is_connected).await;
+        attach(&cluster, "birch", 2).await.await.unwrap();
+        assert_eq!(may_come_from(&cluster, 1).await, is_connected);
+    }
 }
 
 async fn a_restored_registry_gives_an_async_standby_time_to_report_its_fences(

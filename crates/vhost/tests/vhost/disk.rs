@@ -21,7 +21,10 @@ pub(crate) struct State {
     /// The oldest attachment from which a guest may come. The present one is the second word of the session.
     pub first_attachment: u32,
     pub id: u64,
-    pub is_unread: bool,
+    /// How often the server has asked for the write session of a guest that has arrived.
+    pub arrivals: usize,
+    /// Whether such a request is never answered.
+    pub holds_arrivals: bool,
     pub has_no_lineage: bool,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
@@ -94,7 +97,11 @@ impl Disk for Ram {
         SIZE_BYTES as u64
     }
 
-    async fn current_write_session(&self) -> WriteSessionId {
+    async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
+        self.state.lock().arrivals += usize::from(has_arrived);
+        if has_arrived && self.state.lock().holds_arrivals {
+            std::future::pending::<()>().await;
+        }
         self.state.lock().write_session
     }
 
@@ -104,7 +111,6 @@ impl Disk for Ram {
             disk: state.id,
             attachment,
             ancestors: (state.first_attachment..attachment).collect(),
-            is_unread: state.is_unread,
             is_carried: !state.has_no_lineage,
             needs_attachment: state.first_attachment > 0,
         }

@@ -2,7 +2,9 @@
 //!
 //! These guests are NBD connections. `lab/guests` takes the same routes with real QEMU.
 
+use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -103,6 +105,38 @@ fn a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read() -> Re
             drop(source);
             await_guests(0)?;
             ensure_keeps_disk(cluster, &boot(&uri)?, &migrated)
+        })?;
+    }
+    Ok(())
+}
+
+/// Connects to the vhost-user socket on `host` as a hypervisor whose guest is stopped, and waits to be served.
+fn connect_stopped(cluster: &Cluster, host: &str) -> Result<UnixStream> {
+    const GET_FEATURES: [u32; 3] = [1, 1, 0];
+    let mut socket = UnixStream::connect(cluster.node(host).data_dir().join("vhost/db.sock"))?;
+    socket.write_all(GET_FEATURES.map(u32::to_ne_bytes).as_flattened())?;
+    socket.read_exact(&mut [0; 20])?;
+    Ok(socket)
+}
+
+#[test]
+fn a_second_boot_on_the_old_host_bars_a_vm_that_has_arrived_paused() -> Result<()> {
+    for (new_host, is_silent) in [("ash", false), ("birch", false), ("birch", true)] {
+        with_cluster(|cluster| {
+            let (uri, _) = first_guest(cluster, "cedar")?;
+            let source = connect_stopped(cluster, "cedar")?;
+            let arrived = attach(cluster, &format!("--host {new_host} --migrating"))?;
+            let _paused = connect_stopped(cluster, new_host)?;
+            is_silent.then(|| cluster.node(new_host).kill());
+            drop(source);
+            let _second_boot = connect_stopped(cluster, "cedar")?;
+            // NBD makes the two guests' requests, which are easier to send that way.
+            boot(&uri)?.write(0, &OLD)?;
+            if is_silent {
+                cluster.node(new_host).start()?;
+            }
+            let resumed = wait_for("the new host", TIMEOUT, || Connection::open(&arrived))?;
+            ensure_cannot_write(&resumed)
         })?;
     }
     Ok(())

@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{AttachOptions, Attachment, Disk};
 use tidewater_ownership::{
-    AttachMode, AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStage,
+    AttachMode, AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, Lineage,
+    NewcomerStage,
 };
 use utoipa_axum::routes;
 
@@ -38,9 +39,14 @@ async fn attach_disk(
     let is_guest_known = |cluster: &Cluster| {
         let live = cluster.record(&disk).map(|it| it.attachments.live());
         let mut own = live.into_iter().flatten().filter(|it| it.host == host);
-        mode != AttachMode::Force
-            || own.nth(1).is_none()
-            || cluster.has_reported_since(&host, asked_at)
+        let depends_on_guest = match mode {
+            AttachMode::Force => own.nth(1).is_some(),
+            AttachMode::Exclusive => {
+                (cluster.record(&disk)).is_ok_and(|it| is_repeated(cluster, it, &host))
+            }
+            AttachMode::Migrating => false,
+        };
+        !depends_on_guest || cluster.has_reported_since(&host, asked_at)
     };
     controller
         .wait_at_most(REPORT_TIMEOUT, is_guest_known)
@@ -54,7 +60,9 @@ async fn attach_disk(
             AttachMode::Force => fence_unused(cluster, record, &host),
             AttachMode::Exclusive | AttachMode::Migrating => Vec::new(),
         };
-        attach.push(Change::Attach(host.clone(), mode));
+        if mode != AttachMode::Exclusive || !is_repeated(cluster, record, &host) {
+            attach.push(Change::Attach(host.clone(), mode));
+        }
         let edit = decide::revise_within(cluster, edit, record, &attach, None)?;
         let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
         let after = attach.iter().try_fold(record.value.clone(), apply);
@@ -85,6 +93,14 @@ async fn attach_disk(
         .wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())
         .await;
     controller.read(ready).map(Json)
+}
+
+/// Whether a plain request to attach the disk to `host` would only bar the memory of earlier guests, although no guest
+/// can boot there, because a hypervisor has the socket. Its guest may have arrived paused, with just such memory.
+fn is_repeated(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    matches!(record.attachments.live(), [only] if only.host == *host)
+        && (record.lineage.as_ref()).is_some_and(Lineage::has_only_replaced)
+        && (cluster.host_status(host)).is_some_and(|it| it.hypervisors.contains(&record.id))
 }
 
 /// The changes that fence the attachments to `host` which have no guest, if another of them has one.

@@ -47,6 +47,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),
+        hypervisors: Default::default(),
         foreign_disks: Default::default(),
         used_attachments: Default::default(),
         orders_generation: None,
