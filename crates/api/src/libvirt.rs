@@ -25,6 +25,13 @@ pub const MARKED: &str = "marked for autostart";
 /// The same for a domain that is not.
 pub const UNMARKED: &str = "not marked for autostart";
 
+/// The progress of a [`Task::Migrate`] that waits for the registry to learn that the guest runs.
+pub const RUNNING: &str = "the guest runs";
+/// The same for a guest that an operator has paused.
+pub const SUSPENDED: &str = "the guest is paused";
+/// The output of a [`Task::Migrate`] that has resumed the guest at the destination.
+pub const RESUMED: &str = "resumed";
+
 /// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's
 /// switch. The service of an earlier version tells none of the three apart, and its output is empty.
 pub const PAST_THE_SWITCH: &str = "past the switch";
@@ -175,6 +182,11 @@ pub struct Orders {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub autostart: BTreeMap<String, bool>,
+    /// For VMs that are to migrate from this host, whether the registry has their guests as running. A migration
+    /// begins only once that is right, because such a guest arrives paused and must then be resumed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub running: BTreeMap<String, bool>,
 }
 
 /// What the service needs in order to keep one VM's definition current.
@@ -269,6 +281,9 @@ pub enum Task {
         vm: String,
         /// Whether to mark the domain for autostart.
         autostart: bool,
+        /// Whether the guest was made to arrive paused, and so is resumed whatever libvirt gives as the reason.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        resume: bool,
     },
     /// Takes the place and the id of a [`Task::Adopt`] that is to stop. It fails once nothing is being copied
     /// or switched, with an error that names the disks that have been switched over.

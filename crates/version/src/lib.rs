@@ -85,6 +85,9 @@ impl Version {
     /// The first version in which a guest on vhost-user takes its attachment's number along when it migrates.
     pub const LINEAGES: Self = Self(9);
 
+    /// The first version in which a migration's destination is resumed only once its source has ended.
+    pub const HELD_ARRIVALS: Self = Self(9);
+
     /// The first version whose forwarding agents answer for the life of a guest on a plain export.
     pub const RELAYS: Self = Self(9);
 

@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
 use tidewater_ownership::{AttachmentNumber, DiskRecord, HostName};
+use tidewater_version::Version;
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -37,6 +38,12 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         if entry.host == *host && entry.migration.is_some() && !is_owed {
             orders.autostart.insert(vm.clone(), entry.autostart);
         }
+        if let Some(migration) = &entry.migration
+            && entry.host == *host
+            && cluster.catalog.cluster_version() >= Version::HELD_ARRIVALS
+        {
+            orders.running.insert(vm.clone(), migration.is_held);
+        }
         if entry.host == *host && !entry.is_in_transit() {
             let resident = Resident {
                 definition: entry.definition.clone(),
@@ -67,8 +74,12 @@ fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option
     if let Some(settling) =
         (entry.settling).filter(|_| entry.host == *host && entry.restart.is_none())
     {
-        let (vm, autostart) = (vm.to_owned(), settling.autostart);
-        return Some((settling.task, Task::Settle { vm, autostart }));
+        let settle = Task::Settle {
+            vm: vm.to_owned(),
+            autostart: settling.autostart,
+            resume: settling.resume,
+        };
+        return Some((settling.task, settle));
     } else if entry.host == *host {
         let restart = Task::Restart {
             vm: vm.to_owned(),

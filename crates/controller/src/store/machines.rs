@@ -80,6 +80,9 @@ pub(crate) struct Settling {
     pub task: TaskId,
     /// Whether the mark is still owed.
     pub autostart: bool,
+    /// Whether the guest was made to arrive paused, and may have yet to be resumed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resume: bool,
 }
 
 /// A disk as it was when a running guest began to use it.
@@ -132,6 +135,10 @@ pub(crate) struct Migration {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub agent: Option<u64>,
+    /// Whether the guest was running, is made to arrive paused, and is not known to have been resumed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_held: bool,
 }
 
 /// The steps of a migration. It begins with one of the first two, and then takes the last two.

@@ -2,6 +2,9 @@
 //!
 //! The source's libvirt drives the migration itself (`--p2p`), so it goes on if this service dies. Nothing here
 //! concludes where the machine runs. The controller does that, from the reports of both hosts.
+//!
+//! A source that does not hear of the migration's success resumes its guest. So a guest that runs is made to arrive
+//! paused, and is resumed only once its source has ended.
 
 use std::io;
 use std::path::Path;
@@ -9,14 +12,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{
-    AT_THE_SWITCH, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, Task, UNMARKED,
+    AT_THE_SWITCH, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED,
+    Task, UNMARKED,
 };
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
-use crate::virsh::{Outcome, Virsh, field};
+use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
 
 /// How often libvirt is asked whether a domain is still busy.
@@ -39,6 +43,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
 const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
+const DOMAIN_HAS_GONE: &str = "libvirt no longer has the domain";
 
 /// Migrates `vm` to the host `to`, whose address is `address`.
 pub(super) async fn migrate(
@@ -59,15 +64,17 @@ pub(super) async fn migrate(
     // An earlier run of the service may have begun this migration.
     run.unless_cancelled(await_idle(virsh, vm)).await?;
     run.unless_cancelled(await_stored_mark(run, vm)).await?;
-    let state = virsh
-        .state(vm)
-        .await?
-        .ok_or("libvirt no longer has the domain")?;
+    let stored = run
+        .cancelled
+        .run_until_cancelled(await_stored_state(run, vm));
+    let is_held = stored.await.ok_or("it was called off")??;
+    let Listed { state, uuid, .. } = (virsh.list().await?.remove(vm)).ok_or(DOMAIN_HAS_GONE)?;
     let xml = DomainXml::parse(&virsh.definition(vm).await?, &config.host.vhost_dir)?;
 
     let peer = (config.peer_uri.replace("{address}", address)).replace("{host}", to.as_str());
     run.unless_cancelled(expect_answer(&config.virsh, &peer, to))
         .await?;
+    let destination = Virsh::new(config.virsh.clone(), peer.clone()).about(vm, Some(&uuid));
     let peer = Tunnel::of(vm).uri(&peer);
     let data_uri = format!("tcp://{address}");
     let mib_per_second = bytes_per_second.map(|rate| (rate >> 20).max(1).to_string());
@@ -80,12 +87,48 @@ pub(super) async fn migrate(
         args.push("--offline");
     } else {
         args.extend(["--live", "--auto-converge", "--migrateuri", &data_uri]);
+        args.extend(is_held.then_some("--suspend"));
         args.extend(mib_per_second.iter().flat_map(|rate| ["--bandwidth", rate]));
         args.extend(config.migrate_options.iter().map(String::as_str));
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    supervise(run, vm, &args, limit).await
+    let output = supervise(run, vm, &args, limit).await?;
+    if !is_held {
+        return Ok(output);
+    }
+    match destination.on(vm, "resume", &[]).await {
+        Ok(_) => Ok(RESUMED.to_owned()),
+        Err(error) => {
+            tracing::warn!(
+                vm,
+                error,
+                "cannot resume a guest that has migrated, so its new host will"
+            );
+            Ok(output)
+        }
+    }
+}
+
+/// Waits until the registry knows whether the guest of `vm` runs. Returns whether it is to arrive paused, which it
+/// may only if the registry will have it resumed should this service die.
+async fn await_stored_state(run: &Run, vm: &str) -> Outcome<bool> {
+    loop {
+        let is_running = match run.virsh.state(vm).await?.ok_or(DOMAIN_HAS_GONE)? {
+            DomainState::ShutOff => return Ok(false),
+            DomainState::Running => true,
+            // The reason says nothing, because libvirt gives a restored guest that of a migration.
+            DomainState::Paused => false,
+        };
+        let stored = run.service.orders.borrow().running.get(vm).copied();
+        if stored.is_none_or(|stored| stored == is_running) {
+            run.show_progress(String::new());
+            return Ok(stored == Some(true));
+        }
+        run.show_progress(if is_running { RUNNING } else { SUSPENDED }.to_owned());
+        run.service.survey_due.notify_one();
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Waits until the registry knows whether `vm` is marked for autostart. That may have changed since the last survey.
@@ -310,10 +353,11 @@ pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome
 
 /// Like [`receive`], once the other host has been detached. libvirt leaves a guest paused if it cannot tell
 /// whether that runs elsewhere, and now it is known not to. A guest that an operator has paused stays so.
-pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
+/// One that `is_held` was made to arrive paused, which libvirt shows as an operator's pause.
+pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool, is_held: bool) -> Outcome<()> {
     receive(virsh, vm, autostart).await?;
     if virsh.state(vm).await? == Some(DomainState::Paused)
-        && (virsh.on(vm, "domstate", &["--reason"]).await?).contains("(migrating)")
+        && (is_held || (virsh.on(vm, "domstate", &["--reason"]).await?).contains("(migrating)"))
     {
         virsh.on(vm, "resume", &[]).await?;
     }

@@ -143,9 +143,11 @@ impl Run {
             Task::Receive { vm, autostart } => {
                 (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
             }
-            Task::Settle { vm, autostart } => {
-                (self.unless_cancelled(migration::settle(virsh, vm, *autostart))).await
-            }
+            Task::Settle {
+                vm,
+                autostart,
+                resume,
+            } => (self.unless_cancelled(migration::settle(virsh, vm, *autostart, *resume))).await,
             Task::Restart {
                 vm,
                 start,

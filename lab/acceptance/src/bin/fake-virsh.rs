@@ -11,7 +11,7 @@
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
 //! | `ended` | why the domain's latest hypervisor has ended |
-//! | `suspended` | an operator has paused the guest |
+//! | `suspended` | an operator has paused the guest, or it has arrived paused |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
@@ -80,7 +80,10 @@ fn run(args: &[String]) -> Result<()> {
     match command.as_str() {
         "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
         "domstate" if domain.has("stopped") => println!("paused (migrating)"),
-        "resume" => domain.remove("stopped"),
+        "resume" => {
+            domain.remove("stopped");
+            domain.remove("suspended");
+        }
         "domstate" if !domain.has("live") => {
             let reason = domain.get("ended");
             println!("shut off ({})", reason.as_deref().unwrap_or("unknown"));
@@ -119,7 +122,13 @@ fn run(args: &[String]) -> Result<()> {
             let stored = has("--persistent")
                 .then(|| domain.get("stored"))
                 .transpose()?;
-            let define = || stored.iter().try_for_each(|xml| copy.put("stored", xml));
+            let is_paused = domain.has("live") && (has("--suspend") || domain.has("suspended"));
+            let define = || {
+                if is_paused {
+                    copy.put("suspended", "")?;
+                }
+                stored.iter().try_for_each(|xml| copy.put("stored", xml))
+            };
             match has("--offline") {
                 true => define()?,
                 false => migrate_live(&domain, &copy, define)?,
@@ -293,6 +302,7 @@ impl Domain {
             self.log(&format!("shutting down, reason={reason}"))?;
             self.put("ended", reason)?;
             self.remove("live");
+            self.remove("suspended");
         }
         Ok(())
     }

@@ -6,6 +6,64 @@ use tidewater_hypervisors::{HOSTS, Site};
 
 use crate::tools::*;
 
+/// Begins a plain `virsh migrate` from ash to birch. Unlike `vm move`, that lets the new guest run before the
+/// source has heard of the success.
+fn migrate_by_hand(site: &Site) -> Result<()> {
+    await_definition(site, "web")?;
+    let migrate = "systemd-run virsh migrate --live --p2p --persistent --undefinesource web \
+                   qemu+ssh://birch/system";
+    site.host("ash").shell(migrate).map(drop)
+}
+
+/// The last reply of a migration that Tidewater has ordered is lost. The guest must not have run on birch when it
+/// resumes on ash, and no guest may get an error.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_vm_that_is_moved_does_not_run_on_both_hosts() -> Result<()> {
+    lose_the_last_reply(|site| operate(site, "vm move web --to birch").map(drop))
+}
+
+/// The same after a plain `virsh migrate`.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_vm_that_is_migrated_by_hand_does_not_run_on_both_hosts() -> Result<()> {
+    lose_the_last_reply(migrate_by_hand)
+}
+
+fn lose_the_last_reply(begin: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let web = site.start_vm("web", "ash", &["web"])?;
+        limit_links(site, 30)?;
+        begin(site)?;
+        await_migrating(site, "ash")?;
+        // The pauses only aim the loss of the reply.
+        birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
+        limit_links(site, 100_000)?;
+        ensure!(within(20, || state(ash, "web").starts_with("paused")));
+        pause(1);
+        let ssh =
+            ash.shell("pgrep --parent $(systemctl show --value -p MainPID libvirtd) -x ssh")?;
+        ash.shell(&format!("kill -STOP {ssh}"))?;
+        birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
+        let has_run = || state(birch, "web").starts_with("running");
+        ensure!(within(15, || has_run() || state(birch, "web") == "paused (user)"));
+        let has_run = has_run();
+        ash.shell(&format!("kill -KILL {ssh}"))?;
+        ensure!(within(30, || state(ash, "web").starts_with("running")));
+        let has_errors = || console(site, "web").contains("I/O error");
+        ensure!(
+            !has_run,
+            "DEFECT: the guest resumed on ash after it had run on birch. One of the two got I/O errors: {}",
+            within(10, has_errors)
+        );
+
+        ensure!(within(90, || state(ash, "web") == "absent"));
+        ensure!(writes_within(site, "web", "vda", 30) && !has_errors());
+        web.wait_for_boot(1)
+    })
+}
+
 /// The only fault is that the source, which also owns the disk, is cut off in the migration's last step. The
 /// verdict gives the disk to the new guest, which can reach nothing. libvirt resumes the old guest after
 /// 30 s, and its agent has not heard of the verdict, so that guest goes on syncing files. When the network
@@ -17,7 +75,7 @@ fn a_source_that_is_cut_off_in_the_last_step_loses_no_synced_file() -> Result<()
         let (ash, birch) = (site.host("ash"), site.host("birch"));
         site.start_vm("web", "ash", &["web"])?;
         limit_links(site, 30)?;
-        operate(site, "vm move web --to birch")?;
+        migrate_by_hand(site)?;
         await_migrating(site, "ash")?;
         // The pause of libvirtd only aims the cut.
         birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
@@ -110,7 +168,7 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
 
         // The only fault is that the ssh connection dies with the last reply in it. The pauses aim it.
         limit_links(site, 30)?;
-        operate(site, "vm move web --to birch")?;
+        migrate_by_hand(site)?;
         await_migrating(site, "ash")?;
         birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
         limit_links(site, 100_000)?;
@@ -162,14 +220,12 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
 #[ignore = "scripts/defects runs it"]
 fn a_resumed_source_that_is_destroyed_is_not_taken_for_a_success() -> Result<()> {
     Site::run(|site| {
-        let migrate = "systemd-run virsh migrate --live --p2p --persistent --undefinesource web \
-                       qemu+ssh://birch/system";
         let controllers = |verb: &str| {
             let command = format!("systemctl {verb} tidewater-controller");
             (HOSTS.iter()).try_for_each(|host| site.host(host).shell(&command).map(drop))
         };
         let begin = || {
-            site.host("ash").shell(migrate)?;
+            migrate_by_hand(site)?;
             await_migrating(site, "ash")?;
             controllers("stop")
         };
@@ -177,12 +233,12 @@ fn a_resumed_source_that_is_destroyed_is_not_taken_for_a_success() -> Result<()>
     })
 }
 
-/// The controllers run, and have ordered the migration, but the operator undefines the domain too.
+/// The controllers run, but the operator undefines the domain too.
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_resumed_source_that_is_undefined_is_not_taken_for_a_success() -> Result<()> {
     Site::run(|site| {
-        let begin = || operate(site, "vm move web --to birch").map(drop);
+        let begin = || migrate_by_hand(site);
         end_a_resumed_source(site, begin, "virsh destroy web; virsh undefine web", || {
             Ok(())
         })
@@ -199,7 +255,7 @@ fn a_source_that_resumed_unwatched_is_not_taken_for_a_success() -> Result<()> {
             site.host("ash").shell(&command).map(drop)
         };
         let begin = || {
-            operate(site, "vm move web --to birch")?;
+            migrate_by_hand(site)?;
             await_migrating(site, "ash")?;
             service("stop")
         };

@@ -135,6 +135,7 @@ fn announced(known: Option<Migration>, host: &HostName, records: &Records) -> Mi
         Some(ordered) if ordered.stage == Stage::Sending => ordered,
         Some(other) => Migration {
             evacuation: other.evacuation,
+            is_held: other.is_held,
             ..new_migration(host, Stage::Watching)
         },
         None => new_migration(host, Stage::Watching),

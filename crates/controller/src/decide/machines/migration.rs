@@ -4,8 +4,11 @@
 //! falls silent. The stage is in the registry, so any leader can take the next step.
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::libvirt::{MARKED, MIGRATED, PAST_THE_SWITCH, UNMARKED};
+use tidewater_api::libvirt::{
+    DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
+};
 use tidewater_ownership::{HostName, NewcomerStage};
+use tidewater_version::Version;
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
 use super::{detach, saved_memory, store};
@@ -33,6 +36,7 @@ pub(super) fn new_migration(to: &HostName, stage: Stage) -> Migration {
         result: None,
         started_at: Timestamp::now(),
         agent: None,
+        is_held: false,
     }
 }
 
@@ -52,6 +56,8 @@ pub(crate) fn start_migration(
     let migration = Migration {
         evacuation: Some(evacuation.id.clone()),
         bytes_per_second: *bytes_per_second,
+        is_held: cluster.domain_state(from, vm) == Some(DomainState::Running)
+            && cluster.catalog.cluster_version() >= Version::HELD_ARRIVALS,
         ..new_migration(to, Stage::Sending)
     };
     let migrating = VmEntry {
@@ -93,11 +99,14 @@ pub(super) fn advance(
             next.result = Some(Err(format!("the agent on {} has restarted", migration.to)));
         }
         Stage::Sending if result(source).is_none() => {
-            return correct_mark(cluster, vm, entry, migration);
+            return correct_entry(cluster, vm, entry, migration);
         }
         Stage::Sending => {
             next.stage = Stage::Receiving;
             next.result = Some(result(source)?);
+            let said =
+                (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(Stage::Sending)));
+            next.is_held &= !matches!(said, Some(Ok(said)) if said == RESUMED);
         }
         Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
         Stage::Receiving => next.stage = result(&migration.to).map(|_| Stage::Confirming)?,
@@ -110,24 +119,21 @@ pub(super) fn advance(
     Some(store(cluster, vm, &advanced))
 }
 
-/// The update that corrects the machine's mark for autostart, if the source waits for that before it sends the domain.
-fn correct_mark(
+/// The update that corrects the machine's mark for autostart, or whether its guest runs, if the source waits for
+/// that before it sends the domain.
+fn correct_entry(
     cluster: &Cluster,
     vm: &str,
     entry: &VmEntry,
     migration: &Migration,
 ) -> Option<RegistryUpdate> {
-    let autostart =
-        match (cluster.libvirt(&entry.host)?).progress(migration.task(Stage::Sending))? {
-            MARKED => true,
-            UNMARKED => false,
-            _ => return None,
-        };
-    let corrected = VmEntry {
-        autostart,
-        ..entry.clone()
-    };
-    (autostart != entry.autostart).then(|| store(cluster, vm, &corrected))
+    let mut corrected = entry.clone();
+    match (cluster.libvirt(&entry.host)?).progress(migration.task(Stage::Sending))? {
+        said @ (MARKED | UNMARKED) => corrected.autostart = said == MARKED,
+        said @ (RUNNING | SUSPENDED) => corrected.migration.as_mut()?.is_held = said == RUNNING,
+        _ => return None,
+    }
+    (corrected != *entry).then(|| store(cluster, vm, &corrected))
 }
 
 fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
@@ -244,10 +250,12 @@ fn conclude(
         migration: None,
         ..entry.clone()
     };
-    let settling = |autostart| Settling {
+    let settling = |autostart, resume| Settling {
         task: random_id(),
         autostart,
+        resume,
     };
+    let was_held = entry.settling.is_some_and(|it| it.resume);
     let (loser, may_linger) = match verdict {
         Verdict::Arrived => {
             ended.host = to.clone();
@@ -261,7 +269,9 @@ fn conclude(
             let is_owed = entry.autostart
                 && migration.evacuation.is_some()
                 && stage_result(cluster, to, migration, Stage::Receiving) != Some(Ok(()));
-            ended.settling = is_owed.then(|| settling(true));
+            let is_held = (migration.is_held || was_held)
+                && matches!(evidence.destination, Seen::Paused | Seen::Unknown);
+            ended.settling = (is_owed || is_held).then(|| settling(is_owed, is_held));
             ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
             (
                 from,
@@ -271,7 +281,8 @@ fn conclude(
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));
             if matches!(evidence.source, Seen::Paused | Seen::Unknown) {
-                ended.settling = Some(settling(entry.settling.is_some_and(|it| it.autostart)));
+                let is_owed = entry.settling.is_some_and(|it| it.autostart);
+                ended.settling = Some(settling(is_owed, was_held));
             }
             // The only guest that runs is given up, so the machine boots anew.
             ended.restart = evidence.is_arrival_outdated().then(random_id);

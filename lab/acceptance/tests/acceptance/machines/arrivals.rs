@@ -257,3 +257,47 @@ fn a_boot_at_the_destination_is_not_taken_for_the_migration() -> Result<()> {
         libvirt.await_only_on("web", "birch", "running")
     })
 }
+
+#[test]
+fn a_guest_does_not_run_at_its_destination_while_its_source_may_resume() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let old = resume_a_silent_source(cluster, libvirt)?;
+        wait_until("the migration to fail", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "outgoing"))
+        })?;
+        ensure!(libvirt.has("web", "birch", "suspended"), "it runs twice");
+        drop(old);
+        libvirt.set("ash", "lose-reply", false)?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}
+
+#[test]
+fn a_guest_that_its_source_has_not_resumed_is_resumed_by_its_new_host() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        libvirt.kill_service("ash");
+        libvirt.set("ash", "stall", false)?;
+        wait_until("the migration to end", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "outgoing"))
+        })?;
+        ensure!(libvirt.has("web", "birch", "suspended"));
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.await_only_on("web", "birch", "running")?;
+        libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn a_guest_that_was_paused_just_before_its_move_stays_paused() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "web/suspended", true)?;
+        cluster.operate("vm move web --to birch --wait")?;
+        cluster.operate("vm move web --to cedar --wait")?;
+        libvirt.await_only_on("web", "cedar", "paused")
+    })
+}
