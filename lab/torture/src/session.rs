@@ -240,7 +240,8 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         let record = self.take_record();
-        if !record.requests.is_empty() {
+        // The end of an attachment's connection matters even if it had no request.
+        if !record.requests.is_empty() || matches!(record.export, Export::Attached(_)) {
             self.harness
                 .record(&self.subject.name, |history| history.add_connection(record));
         }

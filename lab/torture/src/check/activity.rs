@@ -1,7 +1,10 @@
 //! The requests of one attachment's guests that decide who is fenced.
 
 use super::ledger::EPERM;
-use crate::history::{Action, Answer, Connection, HEADER_SECTORS, NEVER, Span, Time};
+use crate::history::{Action, Answer, Connection, HEADER_SECTORS, NEVER, SECOND, Span, Time};
+
+/// A host that has had no guest for this long is taken to have been left, however its last connection ended.
+const VACANCY: Time = 15 * SECOND;
 
 /// What was sent through one attachment, on all of its connections.
 pub(super) struct Activity {
@@ -13,6 +16,12 @@ pub(super) struct Activity {
     pub(super) refused_writes: Vec<Span>,
     /// From when a read beyond the disk's first 4 KiB was first sent, until one first succeeded.
     pub(super) first_full_read: Span,
+    /// When its first connection began.
+    pub(super) first_connection: Time,
+    /// For each connection, the time in which the agent certainly had it: from its first answer to its last request.
+    connected: Vec<Span>,
+    /// When each connection was closed that the agent had not dropped.
+    goodbyes: Vec<Time>,
 }
 
 impl Default for Activity {
@@ -25,12 +34,27 @@ impl Default for Activity {
                 start: NEVER,
                 end: NEVER,
             },
+            first_connection: NEVER,
+            connected: Vec::new(),
+            goodbyes: Vec::new(),
         }
     }
 }
 
 impl Activity {
     pub(super) fn add(&mut self, connection: &Connection) {
+        self.first_connection = self.first_connection.min(connection.span.start);
+        let requests = || connection.requests.iter();
+        let served = || requests().filter(|it| it.answer == Answer::Done);
+        let first_answer = served().map(|it| it.span.end).min();
+        let last_request = served().map(|it| it.span.start).max();
+        if let Some((start, end)) = first_answer.zip(last_request) {
+            let end = end.max(start);
+            self.connected.push(Span { start, end });
+        }
+        if requests().all(|it| it.answer != Answer::Dropped) {
+            self.goodbyes.push(connection.span.end);
+        }
         for request in &connection.requests {
             let span = request.span;
             match (&request.action, request.answer) {
@@ -53,6 +77,35 @@ impl Activity {
                 (Action::Read { .. } | Action::Flush, _) => {}
             }
         }
+    }
+
+    /// The times since `made` in which the attachment may have had no connection.
+    fn gaps(&self, made: Time) -> Vec<Span> {
+        let mut connected = self.connected.clone();
+        connected.sort_by_key(|span| span.start);
+        let mut gaps = Vec::new();
+        let mut start = made;
+        for span in connected {
+            if span.start > start {
+                let end = span.start;
+                gaps.push(Span { start, end });
+            }
+            start = start.max(span.end);
+        }
+        gaps.push(Span { start, end: NEVER });
+        gaps
+    }
+
+    /// The first moment after which the next guest of this attachment, which exists since `made`, may count as a new boot at
+    /// `since` or later. That takes a goodbye or a long vacancy. A guest that merely reconnects is none.
+    pub(super) fn earliest_departure(&self, made: Time, since: Time) -> Time {
+        let departures = self.gaps(made).into_iter().filter_map(|gap| {
+            let goodbyes = self.goodbyes.iter().copied();
+            let left = (goodbyes.filter(|goodbye| *goodbye >= gap.start))
+                .fold(gap.start + VACANCY, Time::min);
+            (left.max(since) <= gap.end).then_some(left)
+        });
+        departures.min().unwrap_or(NEVER)
     }
 
     /// The first moment after `time` at which a write, whatever its answer, may have been on its way.

@@ -388,24 +388,32 @@ impl<'a> Attachments<'a> {
         takeovers.min().unwrap_or(NEVER)
     }
 
-    /// The first moment at which another guest may have written since `newcomer` first read beyond
-    /// the disk's first 4 KiB. An acknowledged write of its own proves that this never happened.
+    /// The first moment at which another guest may have written since `newcomer` first read beyond the disk's
+    /// first 4 KiB, or counted as having done so. An acknowledged write of its own proves that this never happened.
     fn earliest_second_boot(&self, newcomer: &Attachment) -> Time {
-        let read = newcomer.activity.first_full_read.start;
         if !newcomer.activity.acknowledged_writes.is_empty() {
             return NEVER;
         }
-        let others = self.all.iter().filter(|other| {
-            !std::ptr::eq(*other, newcomer)
-                && !newcomer.is_older_than(other)
-                && other.fence.is_none_or(|fence| fence.since > read)
+        let rivals = |at: Time| {
+            self.all.iter().filter(move |other| {
+                !std::ptr::eq(*other, newcomer)
+                    && !newcomer.is_older_than(other)
+                    && other.fence.is_none_or(|fence| fence.since > at)
+            })
+        };
+        let first_write = |sent_after: Time, read: Time| {
+            let writes = rivals(read).flat_map(|other| &other.activity.writes);
+            let later = writes.filter(|write| write.start > sent_after && write.end >= read);
+            later.map(|write| write.start.max(read)).min()
+        };
+        // A VM that has migrated brings a cache along. So once it is connected and its source has left, it counts as having read.
+        let connected = newcomer.activity.first_connection;
+        let after_departures = rivals(connected).filter_map(|other| {
+            let left = (other.activity).earliest_departure(other.made_after, connected);
+            first_write(left, left.max(connected))
         });
-        let writes = others.flat_map(|other| &other.activity.writes);
-        let later = writes.filter(|write| write.end >= read);
-        later
-            .map(|write| write.start.max(read))
-            .min()
-            .unwrap_or(NEVER)
+        let after_read = first_write(0, newcomer.activity.first_full_read.start);
+        after_departures.chain(after_read).min().unwrap_or(NEVER)
     }
 
     /// The disk stays attached until any host is detached, unless another's attachment is live.

@@ -11,7 +11,9 @@ use crate::{
         Counts,
         ledger::{EIO, EPERM},
     },
-    history::{Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Order, Outcome, Span},
+    history::{
+        Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Order, Outcome, SECOND, Span,
+    },
 };
 
 impl Scenario {
@@ -199,6 +201,35 @@ fn a_newcomer_may_be_fenced_only_if_the_other_guest_wrote_after_it_had_read_past
     assert_eq!(refuse_newcomer(HEADER_SECTORS + 1, true), []);
     assert_eq!(refuse_newcomer(HEADER_SECTORS, true), [WronglyFenced]);
     assert_eq!(refuse_newcomer(HEADER_SECTORS + 1, false), [WronglyFenced]);
+}
+
+#[test]
+fn a_newcomer_that_has_not_read_may_be_refused_only_after_a_new_boot_on_the_old_host() {
+    let refuse_newcomer = |last_answer, seconds_away: u64, is_overlapping, has_written| {
+        breaches(|scenario| {
+            let first = scenario.attach("ash", Exclusive, 1);
+            scenario.write(first, 100, Stamp(1));
+            let newcomer = scenario.attach("birch", Migrating, 2);
+            scenario.read_zeroes(newcomer, HEADER_SECTORS);
+            let second = scenario.open("ash", Export::Attached(0));
+            if is_overlapping {
+                scenario.flush(second);
+            }
+            scenario.write(first, 100, Stamp(2)).answer = last_answer;
+            scenario.now += seconds_away * SECOND;
+            scenario.flush(second);
+            if has_written {
+                scenario.write(second, 100, Stamp(3));
+            }
+            scenario.write(newcomer, 101, Stamp(4)).answer = Answer::Error(EPERM);
+        })
+    };
+    let (goodbye, broken) = (Answer::Done, Answer::Dropped);
+    assert_eq!(refuse_newcomer(goodbye, 0, false, true), []);
+    assert_eq!(refuse_newcomer(broken, 16, false, true), []);
+    assert_eq!(refuse_newcomer(broken, 14, false, true), [WronglyFenced]);
+    assert_eq!(refuse_newcomer(goodbye, 16, true, true), [WronglyFenced]);
+    assert_eq!(refuse_newcomer(goodbye, 16, false, false), [WronglyFenced]);
 }
 
 #[test]
