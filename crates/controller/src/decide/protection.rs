@@ -159,17 +159,30 @@ pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Op
         ));
     }
     let vm = record.vm.as_ref()?;
-    let is_stuck = active_replacement(record).is_some()
-        && assess::is_unit_apart(cluster, record)
+    let is_waiting = active_replacement(record).is_some()
         && assess::is_seeded(cluster, record, new)
         && assess::unit(cluster, record).all(|member| member.foreground_move().is_none())
         && !assess::may_replace_standby(cluster, record, new);
-    is_stuck.then(|| {
-        format!(
+    if !is_waiting {
+        None
+    } else if assess::is_unit_apart(cluster, record) {
+        Some(format!(
             "its new standby on {host} gets no common point while the disks of {vm} are on several \
              hosts. Run `tidewater vm move {vm}`"
-        )
-    })
+        ))
+    } else {
+        let is_alone = assess::standbys_on(cluster, record, host).is_none();
+        let sync = match record.standby.as_ref()?.mode {
+            Mode::Sync => " --sync",
+            Mode::Async => "",
+        };
+        is_alone.then(|| {
+            format!(
+                "its new standby on {host} gets no common point while other standbys of {vm} are \
+                 elsewhere. Run `tidewater vm protect {vm} --to {host}{sync}`"
+            )
+        })
+    }
 }
 
 /// The changes that seed the record's replacement anew, if it was found to differ. The old one is kept.

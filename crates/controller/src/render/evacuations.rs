@@ -190,13 +190,30 @@ pub(crate) fn unplaced(
     disks.chain(homeless).collect()
 }
 
-/// The disks that an evacuation would accept, but could not move until their owners serve again.
+/// The disks and standbys that an evacuation would accept, but could not move until their owners serve
+/// again, or until their VMs are on one host.
 pub(crate) fn stranded(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Blocked> {
-    let disks = assess::remaining_work(cluster, entry).disks.into_values();
-    let stranded = disks.filter_map(|record| {
+    let remaining = assess::remaining_work(cluster, entry);
+    let needs_reunion = |record: &Versioned<DiskRecord>| {
+        let (vm, standby) = (record.vm.as_ref()?, &record.standby.as_ref()?.location);
+        let stays = |member: &Versioned<DiskRecord>| {
+            !remaining.disks.contains_key(&member.id) && member.foreground_move().is_none()
+        };
+        let is_stuck = assess::is_unit_apart(cluster, record)
+            && assess::unit(cluster, record).all(stays)
+            && !assess::lacks_common_point(cluster, record, standby);
+        is_stuck.then(|| {
+            format!(
+                "a new standby gets no common point while the disks of {vm} are on several hosts. \
+                 Run `tidewater vm move {vm}`"
+            )
+        })
+    };
+    let stranded = remaining.records().filter_map(|record| {
+        let problem = assess::source_problem(cluster, record).map(|it| it.to_string());
         Some(Blocked {
             disk: record.name.clone(),
-            reason: assess::source_problem(cluster, record)?.to_string(),
+            reason: problem.or_else(|| needs_reunion(record))?,
         })
     });
     stranded.collect()

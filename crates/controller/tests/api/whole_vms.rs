@@ -25,6 +25,10 @@ on_both_registries! {
     an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned,
     a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected,
     a_dry_run_adds_up_the_standbys_that_leave_after_their_disks,
+    a_dry_run_lists_a_standby_whose_owner_is_down,
+    a_dry_run_lists_the_standbys_of_a_vm_on_two_hosts,
+    a_vm_on_two_hosts_is_not_moved_to_the_new_standbys_that_wait_for_that_move,
+    a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_join_it,
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
     the_standbys_of_a_vm_win_their_disks_in_one_transaction,
 }
@@ -310,6 +314,63 @@ async fn a_dry_run_adds_up_the_standbys_that_leave_after_their_disks(cluster: Cl
         let plan = cluster.client.evacuate(&request).await.unwrap();
         assert_eq!(plan.blocked.len(), blocked, "{:?}", plan.blocked);
     }
+}
+
+async fn blocked_in_dry_run(cluster: &Cluster, host: &str) -> Vec<Blocked> {
+    let request = StartEvacuation {
+        dry_run: true,
+        ..of(host)
+    };
+    cluster.client.evacuate(&request).await.unwrap().blocked
+}
+
+async fn a_dry_run_lists_a_standby_whose_owner_is_down(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    assert!(blocked_in_dry_run(&cluster, "birch").await.is_empty());
+    cluster.agent("ash").stop().await;
+    until(async || blocked_in_dry_run(&cluster, "birch").await.pop()).await;
+}
+
+async fn a_dry_run_lists_the_standbys_of_a_vm_on_two_hosts(cluster: Cluster) {
+    protected_vm(&cluster).await;
+    assert!(blocked_in_dry_run(&cluster, "birch").await.is_empty());
+    cluster.relocate(DISKS[0], "aspen").await;
+    let blocked = blocked_in_dry_run(&cluster, "birch").await;
+    assert!(blocked[0].reason.contains("vm move web"), "{blocked:?}");
+}
+
+async fn a_vm_on_two_hosts_is_not_moved_to_the_new_standbys_that_wait_for_that_move(
+    cluster: Cluster,
+) {
+    protected_vm(&cluster).await;
+    cluster.relocate(DISKS[0], "aspen").await;
+    cluster.client.evacuate(&of("birch")).await.unwrap();
+    let standby = (cluster.standby_until(DISKS[0], |it| it.moving_to.is_some())).await;
+    let request = MoveVm {
+        to: standby.moving_to,
+        ..Default::default()
+    };
+    let refusal = cluster.client.move_vm("web", &request).await.unwrap_err();
+    assert!(refusal.to_string().contains("new standby"), "{refusal}");
+}
+
+async fn a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_join_it(
+    cluster: Cluster,
+) {
+    protected_vm(&cluster).await;
+    // The first disk's standby ends up on aspen, and the second's keeps its old point on birch.
+    for host in ["aspen", "birch", "ash"] {
+        cluster.relocate(DISKS[0], host).await;
+    }
+    cluster.client.cordon_host(&name("aspen")).await.unwrap();
+    let ordered = cluster.client.evacuate(&of("birch")).await;
+    let advises = |it: &Blocked| it.reason.contains("vm protect web --to beech");
+    let id = &ordered.as_ref().unwrap().id;
+    evacuation_until(&cluster, id, |it| it.blocked.iter().any(advises)).await;
+    cluster.agents["beech"].script(with_common_point);
+    protect(&cluster, "beech").await;
+    until_completed(&cluster, ordered).await;
 }
 
 async fn a_queued_move_of_a_vm_gives_up_on_a_dead_host(mut cluster: Cluster) {

@@ -212,3 +212,13 @@ fn find_faults(dogwood: &Container, birch: &Container) -> Result<()> {
     )?;
     change_rule("delete").map(drop)
 }
+
+#[test]
+fn patching_every_rack_fails_if_the_racks_cannot_be_listed() -> Result<()> {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/patch-racks");
+    let mut failing = std::process::Command::new("bash");
+    let stand_ins =
+        r#"tidewater() { return 3; }; jq() { cat; }; export -f tidewater jq; "$0" echo"#;
+    assert!(!failing.args(["-c", stand_ins, script]).status()?.success());
+    Ok(())
+}

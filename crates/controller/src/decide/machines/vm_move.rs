@@ -14,6 +14,7 @@ use super::{order_restart, store};
 use crate::assess;
 use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
+use crate::decide::protection::active_replacement;
 use crate::decide::{expect_settled, expect_usable, planner_disk, sites};
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
@@ -65,8 +66,16 @@ pub(crate) fn choose_host(
         .hosts
         .remove(to)
         .unwrap_or_default();
+    // Such standbys take over only once the disks are together, and no move can go beside one until then.
+    let awaits_this_move = cluster.catalog.of_vm(vm).any(|record| {
+        active_replacement(record).is_some_and(|at| at.host == *to)
+            && assess::is_unit_apart(cluster, record)
+    });
     let problem = match (memory, &site.memory) {
         (None, _) if disks.is_empty() => format!("it is already on {to}. Choose another host"),
+        _ if awaits_this_move => format!(
+            "{to} is getting a new standby of it, which waits until its disks are on one host. Choose another host"
+        ),
         _ if !site.can_take(to, &disks) => format!("{to} has no room for its disks"),
         (Some(_), _) if cluster.has_namesake(to, vm) => namesake_problem(to, vm),
         (Some(_), None) => assess::libvirt_problem(cluster, to),

@@ -1,7 +1,7 @@
 //! Chains of incremental backups, and what happens to the record of changes between two of them.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -336,5 +336,35 @@ fn a_restored_registry_does_not_trust_a_backup_that_was_read_from_a_damaged_stan
         cluster.wait_until_up()?;
         (cluster.cli()).wait_for_standby("db", tidewater_rig::StandbyState::Current)?;
         chain.ensure_restores(&chain.take(&["db"])?, "db", &disk.content())
+    })
+}
+
+#[test]
+fn a_backup_that_was_killed_is_not_restored_and_the_next_one_clears_it_away() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        // This stands in for qemu-img, and kills the script once it has begun to copy.
+        let tools = cluster.sandbox().path("tools");
+        fs::create_dir(&tools)?;
+        let killer = "#!/bin/sh\nPATH=${PATH#*:} qemu-img \"$@\"\nkill -KILL $PPID\n";
+        fs::write(tools.join("qemu-img"), killer)?;
+        fs::set_permissions(tools.join("qemu-img"), fs::Permissions::from_mode(0o755))?;
+        let mut take = chain.example("take");
+        let path = take.get_envs().find(|(name, _)| *name == "PATH");
+        let path = path.and_then(|(_, path)| path).unwrap_or_default();
+        let path = format!("{}:{}", tools.display(), path.display());
+        assert!(take.env("PATH", path).arg("db").run().is_err());
+
+        let left = fs::read_dir(&chain.directory)?
+            .next()
+            .expect("it had begun")?;
+        let name = left.file_name().display().to_string();
+        assert!(chain.ensure_restores(&name, "db", &disk.content()).is_err());
+
+        chain.ensure_restores(&chain.take(&["db"])?, "db", &disk.content())?;
+        assert!(!left.path().exists());
+        let listed: Vec<Value> = cluster.cli().json(&["backup", "list", "db"])?;
+        assert!(listed.iter().all(|it| it["state"] != "open"), "{listed:?}");
+        Ok(())
     })
 }
