@@ -27,7 +27,7 @@ use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label,
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::disk::Disk;
-use crate::host::{drive_watch, reserve};
+use crate::host::{absent_guests, drive_watch, reserve};
 use crate::{copy, metrics, peer};
 
 /// The file in the data directory that holds its id.
@@ -38,6 +38,8 @@ const STANDING_FILE: &str = "standing.json";
 const ARRIVALS_FILE: &str = "arrivals.json";
 /// Likewise the latest deletions of disks in which this host had a part.
 const DELETIONS_FILE: &str = "deletions.json";
+/// The attachments that have an NBD guest, for the agent's next run.
+const GUESTS_FILE: &str = "guests.json";
 /// The longest pause between two attempts to ask whether the cluster admits this version.
 const ADMISSION_RETRY_MAX: Duration = Duration::from_millis(500);
 
@@ -168,6 +170,8 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
+    let guests_file = host.context.config.data.join(GUESTS_FILE);
+    services.spawn(absent_guests::remember(Arc::clone(&host), guests_file));
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(tidewater_nbd::serve(
         nbd_listener,

@@ -161,6 +161,10 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub hypervisors: BTreeSet<DiskId>,
+    /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub absent_guests: BTreeSet<DiskName>,
     /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
     /// Such a disk may have been deleted, and another may have its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -24,6 +24,9 @@ pub(crate) struct DomainXml {
     /// Whether the guest can write to storage that is not reached through an attachment, so that
     /// Tidewater can neither fence a guest there nor tell that another host sees the same data.
     pub has_foreign_storage: bool,
+    /// A writable disk on NBD which QEMU does not pass to the guest as it is. QEMU then reads beyond the disk's
+    /// first 4 KiB as soon as it starts, so a migration's destination cannot be told from a second boot.
+    pub formatted_disk: Option<DiskName>,
     /// Whether the guest has a TPM, whose keys only a live migration takes to another host.
     pub has_tpm: bool,
     /// Where the guest's UEFI variables are, if it has any.
@@ -72,6 +75,8 @@ impl DomainXml {
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             has_foreign_storage: foreign().next().is_some(),
+            formatted_disk: (disks().filter(|disk| is_writable(*disk) && has_format(*disk)))
+                .find_map(|disk| Some(source(disk, vhost_dir)?.0)),
             has_tpm,
             nvram,
             local_state: (foreign()
@@ -140,6 +145,14 @@ fn is_writable(device: Node) -> bool {
     };
     let has = |name| children(device, name).next().is_some();
     is_storage && has("source") && !has("readonly")
+}
+
+/// Whether QEMU reads an image format, decrypts or adds an offset between a `<disk>` element's source and the guest.
+fn has_format(disk: Node) -> bool {
+    let mut parts = [disk].into_iter().chain(children(disk, "source"));
+    let has_layer = |part| ["encryption", "slices"].map(|it| children(part, it).next().is_some());
+    children(disk, "driver").any(|it| it.attribute("type").is_some_and(|it| it != "raw"))
+        || parts.any(|part| has_layer(part).contains(&true))
 }
 
 /// Whether a `<disk>` element is a writable disk in a file or on a block device.

@@ -218,6 +218,7 @@ impl Agent {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             hypervisors: Default::default(),
+            absent_guests: Default::default(),
             foreign_disks: Default::default(),
             used_attachments: Default::default(),
             orders_generation: None,

@@ -1,8 +1,8 @@
 //! What the guests on this host are doing. A disk's owner asks whether a guest is running, to tell
 //! a second boot from a migration, and the reports list the guests that get only errors.
 
-use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_ownership::{AttachmentNumber, DiskId, DiskName};
 
 /// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
-/// least every 16 s.
+/// least every 16 s while it has a request.
 pub(crate) const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What is known of the guest behind one connection.
@@ -34,6 +34,8 @@ pub(crate) type GuestEntry = Arc<Mutex<GuestActivity>>;
 struct Connected {
     disk: DiskId,
     name: DiskName,
+    /// The attachment whose NBD export it uses, if it does.
+    export: Option<AttachmentNumber>,
     activity: Weak<Mutex<GuestActivity>>,
 }
 
@@ -69,17 +71,25 @@ pub(crate) struct Guests {
     pub has_opened_sockets: AtomicBool,
     /// For each disk, when a client last asked for an export that will never work again.
     refused_at: Mutex<HashMap<DiskName, Instant>>,
+    /// The attachments that had an NBD guest when the agent last stopped, and have had no guest since.
+    absent: Mutex<BTreeMap<DiskId, AttachmentNumber>>,
 }
 
 impl Guests {
-    /// Adds a connection to `disk`.
-    pub(crate) fn add(&self, disk: DiskId, name: &DiskName) -> GuestEntry {
+    /// Adds a connection to `disk`, which uses the NBD export of the attachment `export` if that is given.
+    pub(crate) fn add(
+        &self,
+        disk: DiskId,
+        name: &DiskName,
+        export: Option<AttachmentNumber>,
+    ) -> GuestEntry {
         let entry = Arc::new(Mutex::new(GuestActivity::Unknown));
         let mut connected = self.connected.lock();
         connected.retain(|other| other.activity.strong_count() > 0);
         connected.push(Connected {
             disk,
             name: name.clone(),
+            export,
             activity: Arc::downgrade(&entry),
         });
         entry
@@ -103,6 +113,38 @@ impl Guests {
     /// Whether `disk` is one of those, or the agent has only just started and cannot tell yet.
     pub(crate) fn may_have_hypervisor(&self, disk: DiskId) -> bool {
         !self.has_opened_sockets.load(Ordering::SeqCst) || self.hypervisors().contains(&disk)
+    }
+
+    /// Takes these attachments to have NBD guests that have yet to reconnect.
+    pub(crate) fn expect(&self, attachments: BTreeMap<DiskId, AttachmentNumber>) {
+        *self.absent.lock() = attachments;
+    }
+
+    /// Notes that a guest has connected through an attachment of `disk`, after [`Guests::add`].
+    pub(crate) fn note_return(&self, disk: DiskId) {
+        self.absent.lock().remove(&disk);
+    }
+
+    /// The disks whose NBD guests have yet to reconnect.
+    pub(crate) fn absent(&self) -> Vec<DiskId> {
+        self.absent.lock().keys().copied().collect()
+    }
+
+    /// The live attachments that have an NBD guest, connected or absent. The other absent guests are forgotten.
+    pub(crate) fn on_nbd(
+        &self,
+        is_live: impl Fn(&DiskId, AttachmentNumber) -> bool,
+    ) -> BTreeMap<DiskId, AttachmentNumber> {
+        let mut attachments = {
+            let mut absent = self.absent.lock();
+            absent.retain(|disk, number| is_live(disk, *number));
+            absent.clone()
+        };
+        let connected = self.connected.lock();
+        let open = connected.iter().filter(|it| it.activity.strong_count() > 0);
+        let exports = open.filter_map(|it| Some((it.disk, it.export?)));
+        attachments.extend(exports.filter(|(disk, number)| is_live(disk, *number)));
+        attachments
     }
 
     /// Notes that a guest of `disk` tried to reconnect to an export that will never work again.
@@ -150,7 +192,10 @@ mod tests {
         let (guests, first) = (Guests::default(), AttachmentNumber(1));
         let (deleted, namesake) = (DiskId::from_u128(1), DiskId::from_u128(2));
         let name = "db".parse().unwrap();
-        let (idle, _stopped) = (guests.add(deleted, &name), guests.add(namesake, &name));
+        let (idle, _stopped) = (
+            guests.add(deleted, &name, None),
+            guests.add(namesake, &name, None),
+        );
         *idle.lock() = GuestActivity::Running(Some(first));
         assert!(guests.is_running(deleted, first));
         assert!(!guests.is_running(namesake, first));

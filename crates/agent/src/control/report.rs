@@ -255,6 +255,8 @@ impl Reporter {
             (*generation, turn.map(|turn| lost[turn].clone()))
         };
         let known = host.known_disks();
+        // A guest that returns meanwhile is then in both lists, and never in neither.
+        let absent_guests = host.absent_guests();
         let (guests, foreign_disks) = host.guests(&known);
         let mut report = Report {
             differing: Vec::new(),
@@ -278,6 +280,7 @@ impl Reporter {
             guests,
             foreign_disks,
             failing_guests: context.guests.failing(&known),
+            absent_guests,
             mute_guests: context.guests.mute(&known),
             hypervisors: context.guests.hypervisors(),
             used_attachments: host.used_attachments(),

@@ -113,12 +113,19 @@ impl tidewater_nbd::Exports for Exports {
             // These are never written, so their order does not matter.
             Kind::Snapshot(_) | Kind::Backup(_) => DiskId::nil(),
         };
+        let attachment = match requester {
+            Requester::Attached(number) => Some(number),
+            Requester::Plain => None,
+        };
         let export = Export {
             kind,
             thread_group,
-            guest: self.0.context.guests.add(disk, &name),
+            guest: self.0.context.guests.add(disk, &name, attachment),
             _counted: self.0.count_guest(disk, &name),
         };
+        if attachment.is_some() {
+            self.0.context.guests.note_return(disk);
+        }
         let ordered = self.0.connections.add(disk, requester, export);
         if let Kind::Follow(proxy) = &ordered.inner().kind {
             proxy.set_guest(ordered.client());

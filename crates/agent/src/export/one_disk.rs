@@ -41,7 +41,7 @@ impl OneDisk {
         let (_, record) = self.exports.find(&self.disk)?;
         record.has_session_ended(name.write_session?).then(|| {
             let host = &self.exports.0;
-            let guest = host.context.guests.add(record.id, &self.disk);
+            let guest = host.context.guests.add(record.id, &self.disk, None);
             *guest.lock() = GuestActivity::Failing;
             Device::Failing {
                 size_bytes: record.size_bytes,

@@ -207,11 +207,12 @@ fn serve_hypervisor(
     let name = disk.record().name.clone();
     let _span = tracing::info_span!("vhost", disk = %name).entered();
     let counted = disk.count_hypervisor();
+    disk.host.context.guests.note_return(disk.record().id);
     let group = threads::group_of_guest(&disk.host, &disk.record());
     let served = threads::VHOST.run(group, async move || {
         let _counted = counted;
         let hypervisor = Hypervisor {
-            guest: disk.host.context.guests.add(disk.record().id, &name),
+            guest: disk.host.context.guests.add(disk.record().id, &name, None),
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
             stated_size_bytes: watch::Sender::new(0),

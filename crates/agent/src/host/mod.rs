@@ -5,6 +5,7 @@
 //! attaches the drives that hold the copies, and [`reserve`] sets space aside on each. [`fill`] copies
 //! the first contents of a new disk.
 
+pub(crate) mod absent_guests;
 pub(crate) mod copy_store;
 pub(crate) mod cuts;
 pub(crate) mod disk;

@@ -28,6 +28,8 @@ pub(crate) enum Obstacle {
     UnknownDomains,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
+    /// A guest on NBD was connected when the agent last stopped. It does not reconnect while it is idle.
+    AbsentGuest,
     /// A copy that has just been retired is storing what a return needs. This only saves time later.
     Retiring,
 }
@@ -55,6 +57,9 @@ pub(crate) fn power_off_obstacles<'a>(
     });
     let guests = status.into_iter().flat_map(|status| &status.guests);
     let guests = guests.filter(|(_, connections)| **connections > 0);
+    // libvirt knows which guests still run.
+    let absent = status.filter(|_| !has_libvirt(cluster, host));
+    let absent = absent.into_iter().flat_map(|status| &status.absent_guests);
     let forwarded = status.into_iter().flat_map(|it| it.forwarders.keys());
     let has_left = move |disk: &&DiskName| {
         (cluster.catalog.named(disk)).is_some_and(|record| record.owner.host != *host)
@@ -72,6 +77,7 @@ pub(crate) fn power_off_obstacles<'a>(
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)
         .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
+        .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
 }

@@ -56,6 +56,7 @@ pub(crate) struct HostStatus {
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
     pub hypervisors: BTreeSet<DiskId>,
+    pub absent_guests: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived.
@@ -136,6 +137,7 @@ impl HostStatus {
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
             hypervisors: report.hypervisors,
+            absent_guests: report.absent_guests,
             foreign_disks: report.foreign_disks,
             used_attachments: report.used_attachments,
             vacant_since,

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
-use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, Role, Run, StandbyState, TIMEOUT, http, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
 use crate::registries::back_up;
@@ -535,5 +535,40 @@ fn the_guest_of_a_deleted_disk_does_not_keep_its_namesake_on_another_host_in_use
             cluster.operate("disk delete db")
         })
         .map(drop)
+    })
+}
+
+#[test]
+fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
+    run_scenario(three_hosts()?.tls(false), |cluster| {
+        let (uri, _idle) = first_guest(cluster, "birch")?;
+        let birch = cluster.node("birch");
+        wait_until("the guest to be remembered", TIMEOUT, || {
+            Ok(birch.data_dir().join("guests.json").exists())
+        })?;
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        let shown = || {
+            http(
+                controller.listen_address(),
+                "GET /v1/hosts/birch",
+                "",
+                TIMEOUT,
+            )
+        };
+        let is_awaited = || Ok(shown()?.contains("may be idle"));
+        birch.stop()?;
+        birch.start()?;
+        wait_until("the guest to be awaited", TIMEOUT, is_awaited)?;
+        birch.restart()?;
+        wait_until("the guest to be awaited alone", 2 * TIMEOUT, || {
+            let shown = shown()?;
+            Ok(shown.contains("may be idle") && !shown.contains("are connected"))
+        })?;
+        ensure!(shown()?.contains(r#""safe_to_power_off":false"#));
+
+        Connection::open(&uri)?.write(0, &NEW)?;
+        wait_until("the host to be safe", TIMEOUT, || {
+            Ok(shown()?.contains(r#""safe_to_power_off":true"#))
+        })
     })
 }
