@@ -26,8 +26,9 @@ use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
+use crate::host::absent_guests::GuestsFile;
 use crate::host::disk::Disk;
-use crate::host::{absent_guests, drive_watch, reserve};
+use crate::host::{drive_watch, reserve};
 use crate::{copy, metrics, peer};
 
 /// The file in the data directory that holds its id.
@@ -170,8 +171,11 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    let guests_file = host.context.config.data.join(GUESTS_FILE);
-    services.spawn(absent_guests::remember(Arc::clone(&host), guests_file));
+    let guests = GuestsFile::load(
+        Arc::clone(&host),
+        host.context.config.data.join(GUESTS_FILE),
+    );
+    services.spawn(Arc::clone(&guests).keep_current());
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(tidewater_nbd::serve(
         nbd_listener,
@@ -219,12 +223,14 @@ pub async fn run(
         () = shutdown => Ok(()),
         refusal = reporting => Err(Error::Refused(refusal)),
     };
+    let storing_guests = guests.close();
     drop(services);
     let stopping = host
         .copies()
         .into_iter()
         .map(|copy| async move { copy::stop(&copy).await });
-    let results = stopping.collect::<JoinSet<_>>().join_all().await;
+    let stopping = stopping.collect::<JoinSet<_>>().join_all();
+    let (results, ()) = tokio::join!(stopping, storing_guests);
     for error in results.into_iter().filter_map(Result::err) {
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }

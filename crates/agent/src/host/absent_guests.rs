@@ -10,14 +10,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::this_boot;
 use tidewater_ownership::{AttachmentNumber, DiskId, DiskName};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Host;
 use crate::context::RecordCache;
 use crate::control::remembered::Remembered;
 
-/// A guest that connected less than this long before the agent died is not remembered.
+/// A guest that connected less than this long before the agent was killed is not remembered.
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A drive that hangs delays the agent's stop for at most this long.
+const CLOSING_MAX: Duration = Duration::from_secs(2);
 
 /// The attachments that have an NBD guest, whether or not that is connected now.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,35 +29,66 @@ struct NbdGuests {
     attachments: BTreeMap<DiskId, AttachmentNumber>,
 }
 
-/// Takes the guests that are stored at `path` as absent, and returns a task that keeps that file up to date.
-pub(crate) fn remember(host: Arc<Host>, path: PathBuf) -> impl Future<Output = ()> {
-    let stored = Remembered::<NbdGuests>::load(path);
-    let boot = this_boot();
-    if stored.borrow().boot == boot {
-        (host.context.guests).expect(stored.borrow().attachments.clone());
-    }
-    let storing = stored.keep_stored();
-    let watching = async move {
-        host.await_first_orders().await;
-        loop {
-            let attached = host.attached.lock().clone();
-            let is_live = |disk: &DiskId, number| {
-                let record = attached.get(disk).map(RecordCache::record);
-                record.is_some_and(|it| it.is_none_or(|it| !it.attachments.is_fenced(number)))
-            };
-            let attachments = host.context.guests.on_nbd(is_live);
-            let now = NbdGuests { boot, attachments };
-            let is_needless = now.attachments.is_empty() && stored.borrow().attachments.is_empty();
-            if !is_needless && *stored.borrow() != now {
-                stored.change(|stored| *stored = now);
-            }
-            sleep(INTERVAL).await;
+/// The file that lists a host's NBD guests.
+pub(crate) struct GuestsFile {
+    host: Arc<Host>,
+    stored: Remembered<NbdGuests>,
+    boot: u64,
+}
+
+impl GuestsFile {
+    /// Takes the guests that are stored at `path` as absent.
+    pub(crate) fn load(host: Arc<Host>, path: PathBuf) -> Arc<Self> {
+        let (stored, boot) = (Remembered::<NbdGuests>::load(path), this_boot());
+        if stored.borrow().boot == boot {
+            (host.context.guests).expect(stored.borrow().attachments.clone());
         }
-    };
-    async move {
+        Arc::new(Self { host, stored, boot })
+    }
+
+    /// Keeps the file up to date.
+    pub(crate) async fn keep_current(self: Arc<Self>) {
+        let watching = async {
+            loop {
+                self.update();
+                sleep(INTERVAL).await;
+            }
+        };
         tokio::select! {
-        () = storing => {}
-        () = watching => {}
+            biased;
+            () = self.stored.keep_stored() => {}
+            () = watching => {}
+        }
+    }
+
+    /// Notes the guests that are connected now, and returns a task that stores them. Call it as the agent
+    /// stops, before their connections are closed.
+    pub(crate) fn close(self: Arc<Self>) -> impl Future<Output = ()> {
+        self.update();
+        async move {
+            let is_needed = self.stored.borrow().boot == self.boot;
+            if is_needed && !matches!(timeout(CLOSING_MAX, self.stored.store()).await, Ok(Ok(()))) {
+                tracing::warn!("cannot store which guests were connected");
+            }
+        }
+    }
+
+    fn update(&self) {
+        if !*self.host.has_orders.borrow() {
+            return;
+        }
+        let attached = self.host.attached.lock().clone();
+        let is_live = |disk: &DiskId, number| {
+            let record = attached.get(disk).map(RecordCache::record);
+            record.is_some_and(|it| it.is_none_or(|it| !it.attachments.is_fenced(number)))
+        };
+        let now = NbdGuests {
+            boot: self.boot,
+            attachments: self.host.context.guests.on_nbd(is_live),
+        };
+        let is_needless = now.attachments.is_empty() && self.stored.borrow().attachments.is_empty();
+        if !is_needless && *self.stored.borrow() != now {
+            self.stored.change(|stored| *stored = now);
         }
     }
 }

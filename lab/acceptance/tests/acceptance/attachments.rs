@@ -543,9 +543,6 @@ fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
     run_scenario(three_hosts()?.tls(false), |cluster| {
         let (uri, _idle) = first_guest(cluster, "birch")?;
         let birch = cluster.node("birch");
-        wait_until("the guest to be remembered", TIMEOUT, || {
-            Ok(birch.data_dir().join("guests.json").exists())
-        })?;
         let controller = cluster.with_role(Role::Controller).next().context("none")?;
         let shown = || {
             http(
