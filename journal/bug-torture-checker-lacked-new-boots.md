@@ -4,7 +4,7 @@ Date: 2027-01-06. Status: fixed, in the test. Found by the developer, in session
 
 ## How it showed
 
-Both runs of the usual mix failed in CI, whose output for them was not kept. One of four runs here then reported `WronglyFenced` for a newcomer that had read only the first 4 KiB.
+One of about 20 runs of the usual mix, at 179d0f96, reported `WronglyFenced` for a newcomer that had read only the first 4 KiB. CI's own failures had [another cause](bug-torture-starved-in-ci.md).
 
 ## Cause
 
@@ -27,4 +27,4 @@ The checker does not demand this fence, because a client cannot know when the ag
 
 ## Cost
 
-None in the product. `scripts/test` now ends a failed run with the first line of each failure.
+None in the product.
