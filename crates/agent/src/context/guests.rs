@@ -1,8 +1,8 @@
 //! What the guests on this host are doing. A disk's owner asks whether a guest is running, to tell
 //! a second boot from a migration, and the reports list the guests that get only errors.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
