@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
@@ -37,6 +38,8 @@ use crate::threads;
 pub(super) const PIECE_BYTES: u64 = 1 << 20;
 /// How much of the disk one request for extents covers.
 pub(super) const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
+/// How many of those are outstanding at once. A large and empty disk's guest waits for nothing else.
+const SPANS_IN_FLIGHT: u64 = 16;
 /// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
 pub(super) const PIECES_IN_FLIGHT: usize = 16;
 /// How long the standby may give no reply before the attempt starts over. It delays each read by up to 4 s
@@ -196,12 +199,8 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
         length: size_bytes,
     };
     on_blocking_thread(volume, move |volume| volume.replica().apply(erase)).await?;
-    let mut offset = 0;
-    while offset < size_bytes {
-        let span = offset..size_bytes.min(offset + EXTENTS_SPAN_BYTES);
-        let Layout { data, rest, .. } = layout(&client, span).await?;
-        offset = rest.start;
-        let pieces = data
+    for part in pieces(0..size_bytes, SPANS_IN_FLIGHT * EXTENTS_SPAN_BYTES) {
+        let pieces = (find_data(&client, part).await?)
             .into_iter()
             .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
         let mut reads = stream::iter(pieces)
@@ -223,6 +222,21 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     })
     .await?;
     Ok(())
+}
+
+/// Returns the ranges within `part` that are not holes. It asks about all of its spans at once.
+async fn find_data(client: &Client, part: ByteRange) -> Result<Vec<ByteRange>, ReadError> {
+    let in_span = |mut span: ByteRange| async move {
+        let mut found = Vec::new();
+        while !span.is_empty() {
+            let Layout { data, rest, .. } = layout(client, span).await?;
+            found.extend(data);
+            span = rest;
+        }
+        Ok::<_, ReadError>(found)
+    };
+    let found = try_join_all(pieces(part, EXTENTS_SPAN_BYTES).map(in_span)).await?;
+    Ok(found.concat())
 }
 
 /// What one reply of the standby says about a span of the disk.
@@ -287,4 +301,51 @@ pub(super) async fn on_blocking_thread<T: Send + 'static>(
 ) -> io::Result<T> {
     let volume = Arc::clone(volume);
     unblock(move || work(&volume)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_device::{BlockDevice, Error, Extent};
+    use tokio::net::UnixStream;
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    /// A disk with data in the last 4 KiB of each span. It describes one extent at a time, and only once it
+    /// has been asked about every span.
+    struct Patient(Barrier);
+
+    impl BlockDevice for Patient {
+        fn size_bytes(&self) -> u64 {
+            SPANS_IN_FLIGHT * EXTENTS_SPAN_BYTES
+        }
+
+        fn is_read_only(&self) -> bool {
+            true
+        }
+
+        async fn execute(&self, request: Request) -> Result<Reply, Error> {
+            let Request::Extents { length, .. } = request else {
+                return Err(Error::ReadOnly);
+            };
+            self.0.wait().await;
+            let hole = length > 4096;
+            let length = if hole { length - 4096 } else { length };
+            Ok(Reply::Extents(vec![Extent { length, hole }]))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_rebuild_asks_about_many_spans_in_one_round_trip() {
+        let (near, far) = UnixStream::pair().unwrap();
+        let disk = Patient(Barrier::new(SPANS_IN_FLIGHT.try_into().unwrap()));
+        let serving = tidewater_nbd::transmit(Connection::from(far), &disk, std::future::pending());
+        let client = Client::over(near);
+        let found = tokio::select! {
+            ended = serving => panic!("{ended:?}"),
+            found = find_data(&client, 0..disk.size_bytes()) => found.unwrap(),
+        };
+        let ends = (1..=SPANS_IN_FLIGHT).map(|span| span * EXTENTS_SPAN_BYTES);
+        assert_eq!(found, Vec::from_iter(ends.map(|end| end - 4096..end)));
+    }
 }
