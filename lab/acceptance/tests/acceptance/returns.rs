@@ -516,14 +516,19 @@ fn a_former_owner_has_a_date_only_if_its_files_are_from_after_its_move() -> Resu
     with_cluster(|cluster| {
         let ash = cluster.node("ash");
         cluster.operate("disk create db --size 4M --host ash")?;
+        let snapshot = || {
+            ash.pause()?;
+            let snapshot = ash.snapshot()?;
+            ash.resume().map(|()| snapshot)
+        };
         // This is from the very epoch that the move ends.
-        let before = ash.snapshot()?;
+        let before = snapshot()?;
         cluster.operate("move start db --to birch --wait")?;
         wait_until("ash to note its retirement", TIMEOUT, || {
             let mut copies = std::fs::read_dir(ash.data_dir().join("copies"))?.flatten();
             Ok(copies.any(|copy| copy.path().join("retired").exists()))
         })?;
-        let after = ash.snapshot()?;
+        let after = snapshot()?;
 
         let mut tries = 0;
         for (snapshot, has_date) in [(after, true), (before, false)] {
