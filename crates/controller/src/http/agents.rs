@@ -232,8 +232,8 @@ fn next_tenure(cluster: &Cluster, host: &HostName, last: Option<u64>) -> u64 {
     now.max(last.max(arrived).map_or(0, |earlier| earlier + 1))
 }
 
-/// Refuses `report`, unless its agent may take the name of `host` from the other agent that `entry` has.
-/// `has_had_name` says whether it has proved an earlier tenure.
+/// Refuses `report`, unless its agent may take the name of `host` from the agent that `entry` has, which has
+/// another data directory or another address. `has_had_name` says whether it has proved a tenure.
 fn expect_succession(
     cluster: &Cluster,
     host: &HostName,
@@ -250,19 +250,23 @@ fn expect_succession(
     });
     let is_rival =
         cluster.is_up(host) && (*at != new.peer_address || report.echo.is_some() || is_outlived);
+    let directory = report.agent.map(|agent| agent.directory);
+    let is_same_directory = (entry.directory.zip(directory)).map(|(one, other)| one == other);
     // A machine that has been replaced must not get the name back whenever its successor is silent. But a
     // directory may return to the registered machine, as it does when its drive is mounted again.
-    let is_former = has_had_name
-        || (report.agent).is_some_and(|agent| entry.former_directories.contains(&agent.directory));
+    let is_former = is_same_directory == Some(false)
+        && (has_had_name || directory.is_some_and(|it| entry.former_directories.contains(&it)));
     // A machine that replaces another often gets its address too, so only its id tells the two apart.
     let machine = report.agent.and_then(|agent| agent.machine);
-    let is_registered_machine = is_same_place(old, new)
-        && entry
-            .machine
-            .zip(machine)
-            .is_none_or(|(one, other)| one == other);
+    let is_other_machine = (entry.machine.zip(machine)).is_some_and(|(one, other)| one != other);
+    let is_registered_machine = is_same_place(old, new) && !is_other_machine;
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
-    if (is_former && !is_registered_machine) || (is_rival && was_accepted) {
+    if is_same_directory == Some(true) && is_other_machine {
+        Err(ApiError::superseded(format!(
+            "{host} is registered with this data directory on another machine, at {at}, so this may be \
+             a copy of it. If that machine is gone for good, delete the file `id` in this one's --data"
+        )))
+    } else if (is_former && !is_registered_machine) || (is_rival && was_accepted) {
         Err(ApiError::superseded(format!(
             "the name {host} has been given to the agent at {at}. To give it back to this one, stop \
              the other, and delete the file `id` in this one's --data"

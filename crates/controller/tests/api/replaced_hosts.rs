@@ -13,6 +13,8 @@ on_both_registries!(
     a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away,
     a_directory_gets_the_name_back_on_the_registered_machine,
     only_the_registered_machine_gets_a_former_directory_in_at_the_registered_address,
+    a_host_keeps_its_name_at_a_new_address,
+    a_copy_of_the_registered_directory_on_another_machine_is_turned_away,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
@@ -26,6 +28,13 @@ fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
 
 /// Like [`start`], on a `machine` that may have an id.
 fn start_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str) -> Agent {
+    let mut agent = prepare_on(cluster, machine, number, address);
+    agent.start();
+    agent
+}
+
+/// Like [`start_on`], but leaves the agent stopped.
+fn prepare_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str) -> Agent {
     let mut agent = Agent::new("elm", "e", cluster.new_client(&cluster.security));
     agent.registration.peer_address = address.to_owned();
     let key = AgentKey::new(number, &agent.registration);
@@ -37,7 +46,6 @@ fn start_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str)
             machine,
         });
     });
-    agent.start();
     agent
 }
 
@@ -186,6 +194,34 @@ async fn former_machine(cluster: &Cluster) -> Agent {
     old.state.lock().orders = Default::default();
     until(async || (!cluster.host("elm").await.up).then_some(())).await;
     old
+}
+
+/// Registers the directory 1 on the machine 1. Once that is down, starts the same directory on `machine`, at
+/// another address.
+async fn restart_elsewhere(cluster: &Cluster, machine: u64) -> Agent {
+    let mut first = start_on(cluster, Some(1), 1, "elm:7001");
+    let standing = until(async || first.state.lock().standing).await;
+    first.stop().await;
+    until(async || (!cluster.host("elm").await.up).then_some(())).await;
+    let mut second = prepare_on(cluster, Some(machine), 1, "elsewhere:7001");
+    second.state.lock().standing = Some(standing);
+    second.start();
+    second
+}
+
+async fn a_host_keeps_its_name_at_a_new_address(cluster: Cluster) {
+    let agent = restart_elsewhere(&cluster, 1).await;
+
+    until(async || {
+        let state = agent.state.lock();
+        assert_eq!(state.refusal, None);
+        (state.orders.token != 0).then_some(())
+    })
+    .await;
+}
+
+async fn a_copy_of_the_registered_directory_on_another_machine_is_turned_away(cluster: Cluster) {
+    expect_superseded(&restart_elsewhere(&cluster, 2).await).await;
 }
 
 async fn a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced(

@@ -1,0 +1,17 @@
+"""A host that comes back with another IP address is taken for a machine that was replaced, and its disks stay down (P6, P78, P79).
+
+ash reboots, and has another address afterwards. Its data directory and its machine id are the same, and no other machine has ever had
+its name. Its agent exits with 2, which systemd does not retry, and says that the name has been given to the agent at its own old address.
+With `control`, ash keeps its address."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+from sites import *
+
+ctl, ash, birch = Machine('ctl', 'controller'), Machine('ash', 'agent'), Machine('birch', 'agent')
+start_all(); create(ash); time.sleep(3)
+ash.kill(); assert until(lambda: not next(host for host in tw('host list') if host['name'] == 'ash')['up'])
+if 'control' not in sys.argv: sh(f'ip -n ash addr del {ash.ip}/24 dev eth0; ip -n ash addr add 10.9.0.77/24 dev eth0'); ash.ip = '10.9.0.77'
+ash.start()
+until(lambda: ash.read() == OLD or ash.running['agent'].poll() is not None)
+code = ash.running['agent'].poll()
+verdict(ash.read() != OLD, f'the disk stays down, and the agent has exited with {code}: {ash.log("agent").splitlines()[-1]}', 'the host serves its disk again')
