@@ -433,6 +433,16 @@ fn no_guest_is_made_to_wait_for_a_standby_while_no_controller_is_in_touch() {
 }
 
 #[test]
+fn a_standby_has_as_long_to_confirm_as_guests_would_wait_for_it() {
+    let rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
+    let Some(EnrollmentOperation::Confirm { timeout, .. }) = rig.enrollment else {
+        panic!("{:?}", rig.enrollment);
+    };
+    // The stream keeps a standby for which a guest waits up to 20 s.
+    assert!(timeout.as_secs() > 20, "{timeout:?}");
+}
+
+#[test]
 fn a_new_epoch_cancels_a_confirmation() {
     let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
     assert!(matches!(

@@ -40,8 +40,9 @@ impl Timing {
             first: Duration::from_millis(10),
             max: Duration::from_secs(2),
         },
-        // A standby that is caught up confirms within one round trip and one sync.
-        confirmation: Duration::from_millis(500),
+        // Guests wait for the standby whether or not this runs out, and the stream decides when they have
+        // waited too long, which is after at most 20 s. Any standby that the stream keeps must pass.
+        confirmation: Duration::from_secs(30),
         retry: Duration::from_millis(100),
         // An owner sends a heartbeat to its sync standby several times a second.
         owner_silence: Duration::from_millis(1500),
