@@ -63,6 +63,9 @@ pub struct DriveReport {
     pub problem: Option<String>,
 }
 
+/// The [`DriveReport::problem`] of a drive on which the agent's check neither succeeds nor fails.
+pub const HUNG: &str = "it does not respond";
+
 /// Where the controller has found room for a copy that a host is about to make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {

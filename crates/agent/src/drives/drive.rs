@@ -62,7 +62,7 @@ pub(crate) enum Problem {
     Locked,
     #[error("it is no longer the directory that the agent opened")]
     Replaced,
-    #[error("it does not respond")]
+    #[error("{}", tidewater_api::drives::HUNG)]
     Hung,
     #[error(transparent)]
     Io(#[from] io::Error),

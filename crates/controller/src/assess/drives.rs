@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tidewater_api::drives::DriveReport;
+use tidewater_api::drives::{DriveReport, HUNG};
 use tidewater_ownership::{CopyLocation, DriveId, HostName};
 
 use crate::cluster::Cluster;
@@ -28,6 +28,21 @@ pub(crate) fn missing_drives<'a>(
     let entry = (cluster.catalog.hosts.get(host)).filter(|_| cluster.host_status(host).is_some());
     let in_use = entry.into_iter().flat_map(|entry| &entry.drives.in_use);
     in_use.filter(move |(id, _)| reported.iter().all(|drive| drive.id != Some(**id)))
+}
+
+/// Says so if the drive of the copy at `location` hangs. The host is then up, but neither finishes nor fails
+/// any work on that copy. A copy that names no drive depends on the host's `--data`, which is listed first.
+pub(crate) fn hung_drive(cluster: &Cluster, location: &CopyLocation) -> Option<String> {
+    let host = &location.host;
+    let id = cluster.copy_report(location).and_then(|copy| copy.drive);
+    let drive = (reported_drives(cluster, host).iter()).find(|it| id.is_none() || it.id == id)?;
+    let is_hung = cluster.is_up(host) && drive.problem.as_deref() == Some(HUNG);
+    is_hung.then(|| {
+        format!(
+            "the drive at {} on {host} does not respond",
+            drive.path.display()
+        )
+    })
 }
 
 /// Whether the copy may be on a missing drive of its host.

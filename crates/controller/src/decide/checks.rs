@@ -5,11 +5,11 @@
 //! let a mistyped name pass for a host with no disks, or for a disk with no moves.
 
 use tidewater_api::{DiskFilter, MoveFilter};
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
-use crate::render;
+use crate::{assess, render};
 
 /// Fails unless `host` has joined. A host that was removed still counts while a disk keeps a
 /// copy on it.
@@ -113,4 +113,10 @@ pub(crate) fn expect_up(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     Err(ApiError::conflict(format!(
         "{host} is down. Start its agent, and check that it can reach a controller"
     )))
+}
+
+/// Ends a wait for work on the copy at `location` if its drive hangs. This is no refusal, because that work
+/// may still be done when the drive recovers.
+pub(crate) fn expect_responsive(cluster: &Cluster, location: &CopyLocation) -> ApiResult<()> {
+    assess::hung_drive(cluster, location).map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
 }

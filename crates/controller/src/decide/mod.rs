@@ -27,8 +27,8 @@ pub(crate) mod second_boots;
 mod upgrades;
 
 pub(crate) use checks::{
-    check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
-    expect_usable, expect_vm,
+    check_disk_filter, check_move_filter, expect_host, expect_rack, expect_responsive,
+    expect_settled, expect_up, expect_usable, expect_vm,
 };
 pub(crate) use cordons::{cordoned, note_guests};
 pub(crate) use forecast::Forecast;

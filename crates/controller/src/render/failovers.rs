@@ -100,8 +100,12 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
         let owner = &record.owner.host;
         match cluster.waiting(record) {
             Some(waiting) => Some(explain_wait(record.name.as_str(), waiting)),
-            None => (owner != host && cluster.is_owner_lost(record))
-                .then(|| format!("{} is on {owner}, which does not serve it", record.name)),
+            None if owner == host => None,
+            None if cluster.is_owner_lost(record) => Some(format!(
+                "{} is on {owner}, which does not serve it",
+                record.name
+            )),
+            None => assess::hung_drive(cluster, &record.owner),
         }
     };
     let active = entry.groups.iter().filter(|group| group.is_active());

@@ -10,6 +10,7 @@ use crate::cluster::{Cluster, assert_refused, name, until};
 on_both_registries! {
     a_disk_is_made_grown_and_deleted_and_its_name_is_free_again,
     a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown,
+    no_request_waits_for_a_drive_that_hangs,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
     a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch,
@@ -49,6 +50,49 @@ async fn a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown
 
     let status = answer.await.unwrap().unwrap().status();
     assert_eq!(status, reqwest::StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn no_request_waits_for_a_drive_that_hangs(mut cluster: Cluster) {
+    use reqwest::{Method, StatusCode};
+    use serde_json::json;
+
+    cluster.create("db", "ash").await;
+    (cluster.agent("ash")).script(|report| report.host_tasks.clear());
+    let backup = BeginBackup {
+        of: BackupSubject::Disk(name("db")),
+        name: name("monday"),
+        since: None,
+        pinned_bytes_max: None,
+    };
+    let requests = [
+        (
+            Method::PUT,
+            "/v1/disks/db/size",
+            json!({ "size_bytes": 4_u64 << 40 }),
+        ),
+        (Method::POST, "/v1/backups", json!(backup)),
+    ];
+    let answers = requests
+        .map(|(method, path, body)| tokio::spawn(cluster.request(method, path).json(&body).send()));
+    until(async || (cluster.agents["ash"].state.lock().orders.host_tasks.len() == 2).then_some(()))
+        .await;
+
+    cluster.agent("ash").script(|report| {
+        report.host_tasks.clear();
+        report.drives = vec![drives::DriveReport {
+            path: "/data".into(),
+            id: None,
+            capacity_bytes: 0,
+            free_bytes: 0,
+            problem: Some("it does not respond".into()),
+        }];
+    });
+
+    for answer in answers {
+        let answer = answer.await.unwrap().unwrap();
+        assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert!(answer.text().await.unwrap().contains("does not respond"));
+    }
 }
 
 async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cluster) {

@@ -175,7 +175,9 @@ pub(in crate::http) async fn await_created(
 ) -> ApiResult<Disk> {
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
-        Some(record) if !record.deleted => None,
+        Some(record) if !record.deleted => decide::expect_responsive(cluster, &record.owner)
+            .err()
+            .map(Err),
         _ => {
             let why = cluster
                 .fleet

@@ -74,7 +74,9 @@ async fn resize_disk(
             Some(error) => Some(Err(ApiError::unavailable(format!(
                 "{disk} will grow once {host} is over this: {error}"
             )))),
-            None => None,
+            None => decide::expect_responsive(cluster, &record.owner)
+                .err()
+                .map(Err),
         }
     });
     owner_has_grown.await?;
@@ -107,7 +109,8 @@ async fn expect_fit(
     record: &DiskRecord,
     size_bytes: u64,
 ) -> ApiResult<()> {
-    for CopyLocation { host, copy } in [&record.owner].into_iter().chain(record.replicas()) {
+    for location in [&record.owner].into_iter().chain(record.replicas()) {
+        let CopyLocation { host, copy } = location;
         let refuse =
             |why: &str| ApiError::conflict(format!("cannot grow {} on {host}: {why}", record.name));
         let host_task = HostTaskHandle::new(
@@ -121,7 +124,9 @@ async fn expect_fit(
         .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
         let outcome = controller.until(|cluster| match host_task.state(cluster) {
             HostTaskState::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
-            HostTaskState::Running if cluster.is_up(host) => None,
+            HostTaskState::Running if cluster.is_up(host) => {
+                decide::expect_responsive(cluster, location).err().map(Err)
+            }
             HostTaskState::Running if *copy != record.owner.copy => Some(Ok(())),
             HostTaskState::Running => Some(Err(refuse("it is down. Bring it back first"))),
             HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),

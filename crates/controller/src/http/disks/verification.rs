@@ -90,7 +90,9 @@ async fn verify(
             (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
             (HostTaskState::Running, Some(record)) => cluster
                 .is_owner_lost(record)
-                .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
+                .then(|| refuse(&format!("{} does not serve it", owner.host)))
+                .or_else(|| decide::expect_responsive(cluster, &owner).err())
+                .map(Err),
             _ => Some(Err(ApiError::unavailable(
                 "the disk changed hands while it was verified",
             ))),

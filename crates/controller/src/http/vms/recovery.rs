@@ -188,6 +188,11 @@ async fn hold_common_point<'a>(
     host: &HostName,
     standbys: Vec<CopyId>,
 ) -> ApiResult<(HostTaskHandle<'a>, Cut)> {
+    let locate = |&copy| CopyLocation {
+        host: host.clone(),
+        copy,
+    };
+    let locations = Vec::from_iter(standbys.iter().map(locate));
     let task = HostTaskHandle::new(controller, host, HostTask::HoldCommonPoint(standbys));
     let task = task.ok_or_else(|| {
         ApiError::conflict(format!(
@@ -200,7 +205,12 @@ async fn hold_common_point<'a>(
                 .ok_or_else(|| refusal(vm, "its host holds no point")),
         ),
         HostTaskState::Done(Err(why)) => Some(Err(refusal(vm, why))),
-        HostTaskState::Running => decide::expect_up(cluster, host).err().map(Err),
+        HostTaskState::Running => {
+            let check = |at| decide::expect_responsive(cluster, at);
+            let able = decide::expect_up(cluster, host)
+                .and_then(|()| locations.iter().try_for_each(check));
+            able.err().map(Err)
+        }
         HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
     });
     let cut = outcome.await?;

@@ -152,7 +152,12 @@ fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>>
              to one host with `tidewater vm move`, or back up each disk by itself",
         ));
     }
+    expect_responsive_owners(cluster, &records)?;
     Ok(records)
+}
+
+fn expect_responsive_owners(cluster: &Cluster, records: &[DiskRecord]) -> ApiResult<()> {
+    (records.iter()).try_for_each(|record| decide::expect_responsive(cluster, &record.owner))
 }
 
 fn has_one_owner(records: &[DiskRecord]) -> bool {
@@ -179,9 +184,10 @@ async fn ask_owner(
     };
     let outcome = controller.until(|cluster| match host_task.state(cluster) {
         HostTaskState::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
-        HostTaskState::Running => {
-            is_interrupted(cluster).then(|| Err(refuse("it no longer serves")))
+        HostTaskState::Running if is_interrupted(cluster) => {
+            Some(Err(refuse("it no longer serves")))
         }
+        HostTaskState::Running => expect_responsive_owners(cluster, records).err().map(Err),
         HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
     });
     let exports = outcome.await?.exports;

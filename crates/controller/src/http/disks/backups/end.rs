@@ -7,11 +7,12 @@ use axum::{Extension, Json};
 use futures_util::future::{join_all, try_join_all};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{BackupSubject, EndBackup, EndedBackup, GivenUpExport};
-use tidewater_ownership::{Backup, BackupChange, BackupState, DiskRecord, HostName};
+use tidewater_ownership::{Backup, BackupChange, BackupState, CopyLocation, DiskRecord};
 
 use super::{records_of, revise_each};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
@@ -79,11 +80,7 @@ pub(super) async fn end_backup(
     // Each host closes its export once it sees the record. This only makes the response wait for that.
     let closings = backups.iter().filter_map(|(_, backup)| {
         let (at, id) = (backup.exporter()?, backup.id);
-        Some(ask(
-            &controller,
-            &at.host,
-            HostTask::CloseBackup(at.copy, id),
-        ))
+        Some(ask(&controller, at, HostTask::CloseBackup(at.copy, id)))
     });
     tokio::time::timeout(REPORT_TIMEOUT, join_all(closings))
         .await
@@ -146,7 +143,7 @@ async fn check(
         ))
     } else {
         let task = HostTask::CheckBackup(at.copy, backup.id);
-        ask(controller, &at.host, task).await?
+        ask(controller, at, task).await?
     };
     Ok(outcome.err().map(|reason| GivenUpExport {
         disk: record.name.clone(),
@@ -154,18 +151,21 @@ async fn check(
     }))
 }
 
-/// Gives `host` a task, and returns its outcome. The task of a host that is down fails.
+/// Gives a task to the host of the copy `at`, and returns its outcome. The task of a host that is down fails.
 async fn ask(
     controller: &Controller,
-    host: &HostName,
+    at: &CopyLocation,
     task: HostTask,
 ) -> ApiResult<Result<(), String>> {
+    let host = &at.host;
     let host_task = HostTaskHandle::new(controller, host, task).ok_or_else(|| {
         ApiError::unavailable(format!("{host} is busy with too many other tasks"))
     })?;
     let outcome = controller.until(|cluster| match host_task.state(cluster) {
         HostTaskState::Done(outcome) => Some(Ok(outcome.map(drop))),
-        HostTaskState::Running if cluster.is_up(host) => None,
+        HostTaskState::Running if cluster.is_up(host) => {
+            decide::expect_responsive(cluster, at).err().map(Err)
+        }
         HostTaskState::Running => Some(Ok(Err(format!("{host} is down")))),
         HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
     });
