@@ -111,7 +111,7 @@ impl Client {
         cas: &CasRequest,
     ) -> ClientResult<CasResponse> {
         let path = format!("/v1/agents/{host}/swap");
-        self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
+        self.call(RetryPolicy::Swap, Method::POST, &path, |request| {
             self.signed(request).json(cas)
         })
         .await
@@ -126,7 +126,7 @@ impl Client {
         claims: &[CasRequest],
     ) -> ClientResult<Vec<Option<CasResponse>>> {
         let path = format!("/v1/agents/{host}/claims");
-        self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
+        self.call(RetryPolicy::Swap, Method::POST, &path, |request| {
             self.signed(request).json(claims)
         })
         .await

@@ -1,10 +1,12 @@
 //! Gets one final response from a list of controllers, any of which may be dead, paused or cut off.
 //!
 //! A *try* is one request to one controller, and a *pass* tries each controller in turn. A
-//! response is *final* if it is a success or a refusal. When a controller is slow or unhealthy, its
-//! try is left running and the next controller is asked as well. The first final response counts. A
-//! slow registry therefore delays a request, but does not make every try time out. This is safe
-//! because every request may be repeated.
+//! response is *final* if it is a success or a refusal. A rejected TLS handshake is not, because it
+//! rests on one controller's clock and files, and says nothing about earlier tries.
+//!
+//! When a controller is slow or unhealthy, its try is left running and the next controller is asked
+//! as well. The first final response counts. A slow registry therefore delays a request, but does
+//! not make every try time out. This is safe because every request may be repeated.
 
 use std::error::Error;
 use std::sync::OnceLock;
@@ -15,7 +17,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
-use tidewater_transport::{Security, rustls};
+use tidewater_transport::Security;
+use tidewater_transport::rustls::{self, AlertDescription};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,6 +32,10 @@ use crate::wire::{
 const HEAD_START: Duration = Duration::from_secs(1);
 /// How long one try may take under [`RetryPolicy::Brief`].
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long one try may take at most under [`RetryPolicy::Swap`].
+const SWAP_TIMEOUT_MAX: Duration = Duration::from_secs(20);
+/// For how long a timeout under [`RetryPolicy::Swap`] lengthens the later tries.
+const SWAP_MEMORY: Duration = Duration::from_secs(60);
 /// How long a long poll may take. A controller answers one within about 22 seconds.
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A try is abandoned when its controller leaves a health check unanswered for this long.
@@ -46,12 +53,17 @@ const RETURN_INTERVAL: Duration = Duration::from_secs(20);
 const REPEAT_AFTER: Duration = Duration::from_secs(30);
 /// The pause between two passes.
 const PASS_DELAY: Duration = Duration::from_millis(200);
+/// Ends the error of a change whose outcome is unknown.
+const MAY_TAKE_EFFECT: &str = "The change may still take effect: look before trying again";
 
 /// How long a call waits for a controller, and whether it makes more than one pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RetryPolicy {
     /// One pass with a short timeout, for callers that have a retry loop of their own.
     Brief,
+    /// Like `Brief`, but after a timeout a try lasts twice as long, if its controller stays healthy. A claim whose
+    /// response is missed must be followed by another, so a fixed timeout would never get past a slow registry.
+    Swap,
     /// One pass, for a long poll: the controller responds only once something has changed.
     Poll,
     /// A try lasts as long as its controller stays healthy, and passes are repeated for long enough
@@ -69,6 +81,8 @@ pub(crate) struct Controllers {
     /// The index of the controller to ask first. Subscribers are also notified when a brief try
     /// times out, which ends the long polls, because they may be waiting on the same controller.
     preferred: watch::Sender<usize>,
+    /// When a try under [`RetryPolicy::Swap`] last timed out, and the timeout that it had.
+    last_slow_swap: Mutex<Option<(Instant, Duration)>>,
     /// This is [`REPEAT_AFTER`], except in tests.
     repeat_after: Duration,
 }
@@ -77,6 +91,8 @@ pub(crate) struct Controllers {
 enum TryFailure {
     /// The controller gave a final refusal.
     Refused(ClientError),
+    /// The controller rejected the client's certificate in the handshake, so it has not read the request.
+    Rejected(String),
     /// No connection was made, so the request cannot have arrived.
     NotSent(String),
     /// The request may have arrived, but no controller's response came back.
@@ -91,6 +107,8 @@ struct NoFinalResponse {
     reasons: Vec<String>,
     /// Whether any of them answered at all.
     was_answered: bool,
+    /// Whether every one of them rejected the client's certificate.
+    is_rejected_by_all: bool,
 }
 
 /// The value of [`FIRST_MARK_HEADER`] for all tries of one change. It is set before the first try
@@ -108,6 +126,7 @@ impl Controllers {
             security: security.clone(),
             urls,
             preferred: watch::Sender::new(0),
+            last_slow_swap: Mutex::default(),
             repeat_after: REPEAT_AFTER,
         }
     }
@@ -164,6 +183,7 @@ impl Controllers {
             let NoFinalResponse {
                 reasons,
                 was_answered,
+                is_rejected_by_all,
             } = match self
                 .pass(policy, &build, first_mark.as_ref(), &mut may_have_arrived)
                 .await
@@ -171,6 +191,22 @@ impl Controllers {
                 Ok(response) => return response,
                 Err(failed_pass) => failed_pass,
             };
+            if is_rejected_by_all {
+                let message = format!(
+                    "{}. Check that it is from the cluster's authority, and neither expired nor revoked",
+                    reasons.join("; ")
+                );
+                // No try of a change is sent before its first mark is set.
+                let may_be_made =
+                    may_have_arrived && first_mark.is_some_and(|mark| mark.get().is_some());
+                return Err(match may_be_made {
+                    true => ClientError::Unknown(format!("{message}. {MAY_TAKE_EFFECT}")),
+                    false => ClientError::Refused {
+                        kind: ProblemKind::Forbidden,
+                        message,
+                    },
+                });
+            }
             // A request that ran long before it failed still gets its full share of retries.
             let ran_long = started.elapsed() > RETRY_TIMEOUT;
             let since =
@@ -182,7 +218,7 @@ impl Controllers {
             };
             if policy != RetryPolicy::WaitForLeader || since.elapsed() > retry_for {
                 let effect = if may_have_arrived && id.is_some() {
-                    "The change may still take effect: look before trying again"
+                    MAY_TAKE_EFFECT
                 } else if was_answered {
                     "Try again"
                 } else {
@@ -215,6 +251,7 @@ impl Controllers {
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();
         let mut was_answered = false;
+        let mut rejections = 0;
         let mut overlapped = false;
         let (mut latest, mut repeated) = (first, None);
         let mut repeat_after = self.repeat_after;
@@ -232,7 +269,10 @@ impl Controllers {
                 biased;
                 ended = attempts.next() => match ended {
                     Some(ended) => ended,
-                    None => return Err(NoFinalResponse { reasons, was_answered }),
+                    None => {
+                        let is_rejected_by_all = rejections > 0 && rejections == reasons.len();
+                        return Err(NoFinalResponse { reasons, was_answered, is_rejected_by_all });
+                    }
                 },
                 () = self.until_next_try(policy, newest) => continue,
                 () = sleep(repeat_after), if policy == RetryPolicy::WaitForLeader => {
@@ -242,6 +282,7 @@ impl Controllers {
                 }
             };
             was_answered |= matches!(outcome, Err(TryFailure::Unavailable(_)));
+            rejections += usize::from(matches!(outcome, Err(TryFailure::Rejected(_))));
             let response = match outcome {
                 Ok(body) => Ok(body),
                 // A controller stores only the refusal of a retry. After the refusal of a first
@@ -254,7 +295,7 @@ impl Controllers {
                     continue;
                 }
                 Err(TryFailure::Refused(refusal)) => Err(refusal),
-                Err(TryFailure::NotSent(reason)) => {
+                Err(TryFailure::NotSent(reason) | TryFailure::Rejected(reason)) => {
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
                 }
@@ -275,7 +316,7 @@ impl Controllers {
     /// Returns when it is time to ask another controller as well as controller `index`.
     async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
         match (policy, index) {
-            (RetryPolicy::Brief, Some(_)) => sleep(HEAD_START).await,
+            (RetryPolicy::Brief | RetryPolicy::Swap, Some(_)) => sleep(HEAD_START).await,
             (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
             }
@@ -295,6 +336,21 @@ impl Controllers {
                 return;
             }
         }
+    }
+
+    /// Returns when a try on controller `index` under [`RetryPolicy::Swap`] is to be abandoned.
+    async fn until_swap_is_overdue(&self, index: usize) {
+        let recent = (*self.last_slow_swap.lock()).filter(|(at, _)| at.elapsed() < SWAP_MEMORY);
+        let limit = recent.map_or(BRIEF_TIMEOUT, |(_, last)| (last * 2).min(SWAP_TIMEOUT_MAX));
+        let extended = async {
+            if limit > BRIEF_TIMEOUT {
+                timeout(limit, self.until_unhealthy(index, HEAD_START))
+                    .await
+                    .ok();
+            }
+        };
+        tokio::join!(sleep(BRIEF_TIMEOUT), extended);
+        *self.last_slow_swap.lock() = Some((Instant::now(), limit));
     }
 
     /// Makes one try on controller `index`, and abandons it when `policy` says so.
@@ -320,6 +376,10 @@ impl Controllers {
             match policy {
                 RetryPolicy::Brief => {
                     sleep(BRIEF_TIMEOUT).await;
+                    self.preferred.send_modify(|_| ());
+                }
+                RetryPolicy::Swap => {
+                    self.until_swap_is_overdue(index).await;
                     self.preferred.send_modify(|_| ());
                 }
                 RetryPolicy::Poll => tokio::select! {
@@ -390,15 +450,21 @@ fn classify(error: &reqwest::Error) -> TryFailure {
     } {
         cause = deeper;
     }
-    if let Some(rustls::Error::AlertReceived(alert)) = cause.downcast_ref() {
-        let message = format!(
-            "the controller turned this certificate down ({alert:?}). Check that it is from the \
-             cluster's authority, and neither expired nor revoked"
-        );
-        return TryFailure::Refused(ClientError::Refused {
-            kind: ProblemKind::Forbidden,
-            message,
-        });
+    // Other alerts, such as the one for a damaged record, can also come after the request was read.
+    if let Some(rustls::Error::AlertReceived(
+        alert @ (AlertDescription::AccessDenied
+        | AlertDescription::BadCertificate
+        | AlertDescription::CertificateExpired
+        | AlertDescription::CertificateRequired
+        | AlertDescription::CertificateRevoked
+        | AlertDescription::CertificateUnknown
+        | AlertDescription::DecryptError
+        | AlertDescription::HandshakeFailure
+        | AlertDescription::UnknownCA
+        | AlertDescription::UnsupportedCertificate),
+    )) = cause.downcast_ref()
+    {
+        return TryFailure::Rejected(format!("it turned this certificate down ({alert:?})"));
     }
     if error.is_connect() || error.is_builder() {
         TryFailure::NotSent(cause.to_string())

@@ -161,9 +161,7 @@ impl Caller {
 
     /// Whether the registry may have forgotten an earlier try, which must not be repeated.
     fn may_have_lost_result(&self, cluster: &Cluster) -> bool {
-        self.is_retry
-            && !self.is_idempotent
-            && cluster.catalog.may_have_lost_results(self.first_mark)
+        self.is_retry && !self.is_idempotent && cluster.catalog.may_lack_result(self.first_mark)
     }
 }
 
@@ -319,8 +317,8 @@ impl Controller {
                 }
                 if caller.may_have_lost_result(&cluster) {
                     return Err(ApiError::unavailable(
-                        "the registry has restarted, and has no record of whether an earlier try \
-                         took effect, so the request is not carried out again",
+                        "the registry has restarted or has deleted old results, and has no record of \
+                         whether an earlier try took effect, so the request is not carried out again",
                     ));
                 }
                 let decided = match decision(&cluster) {

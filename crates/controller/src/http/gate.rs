@@ -61,6 +61,12 @@ pub(super) async fn admit(
 ) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
+    let is_change = access::is_operator_change(&parts.method, parts.uri.path());
+    // A refusal promises that no try took effect. One that comes before the stored result is read cannot.
+    let early = |refusal: ApiError, caller: &Caller| match is_change && caller.is_retry {
+        true => ApiError::unavailable(refusal),
+        false => refusal,
+    };
     let (limit, leader_timeout) = if parts.uri.path().ends_with("/report") {
         (REPORT_BYTES_MAX, LEADER_TIMEOUT_OF_REPORTS)
     } else {
@@ -70,7 +76,7 @@ pub(super) async fn admit(
         let why = format!(
             "a request's body must be at most {limit} bytes, and arrive in {BODY_TIMEOUT:?}"
         );
-        return Err(ApiError::invalid(why));
+        return Err(early(ApiError::invalid(why), &caller));
     };
 
     let is_collected = parts.uri.path().ends_with("/swap")
@@ -128,14 +134,13 @@ pub(super) async fn admit(
         }
     }
 
-    let is_change = access::is_operator_change(&parts.method, parts.uri.path());
     // A backup has the key of every proof, so it is as good as a change.
     if caller.certificate.is_some() && (is_change || parts.uri.path() == "/v1/registry/backup") {
         controller.reach(Default::default()).await?;
         let is_complete = |cluster: &Cluster| !roll_call::may_lack_revocations(cluster);
         (controller.until(|cluster| is_complete(cluster).then_some(()))).await;
     }
-    refuse_if_revoked(&controller, &parts, &caller).await?;
+    (refuse_if_revoked(&controller, &parts, &caller).await).map_err(|it| early(it, &caller))?;
     let is_retried_change = caller.is_retry && is_change;
     let first_mark = caller.first_mark;
     let decided_at = caller.decided_at.clone();
@@ -171,11 +176,11 @@ pub(super) async fn admit(
     // A refusal promises that no try took effect. A registry that was replaced cannot know that.
     if is_retried_change
         && response.status().is_client_error()
-        && controller.read(|cluster| cluster.catalog.may_have_lost_results(first_mark))
+        && controller.read(|cluster| cluster.catalog.may_lack_result(first_mark))
     {
         return Err(ApiError::unavailable(
-            "the request is refused now, but the registry has restarted, and has no record of \
-             whether an earlier try took effect",
+            "the request is refused now, but the registry has restarted or has deleted old results, \
+             and has no record of whether an earlier try took effect",
         ));
     }
     if is_retried_change && response.status().is_client_error() && caller.has_result.get().is_none()

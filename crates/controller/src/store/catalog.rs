@@ -325,6 +325,21 @@ impl Catalog {
         }
     }
 
+    /// Like [`Self::may_have_lost_results`], but also if the result may have been deleted as too old.
+    pub(crate) fn may_lack_result(&self, first_mark: Option<RegistryMark>) -> bool {
+        self.may_have_lost_results(first_mark)
+            || first_mark.is_some_and(|first| first.revision < self.results_expired_through())
+    }
+
+    /// The last revision of this generation whose request's result may have been deleted.
+    pub(crate) fn results_expired_through(&self) -> u64 {
+        let entry = self.requests.get(&RequestEntry::EXPIRY);
+        let stored = entry.and_then(|entry| entry.result.clone().ok());
+        let mark = stored.and_then(|it| serde_json::from_value::<RegistryMark>(it).ok());
+        mark.filter(|mark| mark.generation == self.mark().generation)
+            .map_or(0, |mark| mark.revision)
+    }
+
     /// The record of the disk that has this name now.
     pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<DiskRecord>> {
         self.disks.get(&self.names.get(name)?.0)

@@ -336,6 +336,13 @@ pub(crate) struct RequestEntry {
     pub result: Result<serde_json::Value, Problem>,
 }
 
+impl RequestEntry {
+    /// The id of an entry that belongs to no request. Its result is the registry's mark up to which results
+    /// may have been deleted. The number is arbitrary.
+    pub(crate) const EXPIRY: uuid::Uuid =
+        uuid::Uuid::from_u128(0x6578_7069_7279_0000_0000_0000_0000_0000);
+}
+
 /// A period in which the registry cannot have gone backwards. Each cold start begins a new one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generation {

@@ -8,7 +8,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{Change, HostName, Position, Retired};
 use tidewater_registry::Transaction;
 use tokio::time::sleep;
@@ -27,12 +28,12 @@ const TICK: Duration = Duration::from_millis(500);
 /// Each host's high-water marks are stored every two minutes. With 2,000 hosts, that is at most 17
 /// registry writes a second.
 const TICKS_PER_HIGH_WATER_MARKS: usize = 240;
-/// Retired copies are checked for expiry every two seconds.
+/// Retired copies and the results of requests are checked for expiry every two seconds.
 const TICKS_PER_RETENTION: usize = 4;
 /// The history is pruned once a minute, because that scans all of it.
 const TICKS_PER_PRUNING: usize = 120;
-/// How long a request's result is stored. A request that is delayed for longer could be carried out
-/// twice. A day is a judgement.
+/// How long a request's result is stored. The outcome of a retry that comes later is unknown. A day
+/// is a judgement.
 const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
 /// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
 /// known to belong to a deleted disk. Ninety days is a judgement.
@@ -50,6 +51,7 @@ pub(super) async fn run(controller: &Controller) {
             let mut updates = decide::store_late_stats(cluster);
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
                 updates.extend(expired_copies(cluster, &controller.config));
+                updates.extend(expired_results(cluster));
             }
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
                 updates.extend(old_history(cluster, controller.config.keep_history));
@@ -138,6 +140,29 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
     discards.collect()
 }
 
+/// The updates that delete the old results of requests. A result is deleted only once the registry has stored
+/// that it may be missing, so that no retry is decided anew, whatever the clock says.
+fn expired_results(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let (catalog, now) = (cluster.catalog, Timestamp::now());
+    let through = catalog.results_expired_through();
+    let (covered, uncovered): (Vec<_>, Vec<_>) = (catalog.requests.iter())
+        .filter(|(id, it)| {
+            **id != RequestEntry::EXPIRY && now.duration_since(it.at) > KEEP_REQUESTS
+        })
+        .partition(|(_, it)| it.version.0 <= through);
+    let mut updates = deletions::<RequestEntry>(cluster, covered.iter().map(|it| it.0).collect());
+    if let Some(revision) = uncovered.iter().map(|(_, it)| it.version.0).max() {
+        let mark = RegistryMark {
+            revision,
+            ..catalog.mark()
+        };
+        let result = Ok(serde_json::to_value(mark).expect("a mark is plain data"));
+        let (id, entry) = (&RequestEntry::EXPIRY, RequestEntry { at: now, result });
+        updates.push((cluster.new_update()).replace(id, catalog.requests.get(id), &entry));
+    }
+    updates
+}
+
 /// The updates that delete expired entries. Moves and evacuations expire `keep` after they ended.
 fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
@@ -166,10 +191,6 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
             .is_some_and(|ending| clock::age(ending.at) > keep)
             && evacuation.is_none_or(|evacuation| is_old(evacuation))
     });
-    let requests = catalog
-        .requests
-        .iter()
-        .filter(|(_, request)| clock::age(request.at) > KEEP_REQUESTS);
     let tombstones = catalog
         .tombstones
         .iter()
@@ -185,10 +206,6 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     updates.extend(deletions::<MoveEntry>(
         cluster,
         moves.map(|(id, _)| id).collect(),
-    ));
-    updates.extend(deletions::<RequestEntry>(
-        cluster,
-        requests.map(|(id, _)| id).collect(),
     ));
     let scrubs = (catalog.scrubs.keys()).filter(|disk| !catalog.disks.contains_key(disk));
     updates.extend(deletions::<ScrubEntry>(cluster, scrubs.collect()));

@@ -123,6 +123,34 @@ async fn a_revoked_host_is_shut_out_until_it_has_a_new_certificate() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_is_not_refused_for_a_revocation_because_an_earlier_try_may_have_taken_effect() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = patiently(start(directory.path())).await;
+    let revoke = Revoke {
+        role: Role::Operator,
+        name: "sam".into(),
+        every_certificate: true,
+        serials: Default::default(),
+        allow_unknown_name: true,
+    };
+    cluster.client.revoke(&revoke).await.unwrap();
+
+    // This is what a follower that has not heard of the revocation forwards to the leader.
+    let forward = || {
+        wire::http_client(&cluster.security)
+            .delete(format!("https://{}/v1/disks/db", cluster.addresses[0]))
+            .header("tidewater-caller", "operator sam")
+            .header("tidewater-caller-certificate", "01 2020-01-01T00:00:00Z")
+    };
+    let first = forward().send().await.unwrap();
+    let retry = forward().header(wire::RETRY_HEADER, "1").send().await;
+
+    assert_eq!(first.status(), StatusCode::FORBIDDEN);
+    assert_eq!(retry.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert!(!cluster.record("db").await.deleted);
+}
+
 /// Returns a revocation of the operator `name`, with the proof that the registry in `backup` would give.
 fn proven_revocation(backup: &serde_json::Value, name: String) -> Revocation {
     let at_unix_seconds = u64::from(u32::MAX);

@@ -13,10 +13,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
+use crate::upgrades::edit_entry;
 
 on_both_registries! {
     a_client_gets_past_dead_and_paused_controllers,
     a_request_that_arrives_twice_is_applied_once,
+    a_retry_whose_result_has_expired_is_not_carried_out_again,
     a_refused_retry_keeps_the_first_try_from_landing_later,
     a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
     a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent,
@@ -69,6 +71,38 @@ async fn a_request_that_arrives_twice_is_applied_once(cluster: Cluster) {
     let second: Disk = delete().await.unwrap().json().await.unwrap();
     assert_eq!(first.id, second.id);
     assert_eq!(cluster.record("db").await.id, namesake.id);
+}
+
+async fn a_retry_whose_result_has_expired_is_not_carried_out_again(cluster: Cluster) {
+    let new_request = async || {
+        let response = cluster.request(Method::GET, "/v1/registry/mark").send();
+        let first_mark = response.await.unwrap().text().await.unwrap();
+        (uuid::Uuid::new_v4().to_string(), first_mark)
+    };
+    let delete = async |(id, first_mark): &(String, String)| {
+        let request = cluster
+            .request(Method::DELETE, "/v1/disks/db")
+            .header(REQUEST_ID_HEADER, id)
+            .header(RETRY_HEADER, "1")
+            .header(FIRST_MARK_HEADER, first_mark);
+        request.send().await.unwrap().status()
+    };
+    cluster.create("db", "ash").await;
+    let old = new_request().await;
+    assert_eq!(delete(&old).await, StatusCode::OK);
+    let namesake = cluster.create("db", "birch").await;
+
+    // To the leader, this is the same as a clock that has jumped ahead.
+    let key = format!("request/{}", old.0);
+    edit_entry(&cluster, &key, |it| {
+        it["at"] = "2020-01-01T00:00:00Z".into()
+    })
+    .await;
+    until(async || (cluster.registry.get(&key).await.unwrap().is_none()).then_some(())).await;
+
+    assert_eq!(delete(&old).await, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(cluster.record("db").await.id, namesake.id);
+    assert_eq!(delete(&new_request().await).await, StatusCode::OK);
 }
 
 async fn a_refused_retry_keeps_the_first_try_from_landing_later(cluster: Cluster) {

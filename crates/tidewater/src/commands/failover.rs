@@ -70,7 +70,8 @@ impl FailOver {
                     let why = "a registry that was restored has forgotten the failover";
                     return Err(ClientError::Unknown(why.to_owned()));
                 }
-                Err(error) => return Err(error),
+                // The failover goes on, even if the poll was refused.
+                Err(error) => return Err(ClientError::Unknown(error.to_string())),
             }
         }
         Ok(failover)

@@ -93,7 +93,8 @@ pub(crate) async fn until_ended<J: Job>(
                     let why = "a registry that was restored has forgotten it, and how it ended";
                     return Err(ClientError::Unknown(why.to_owned()));
                 }
-                Err(error) => return Err(error),
+                // The job goes on, even if the poll was refused.
+                Err(error) => return Err(ClientError::Unknown(error.to_string())),
             }
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! Revoking the certificates of every role.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -103,6 +104,26 @@ fn a_revoked_operator_or_viewer_is_cut_off_and_stays_out_after_a_restart() -> Re
             reissue(cluster, role, "olga", "")?;
             olga.hosts()?;
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_wait_whose_certificate_is_revoked_exits_3_because_its_move_goes_on() -> Result<()> {
+    under_tls(|cluster| {
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let olga = (cluster.cli()).with_identity(&cluster.issue("operator", "olga")?);
+        let mut command = olga.command(&words("move start db --to birch --hold --wait --json"));
+        let mut waiting = (command.stdout(Stdio::null()).stderr(Stdio::piped())).spawn()?;
+        let mut progress = BufReader::new(waiting.stderr.take().context("no stderr")?);
+        progress.read_line(&mut String::new())?;
+
+        cluster.operate("tls revoke --role operator --name olga --force")?;
+
+        let code = wait_for("the command to end", TIMEOUT, || {
+            waiting.try_wait()?.context("it still runs")
+        })?;
+        assert_eq!(code.code(), Some(3));
         Ok(())
     })
 }
