@@ -23,6 +23,7 @@ Sessions from one host do not end each other, since that host orders its own gue
 NBD lets a client be probed only three times between two replies. The first version of this fix then sent the write without a probe, which was review 103. Now the probe turns to a TCP keepalive. The kernel
 of a dead process answers those too, so one counts only while the socket is empty and open, when a close could not be hidden. If it is not, the guest is disconnected. A keepalive's answer carries no
 number, so this last resort could be misled by an empty segment that the network has held from before the guest's death until that very second.
+That is open as [review 433](bug-review-433-old-segment-passes-for-a-keepalive.md).
 
 The story `proxy` cannot be fixed while an attachment may have several connections. The proxy answers the probe, and then delivers a well-formed write. The agent sees the same bytes at the same times
 when a live client with two connections writes a block twice, and there the later write must land. Refusing it would break such clients, and no other survivor knows more. Only a new attachment tells the two apart.

@@ -23,8 +23,8 @@ the disk and says what ends the wait. This needs no libvirt, and fires while the
 `machines::faults::a_migration_over_vhost_user_is_called_off_if_the_destinations_agent_restarts` in `lab/acceptance`, and
 `adoption::tests::a_libvirt_that_cannot_reconnect_to_nbd_is_refused`. `second_boots::a_hypervisor_that_connects_and_sets_nothing_up_raises_an_alert` covers the alert, and was seen to fail without it.
 
-The scenario `old_qemu::a_paused_vm_outlives_a_restart_of_its_agent` required the guest to write on, which only QEMU can bring about. It now requires either that, or an alert that names the disk, a restart after which the
-guest finds all its files, and the end of the alert. Without the fix there is no alert, so it still shows the defect.
+The scenario `old_qemu::a_guest_that_waits_after_a_restart_of_its_agent_raises_an_alert` requires an alert that names the disk, a restart after which the guest finds all its files, and the end of the alert.
+The hang itself is open as [review 430](bug-review-430-old-qemu-hangs-a-paused-guest.md).
 
 The documents used to advise a migration. With real QEMU 7.2 that crashed a guest which had been resumed. It does save one that is still paused, as `a_vm_that_is_still_paused_is_saved_by_a_migration` checks.
 

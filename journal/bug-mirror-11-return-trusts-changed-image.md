@@ -25,10 +25,10 @@ A change record cannot shorten that comparison, so owners no longer keep one for
 `a_return_repairs_an_image_whose_change_a_power_cut_has_hidden`, in `lab/acceptance/tests/acceptance/returns.rs`, fails on 19d6aebb. Three tests in `lab/simulation/tests/returns.rs` required
 that only the recorded blocks be read. They now damage another block, and require an equal copy, each block's hash exactly once, and as data exactly the blocks that differ.
 The acceptance tests used to count the change records that were used. They now allow a return the blocks that differed, a 256th of the source's data, and 12 KiB for its frames. No report
-counts a standby's bytes, so that test checks that the old image is taken over.
+counts a standby's bytes, so those tests ask the kernel.
 
 The mutant `unsynced-final-checkpoint` is caught by `a_final_checkpoint_still_fits_its_image_after_a_power_cut`, because an imported disk would otherwise not return into its file.
-`any-change-record` and `final-checkpoint-in-catch-up` are gone, together with the code that they changed.
+`any-change-record` and `final-checkpoint-in-catch-up` are gone, together with the code that they changed. `old-image-not-compared` and `old-image-sent-whole` take their place.
 
 ## Cost
 

@@ -38,6 +38,12 @@ One that fences the second boot's victim also destroys each VM whose source's ag
 
 On vhost-user the hypervisor's inflight region does tell them apart, and [that case is fixed](bug-review-265-paused-vm-writes-after-a-second-boot.md). Under libvirt the hook refuses the second boot.
 
+## Test
+
+- Ownership 18a: `a_newcomer_whose_source_has_gone_counts_as_having_read` in the controller's API tests.
+- Ownership 18b: `a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read` in `second_boots.rs`, and `only_a_guest_that_follows_a_goodbye_is_a_new_boot` in the agent.
+- What is open: `second_boot_beside_an_idle_guest.py` with `idle` and with `soon restart`, which are expected to fail.
+
 ## Cost
 
 If a migration's source loses its connection for more than 15 s while its agent is up, and then writes again, the migrated guest is fenced. The disk stays consistent.

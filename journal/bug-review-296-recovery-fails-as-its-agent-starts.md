@@ -18,7 +18,7 @@ A recovery waits for a source that was found at start-up until its disk has trie
 
 ## Test
 
-`a_recovery_waits_for_a_restarted_agent_to_open_its_source` in `lab/acceptance/tests/acceptance/returns.rs`. It failed without the fix, although that depends on a race.
+`a_recovery_waits_for_a_restarted_agent_to_open_its_source` in `lab/acceptance/tests/acceptance/returns.rs`. It stalls the opening of the source at the crash point `copy-before-open`, and was seen to fail without the fix.
 
 ## Cost
 

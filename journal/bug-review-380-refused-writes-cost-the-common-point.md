@@ -21,9 +21,10 @@ fails before it has changed those blocks in the image, and is tried again with t
 ## Test
 
 `a_standby_keeps_its_cut_while_its_drive_refuses_writes` and `a_standby_keeps_its_cut_and_goes_on_past_an_unwritable_sector_in_its_undo_file`, in `lab/simulation/tests/promoted_pins.rs`, both
-failed without the fix. The torture test was not changed.
+failed without the fix. The torture test was not changed. The story `refused_writes_cost_the_common_point.py` was written later, and also fails without the fix.
 
 ## Cost
 
 If a sector refuses writes for good, and the file system gives the undo file that same sector at every try, the standby keeps its common point and does not advance. It reports `standby_error`, and
-must be replaced. It used to advance without a common point.
+must be replaced. It used to advance without a common point. That could not be brought about on ext4: in the story `run`, up to 128 KiB around the refused block stay bad, and the standby goes on.
+A drive that refuses every new block is one that has failed, and no promise has a standby advance on that. A promoted standby had the same defect, as [review 432](bug-review-432-refused-writes-cost-an-owner-its-pins.md).

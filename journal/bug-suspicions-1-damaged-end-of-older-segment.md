@@ -18,6 +18,10 @@ A finished segment gets a durable empty record in a later block. That entry has 
 
 The two tests `a_damaged_sector_at_the_end_of_*` in `lab/simulation/tests/damaged_staging.rs`, and `lab/defects/suspicions/damaged_older_segment_loses_flushed_write.py`.
 
+## Cost
+
+One more block and one more sync for each segment that is finished. This was not measured. No format has changed.
+
 ## Attempts to break it
 
 The script's new aim was read again. It skips the last block only if that holds nothing but the empty record, so it damages the same records as before.

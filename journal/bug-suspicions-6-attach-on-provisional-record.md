@@ -17,3 +17,7 @@ A provisional record issues no number unless `--force` is given, and a merge of 
 ## Test
 
 `a_provisional_record_issues_no_number_without_force` in `ownership`, and `lab/defects/suspicions/attach_during_waiver_repeats_a_number.py`.
+
+## Cost
+
+A disk with a provisional record gets no new attachment without `--force`. It could not be served in that state either.

@@ -1,50 +1,41 @@
-# Narrowing what the torture rig excuses
+# Fault tests that had become looser than the ones they replaced
 
-Date: 2027-01-04, extended on 2027-01-05. Status: in force.
+Date: 2027-01-06.
 
-## Errors of plain writes
+A fault test that is replaced must be as strict as the old one. A developer who had not written them compared the tests below with 7da652d4, or with their first version.
+"Seen to fail" means that the flaw was put back into the product, and the test caught it.
 
-An audit found that once a disk had been attached, the checker excused every error of a plain write for the rest of the run.
-It now works out when an attachment may have existed, and excuses `EPERM` only then.
+## Made stricter
 
-The first version also allowed `EIO`, but only if a `disk attach` may have taken effect during the write. That guess was wrong.
-A run of 2,688 handoffs gave 49 such errors on 12 disks that were already attached. A handoff can cut off a forwarded write. When the
-second try is refused, the agent answers `EIO`, because `EPERM` would promise that the first try never landed. The interface allows that.
-The rule is now that `EIO` needs both a possible attachment and a possible handoff since the connection's previous request. It explains all 49.
+| test | what it had let pass | what it requires now |
+| --- | --- | --- |
+| Acceptance `returns.rs` | Five tests, two of them of standbys, had no limit on what is sent. | Each may send the blocks that differed, the hashes and 12 KiB, and must send at least half of the hashes. The kernel counts a standby's bytes. |
+| The busy disk of a returning VM | It could be sent whole. | It must take over its old image. Its guest may write more than the disk holds, so a new test has a slow guest and allows each write twice. Seen to fail. |
+| Mutants of returns | Two had gone with the change records. | `old-image-not-compared` and `old-image-sent-whole`. |
+| Acceptance `attachments.rs` | A forced start had taken the place of the promotion. | A restored registry learns a fence from a standby that is promoted later, and from an owner that was promoted after the backup. |
+| `old_qemu` | A guest could hang if an alert named it. | The first scenario is back, as the expected failure of [review 430](bug-review-430-old-qemu-hangs-a-paused-guest.md). The alert has a scenario of its own. |
+| `was_never_made` in the model of roll calls | Any record without an epoch could be written off, if no copy was left in the end. | The ledger excuses only a roll call after a cold start that everyone answered before any host had heard of the disk. |
+| `liar.rs` | A liar that had really asked for the disk could get it while its owner might serve. | Both the old condition and the new one. |
+| `may_differ` in the simulation | A bad sector excused a difference of any size. | One block for each bad sector. Working out that limit showed [review 431](bug-review-431-bad-sector-counts-as-a-mebibyte.md). |
+| The test of review 365 | Any 25 s without a second leader, even with no first one. | The first controller leads, sees exactly half of the hosts, and stays through ten complaints. Seen to fail. |
+| The test and the story of review 296 | They depended on a race, and any other error passed. | The source's opening is stalled, and the new disk must be served with the right bytes. The test was seen to fail. |
+| The story of review 103 | Three broken connections left one probe over, so it did not reach the keepalive. | It also runs with five. |
 
-## Forcing a start
+## As strict as before
 
-After the registry had been lost, the rig ran `disk force-start` for any owner that waited for a host without a newer copy. That would also
-have hidden a wait that had no reason. The history must now show that the awaited replica was given up in the same round.
+- `adoptions.rs` waits for a cancellation to be confirmed, and a new test covers the refusals before that.
+- `fake-virsh.rs` has gained states and refusals, and lost none.
+- Torture's `watcher.rs` may ask for an alert for 3 s, but takes a new view of the lag just before it reads the standby.
+- `failed_storage.rs` required an error for a damaged commit. Each commit now has two copies: one damaged copy must lose nothing, and two must give that error.
+- The simulation's `world/returns.rs` no longer resumes from a checkpoint, and neither does the product. Its tests require each hash once, and exactly the blocks that differ.
+- `security/hosts.rs` checked that an operator's proof expires. It now requires that such a proof is refused from the start.
 
-That was not enough. In the same run, the true owner of a disk returned late and was not believed, so the registry stayed frozen and
-`disk show` did not list its copy. The rig forced the former owner to start, and the checker reported the lost writes. The rig now forces
-nothing until the registry has thawed, and `docs/backup.md` tells an operator to look at the alerts first.
+## Remainders that had no entry
 
-Both rules have since been deleted, because they steered the rig around advice that could lose writes. It now gives whatever command the alert names:
-see [torture-rollbacks](torture-rollbacks.md). The checker also no longer lets a restore change the ending of a move.
+Review 380 has a story, and its sibling on a promoted standby is fixed as [review 432](bug-review-432-refused-writes-cost-an-owner-its-pins.md). The remainders of review 103, 184 and 300 were reproduced, and are open as
+[review 433](bug-review-433-old-segment-passes-for-a-keepalive.md), [434](bug-review-434-two-disks-share-a-mark.md) and [435](bug-review-435-cloned-machine-takes-its-name-back.md).
 
-## A standby that lost its point in silence
+## Mutants
 
-A stricter acceptance test waited for `standby_reseeding` after damaging a standby, and the alert never came. The standby had been shown as
-`current` on its owner's word, and was stopped before its own next report. The controller counted only the standby's own reports as proof
-that it had once had a point. It now also counts the owner's report, provided that the standby's host has reported since. Without that
-condition, an old report from the end of a first seeding could raise the alert.
-
-## An evacuation's move that nobody listed
-
-Seed 2012312928 reported `OwnerChanged`. The controller's log shows that the change was legitimate. Another disk's operator had evacuated
-the owner, and the controller started that move as soon as an earlier one was aborted. The move committed 43 ms later, and a restore
-replaced the registry 2.5 s after that. The move appears nowhere in the history.
-
-For a while the checker accepted such a change, and likewise a standby that an evacuation had sent elsewhere, without being able to check the destination.
-Listing the moves just before each restore would only have narrowed the race. The rig now closes it: it stops the controllers, and then reads their store through
-one more controller, on a port that no agent knows. Both excuses are gone.
-
-## A wait for a replica that was destroyed
-
-A disk may wait for an operator if one of its replicas was destroyed while the registry had a fault. The rig first accepted any replica that the
-destroyed host had ever had, and then any from the last view before the fault onwards. That still included a replica which was added after the fault,
-and which therefore cannot be gone. The evidence must now lie between the last view before the fault and the first view after it, and a move that is
-still queued is no evidence. One excuse remains wider than the product's rule: the rig cannot see whether the owner had asked for an epoch, so it also accepts
-a wait for a replica that could not have taken the disk over.
+All of them apply. Those of the simulation and of the model of ownership were run, and three survive with the usual seeds: `early-change-log`, `early-loss-hidden` and `unsynced-change-log`. They have not been mended.
+The mutants of the acceptance tests and of torture were not run.

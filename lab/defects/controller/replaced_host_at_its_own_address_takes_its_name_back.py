@@ -1,12 +1,14 @@
 """ash dies, and a new machine is installed under its name and at its address. The old one is powered on again while the new one is cut off from the controller.
 It takes the name back, and the new ash's agent stops when it is next heard, so that its guest loses its disk. Each machine has its own ids of its installation and
-of its boot. Two processes cannot listen at one address, so both only advertise it."""
+of its boot. Two processes cannot listen at one address, so both only advertise it.
+
+With `cloned`, both were installed from an image that has its machine id in it."""
 import uuid
 from cluster import *
 controller()
-relay = HttpRelay()
+relay, SHARED_ID = HttpRelay(), uuid.uuid4().hex
 def start(data, n, *options):
-    if not os.path.exists(f'{ROOT}/{data}.machine'): open(f'{ROOT}/{data}.machine', 'w').write(uuid.uuid4().hex + '\n')
+    if not os.path.exists(f'{ROOT}/{data}.machine'): open(f'{ROOT}/{data}.machine', 'w').write((SHARED_ID if 'cloned' in sys.argv else uuid.uuid4().hex) + '\n')
     open(f'{ROOT}/{data}.boot', 'w').write(f'{uuid.uuid4()}\n')
     own_ids = f'mount --bind {ROOT}/{data}.machine /etc/machine-id && mount --bind {ROOT}/{data}.boot /proc/sys/kernel/random/boot_id && exec "$@"'
     return spawn(['unshare', '--mount', 'sh', '-c', own_ids, 'sh', BIN, 'agent', '--name', 'ash', '--rack', 'rash', '--data', f'{ROOT}/{data}',

@@ -390,10 +390,10 @@ impl World {
                 (0..any(&[1, 1, 8])).for_each(|_| tolerate(replica.fold_some().map(drop)));
             }
             Action::Verify => {
-                let is_unsound = self.disk(Some(peer)).has_unreadable_block("spill".as_ref());
+                let unreadable = self.disk(Some(peer)).unreadable_blocks("spill".as_ref());
                 self.always(peer, |stream| {
                     stream.is_verifying = true;
-                    stream.may_differ |= is_unsound;
+                    stream.unreadable_blocks = stream.unreadable_blocks.max(unreadable);
                 });
                 self.verify(peer);
             }

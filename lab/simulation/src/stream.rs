@@ -64,8 +64,8 @@ pub(crate) struct Stream {
     /// send the cutover.
     pub has_stale_status: bool,
     pub is_verifying: bool,
-    /// Whether the verification began while the replica's spill had a bad sector, which counts as a difference.
-    pub may_differ: bool,
+    /// How many bad sectors the replica's spill had when the verification began. Each may count as a block that differs.
+    pub unreadable_blocks: u64,
     /// A step of the verification that waits to be read.
     pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
@@ -100,7 +100,7 @@ impl Stream {
             awaiting_response: None,
             has_stale_status: fastrand::bool(),
             is_verifying: false,
-            may_differ: false,
+            unreadable_blocks: 0,
             unhashed: None,
             copied: Vec::new(),
             data: Vec::new(),

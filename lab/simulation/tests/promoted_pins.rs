@@ -201,3 +201,44 @@ fn a_standby_keeps_its_cut_and_goes_on_past_an_unwritable_sector_in_its_undo_fil
     volume.replica().reset_to_last_point().unwrap();
     assert!(check_cut(&volume), "the cut was lost");
 }
+
+/// Returns an owner that has saved a block for its pin, and has not saved the next one.
+fn owner_about_to_save() -> (Disk, Arc<Volume>) {
+    let (disk, volume) = winner();
+    volume.become_owner_with(true).unwrap();
+    volume.write_blocking(&write(0, BLOCK_BYTES, 7)).unwrap();
+    volume.flush().unwrap();
+    (disk, volume)
+}
+
+#[test]
+fn an_owner_keeps_its_cut_while_its_drive_refuses_writes() {
+    let (disk, volume) = owner_about_to_save();
+    disk.fail_syncs();
+    for _ in 0..3 {
+        (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).ok();
+    }
+    disk.heal();
+    assert!(check_cut(&volume), "the cut was lost");
+    (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
+    assert!(check_cut(&volume), "the cut was lost");
+}
+
+#[test]
+fn one_error_does_not_cost_an_owner_its_cut() {
+    for operations in 0..20 {
+        let (disk, volume) = owner_about_to_save();
+        disk.arm(Fault::Error, operations);
+        (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).ok();
+        disk.heal();
+        assert!(check_cut(&volume), "the cut was lost at {operations}");
+    }
+}
+
+#[test]
+fn an_undo_file_that_alone_refuses_writes_does_not_stop_a_guest() {
+    let (disk, volume) = owner_about_to_save();
+    disk.refuse_writes(Path::new("undo.0"), true);
+    (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
+    assert!(!check_cut(&volume));
+}

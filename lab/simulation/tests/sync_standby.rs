@@ -255,6 +255,21 @@ fn a_verification_rewrites_a_block_that_the_standby_cannot_read() {
 }
 
 #[test]
+fn a_block_that_the_standby_cannot_read_does_not_make_its_neighbours_differ() {
+    let mut pair = Pair::with_damaged_standby();
+    (pair.standby_disk).make_unreadable([3 * MIB / 512 + 40].into_iter());
+
+    let found = loop {
+        match pair.advance_verification() {
+            Some(comparison) => break comparison,
+            None => pair.exchange(),
+        }
+    };
+    // The other one is the damaged block.
+    assert_eq!(found.bytes_different, 2 * BLOCK_BYTES);
+}
+
+#[test]
 fn a_verification_goes_past_a_block_that_the_owner_cannot_read_and_remembers_it() {
     let mut pair = Pair::with_damaged_standby();
     let bad_block = BlockRange::single(3 * MIB / BLOCK_BYTES + 5);

@@ -86,6 +86,7 @@ impl CopyStore {
 
     /// Opens a copy. Returns `None` if it does not exist, or its creation never finished.
     pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
+        tidewater_volume::crash::point("copy-before-open");
         let volume = Volume::open(self.drive.with_reserve(self.path(copy)))?;
         if volume.is_none() {
             self.check_drive()?;

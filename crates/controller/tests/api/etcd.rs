@@ -41,27 +41,54 @@ async fn a_leader_that_half_of_the_hosts_reach_stays_although_another_controller
     for host in ["birch", "beech"] {
         cluster.agent(host).stop().await;
     }
-    // A leader that resigns does so within about ten seconds.
-    let patience = std::time::Duration::from_secs(25);
-    let both_have_led = tokio::time::timeout(patience, ensure_each_leads(cluster)).await;
-    assert!(both_have_led.is_err(), "the first leader has resigned");
+    cluster.kill_controllers().await;
+    let mut controllers = JoinSet::new();
+    let first = start_controller(&cluster, 0, &mut controllers).await;
+    patiently(until(async || first.alerts().await.ok())).await;
+    let half_are_up = async || {
+        let hosts = first.hosts(&Default::default()).await.ok()?;
+        (2 * hosts.iter().filter(|host| host.up).count() == hosts.len()).then_some(())
+    };
+    patiently(until(half_are_up)).await;
+
+    start_controller(&cluster, 1, &mut controllers).await;
+    // The other controller complains every two seconds. A leader that resigns does so within five complaints.
+    let mut last = None;
+    for _ in 0..10 {
+        let next_complaint = async || {
+            let leader = cluster.registry.leader().await.ok()?;
+            let is_first = leader.is_some_and(|address| address.ends_with(":1"));
+            assert!(is_first, "the leader has resigned");
+            let latest = cluster.registry.last_complaint().await.ok()?;
+            (latest != last).then_some(latest)
+        };
+        last = patiently(until(next_complaint)).await;
+    }
+    patiently(until(half_are_up)).await;
 }
 
 /// Starts a leader that the other controller cannot reach, and then that other controller.
 async fn ensure_each_leads(mut cluster: Cluster) {
     cluster.kill_controllers().await;
-    let nowhere = format!("--advertise={}:1", cluster.addresses[0].ip());
     let mut controllers = JoinSet::new();
-    for (address, flags) in cluster.addresses.iter().zip([vec![nowhere], vec![]]) {
-        controllers.spawn(tidewater_controller::run_on(
-            until(async || TcpListener::bind(address).await.ok()).await,
-            cluster.registry.clone(),
-            config(*address, &flags),
-            cluster.security.clone(),
-            std::future::pending(),
-        ));
+    for index in 0..2 {
+        let alone = start_controller(&cluster, index, &mut controllers).await;
         // Only a leader answers this, so each of the two has led in its turn.
-        let alone = Client::new(vec![address.to_string()], &cluster.security);
         patiently(until(async || alone.alerts().await.ok())).await;
     }
+}
+
+/// Starts one of the two controllers, and returns a client that asks only that one. The second cannot reach the first.
+async fn start_controller(cluster: &Cluster, index: usize, tasks: &mut JoinSet<()>) -> Client {
+    let address = cluster.addresses[index];
+    let nowhere = (index == 0).then(|| format!("--advertise={}:1", address.ip()));
+    let running = tidewater_controller::run_on(
+        until(async || TcpListener::bind(address).await.ok()).await,
+        cluster.registry.clone(),
+        config(address, nowhere.as_slice()),
+        cluster.security.clone(),
+        std::future::pending(),
+    );
+    tasks.spawn(async move { drop(running.await) });
+    Client::new(vec![address.to_string()], &cluster.security)
 }

@@ -1,18 +1,22 @@
 //! The receiver's side of a comparison, which finds the blocks that differ from the sender's.
 //!
+//! A piece that cannot be read is tried block by block.
 //! Blocks that cannot be read count as different, so the owner sends them again. Ending the stream would not
 //! help, because ext4 keeps failing reads of blocks whose writes once failed, until they are rewritten.
 
 use std::io;
 
 use tidewater_volume::{
-    BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_unreadable, pieces,
+    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_unreadable, pieces,
 };
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
 
 /// How much is read at a time. It bounds the memory that a comparison needs.
 const PIECE_BYTES: u64 = 1 << 20;
+/// After this many bad blocks the rest of their piece counts as different unread, because a failing drive can take
+/// seconds over each. It is a judgement.
+const BAD_BLOCKS_MAX: u8 = 4;
 /// Keeps the list of differing blocks well within the size limit of one reply.
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
 /// A block of zeroes. The seed is read only where the image has a hole, so this is what the image
@@ -41,12 +45,14 @@ pub(crate) fn by_hash(
         let seed = replica.read_seed(piece.clone());
         let ours = match seed.clone().map_or_else(|| replica.read(piece.clone()), Ok) {
             Err(error) if is_unreadable(&error) => {
-                let blocks = BlockRange::covering(piece);
-                // The hashes of this piece are skipped.
-                (blocks.start..blocks.end)
-                    .zip(&mut their_hashes)
-                    .for_each(drop);
-                add(differing, blocks);
+                let mut tries_left = BAD_BLOCKS_MAX;
+                let blocks = pieces(piece.clone(), BLOCK_BYTES);
+                for (block, hash) in blocks.zip(&mut their_hashes) {
+                    match is_block_readable(replica, &piece, &block, &mut tries_left) {
+                        true => by_hash(replica, key, block, hash, differing)?,
+                        false => add(differing, BlockRange::covering(block)),
+                    }
+                }
                 continue;
             }
             result => result?,
@@ -106,7 +112,13 @@ fn read_for_zeroes(replica: &Replica, bytes: ByteRange, differing: &mut Runs) ->
     for piece in pieces(bytes, PIECE_BYTES) {
         let data = match replica.read(piece.clone()) {
             Err(error) if is_unreadable(&error) => {
-                add(differing, BlockRange::covering(piece));
+                let mut tries_left = BAD_BLOCKS_MAX;
+                for block in pieces(piece.clone(), BLOCK_BYTES) {
+                    match is_block_readable(replica, &piece, &block, &mut tries_left) {
+                        true => read_for_zeroes(replica, block, differing)?,
+                        false => add(differing, BlockRange::covering(block)),
+                    }
+                }
                 continue;
             }
             result => result?,
@@ -116,6 +128,18 @@ fn read_for_zeroes(replica: &Replica, bytes: ByteRange, differing: &mut Runs) ->
         }
     }
     Ok(())
+}
+
+/// Tries one `block` of a `piece` that cannot be read as a whole. Each failure uses up one of `tries_left`.
+fn is_block_readable(
+    replica: &Replica,
+    piece: &ByteRange,
+    block: &ByteRange,
+    tries_left: &mut u8,
+) -> bool {
+    let is_readable = block != piece && *tries_left > 0 && replica.read(block.clone()).is_ok();
+    *tries_left = tries_left.saturating_sub(u8::from(!is_readable));
+    is_readable
 }
 
 /// Appends `run`. Once the list is full, its last run grows to cover the new one. That reports

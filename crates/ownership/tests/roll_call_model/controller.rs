@@ -128,7 +128,16 @@ impl World {
             self.ledger.note(WAITS_END, false);
             return Some(());
         }
+        let is_unheard_of = |before: &DiskRecord| {
+            before.epoch == Epoch::UNINITIALIZED
+                && before.generation != self.generation
+                && (self.hosts.iter()).all(|host| {
+                    host.record.is_none() && host.copies.is_empty() && host.unreadable.is_none()
+                })
+        };
+        let was_never_made = roll == EVERYONE && self.record.as_deref().is_some_and(is_unheard_of);
         self.store_settlement(record?, scenario);
+        self.ledger.was_never_made |= was_never_made;
         self.ledger.was_overruled |= is_overruled;
         self.check_fixed_point(roll, scenario);
         Some(())

@@ -8,6 +8,7 @@ use tidewater_ownership::{
     ReplicaNotes, Sequence, Validity,
 };
 
+use crate::controller::Roll;
 use crate::scenario::{HOSTS, HostId, Scenario};
 use crate::search::{Random, wander};
 use crate::world::{LocalCopy, SIZE_BYTES, World, location, name};
@@ -69,6 +70,15 @@ fn lie(liar: HostId, world: &World, near: Epoch, random: &mut Random) -> Answer 
     }
 }
 
+/// Returns whether the recorded owner may still serve, for all that the roll call knows.
+fn may_serve(record: &DiskRecord, roll: Roll, answers: &[Answer]) -> bool {
+    let is_heard = |host| name(host) == record.owner.host && roll[host] == Attendance::Answered;
+    let is_live = |answer: &Answer| {
+        answer.location == record.owner && answer.epochs.validity == Validity::Live
+    };
+    !record.is_written_off() && (!HOSTS.into_iter().any(is_heard) || answers.iter().any(is_live))
+}
+
 /// Holds a roll call in which one host lies, and panics if the result is not safe.
 pub(crate) fn check_lies(scenario: &Scenario, random: &mut Random) {
     let mut world = wander(scenario, random.below(60), random).world;
@@ -108,6 +118,7 @@ pub(crate) fn check_lies(scenario: &Scenario, random: &mut Random) {
         let Some(next) = next else { return };
         assert!(has_one_role_each(&next), "{}", story());
         if next.owner.host == name(liar) && record.owner.host != name(liar) {
+            assert!(!may_serve(&record, roll, &answers), "{}", story());
             // A source vouches for the one copy that it can have handed the disk to.
             let has_asked = |(_, copy): (_, &LocalCopy)| {
                 copy.id == next.owner.copy && copy.machine.epochs().asked > record.epoch

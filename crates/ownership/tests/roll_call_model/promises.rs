@@ -52,6 +52,9 @@ pub(crate) struct Ledger {
     fenced: u8,
     pub last_ending: Option<Ending>,
     pub was_overruled: bool,
+    /// Whether a roll call after a cold start has ended before any host had heard of the new disk. It gives the
+    /// creation up, because a disk that was used and then lost looks the same.
+    pub was_never_made: bool,
     pub broken: Option<Promise>,
 }
 
@@ -111,14 +114,8 @@ impl World {
         let is_excused = roll != EVERYONE || scenario.has_unreadable_copies;
         let is_served = self.copies().any(|(_, copy)| self.can_answer(copy));
         let is_blameless = self.rollback != Rollback::Done && !self.ledger.was_overruled;
-        // A cold start gives up a creation of which no host has a trace, because a disk that was used
-        // and lost looks the same.
-        let was_never_made = scenario.begins_unborn
-            && self.copies().next().is_none()
-            && self.record.as_ref().is_some_and(|record| {
-                record.is_written_off() && record.last_known_owner().0 == Epoch::UNINITIALIZED
-            });
-        let needs_no_operator = is_served || was_never_made;
+        let needs_no_operator =
+            is_served || (self.ledger.was_never_made && self.copies().next().is_none());
         self.ledger.note(
             NO_OPERATOR,
             needs_no_operator || !is_blameless || is_excused,

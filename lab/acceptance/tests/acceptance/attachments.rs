@@ -8,7 +8,10 @@ use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
-use tidewater_rig::{Cluster, Role, Run, StandbyState, TIMEOUT, http, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, TIMEOUT, have_root, http, wait_for,
+    wait_until,
+};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
 use crate::registries::back_up;
@@ -305,6 +308,93 @@ fn a_restored_registry_learns_a_fence_that_only_the_next_owner_has_stored() -> R
             Ok(())
         })?;
         Connection::open(&attach(cluster, "--host birch")?)?.write(0, &NEW)
+    })
+}
+
+/// A standby that reaches its owner but no controller stays in sync, and is not replaced for its fence.
+#[test]
+fn a_restored_registry_learns_a_fence_from_a_standby_that_is_promoted_later() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.namespaces();
+    run_scenario(hosts.file_systems(FileSystem::Ext4, GIB / 2), |cluster| {
+        first_guest(cluster, "cedar")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        let (cli, controller) = (cluster.cli(), cluster.node("controller-0"));
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        let restore = back_up(cluster)?;
+        cluster.partition(&["ash"], &["controller-0"])?;
+        let unconfirmed = cli.run(&words("disk attach db --host birch --force"));
+        assert_eq!(unconfirmed.err().and_then(|error| error.code), Some(3));
+
+        // The power cut drops the orders that are still on their way to ash.
+        cluster.partition(&["birch"], &["controller-0"])?;
+        controller.cut_power(PowerLoss::Total)?;
+        controller.restore_power()?;
+        restore()?;
+        cluster.rejoin(&["ash"], &["controller-0"])?;
+        controller.start()?;
+        wait_for("the waiver", TIMEOUT, || {
+            cluster.operate("host waive birch")
+        })?;
+        wait_for("the old guest to write", TIMEOUT, || {
+            Connection::open(&attach(cluster, "--host cedar")?)?.write(0, &OLD)
+        })?;
+
+        // No view shows this while the standby's host is silent.
+        wait_until("the standby to be in sync again", TIMEOUT, || {
+            Ok(controller.log()?.matches("MarkInSync").count() > 1)
+        })?;
+        cluster.node("ash").kill();
+        cluster.heal()?;
+        wait_for("the promotion", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+        wait_for("the record to list the attachment", TIMEOUT, || {
+            let disk = cluster.operate("disk show db")?;
+            let is_learnt = disk["owner"] == "birch" && disk["attached"] == json!(["birch"]);
+            ensure!(is_learnt, "{disk}");
+            Ok(())
+        })?;
+        Connection::open(&attach(cluster, "--host birch")?)?.write(0, &NEW)
+    })
+}
+
+/// The backup has neither the promotion nor the fence, and names another owner.
+#[test]
+fn a_restored_registry_learns_a_fence_from_an_owner_that_was_promoted_after_the_backup()
+-> Result<()> {
+    with_cluster(|cluster| {
+        let (old_uri, _) = first_guest(cluster, "cedar")?;
+        cluster.operate("standby add db --to birch")?;
+        let cli = cluster.cli();
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        let restore = back_up(cluster)?;
+        cli.standby_promote("db")?;
+        // The former owner must not hear of the fence, as the disk's next standby.
+        cluster.node("ash").kill();
+        cluster.node("cedar").kill();
+        let uri = attach(cluster, "--host birch --force")?;
+        Connection::open(&uri)?.write(0, &NEW)?;
+
+        restore()?;
+        cluster.node("birch").restart()?;
+        cluster.node("controller-0").start()?;
+        cluster.node("ash").start()?;
+        cluster.node("cedar").start()?;
+        wait_for("the record to list the attachment", TIMEOUT, || {
+            let disk = cluster.operate("disk show db")?;
+            let is_learnt = disk["owner"] == "birch" && disk["attached"] == json!(["birch"]);
+            ensure!(is_learnt, "{disk}");
+            Ok(())
+        })?;
+        wait_for("the new guest to write", TIMEOUT, || {
+            Connection::open(&attach(cluster, "--host birch")?)?.write(512, &NEW)
+        })?;
+        let late = Connection::open(&old_uri).and_then(|old| old.write(0, &LATE));
+        ensure!(late.is_err(), "the restore revived the old guest");
+        ensure_holds(cluster, &NEW)
     })
 }
 

@@ -4,17 +4,22 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Builder, Cluster, Evacuation, FileSystem, Move, MoveState, PowerLoss, Role, StandbyState,
-    TIMEOUT, have_root, wait_for, wait_until,
+    Builder, Cluster, Evacuation, FileSystem, MoveState, PowerLoss, Role, StandbyState, TIMEOUT,
+    have_root, wait_for, wait_until,
 };
 
-use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster};
+use crate::harness::{
+    ClusterExt, MIB, active_move, finish, run_scenario, three_hosts, with_cluster,
+};
 
 const SIZE_BYTES: u64 = 64 * MIB;
 /// What a move of an idle disk may send besides hashes and data.
@@ -77,16 +82,25 @@ fn return_and_wait(cluster: &Cluster, id: &str) -> Result<Evacuation> {
         .json(&["evacuation", "return", id, "--wait"])?)
 }
 
-/// Brings the idle disk `db` back to ash by `bring_back`, and checks that its move has sent no more than
-/// the blocks that differed, and the hashes of the disk's data.
+/// Brings a copy of the idle disk `db` back to ash by `bring_back`, which returns how many bytes that took.
+/// Those must be no more than the blocks that differed, and the hashes of the disk's data.
 fn ensure_only_changes_are_sent(
     cluster: &Cluster,
-    bring_back: impl FnOnce() -> Result<Move>,
+    bring_back: impl FnOnce() -> Result<u64>,
 ) -> Result<()> {
-    let mut old = fs::read(cluster.image("db", "ash")?)?;
+    let old = fs::read(cluster.image("db", "ash")?)?;
+    ensure_only_changes_to(old, cluster, bring_back)
+}
+
+/// Like [`ensure_only_changes_are_sent`], for an image on ash that holds `old`.
+fn ensure_only_changes_to(
+    mut old: Vec<u8>,
+    cluster: &Cluster,
+    bring_back: impl FnOnce() -> Result<u64>,
+) -> Result<()> {
     let source = cluster.image("db", &owner(cluster)?)?;
     let source = File::open(source)?;
-    let sent = bring_back()?.bytes_sent;
+    let sent = bring_back()?;
     let new = fs::read(cluster.image("db", "ash")?)?;
     old.resize(new.len(), 0);
     let blocks = old.chunks(4096).zip(new.chunks(4096));
@@ -95,6 +109,7 @@ fn ensure_only_changes_are_sent(
     let allowed = changed * (4096 + SPAN_BYTES) + hashes + FRAMING_BYTES;
     println!("{sent} of {allowed} bytes were sent, for {changed} blocks that differed");
     ensure!(sent <= allowed, "more than the changes were sent");
+    ensure!(sent >= hashes / 2, "the old image was not compared");
     Ok(())
 }
 
@@ -103,8 +118,35 @@ fn return_with_only_changes(cluster: &Cluster, id: &str) -> Result<()> {
     cluster.wait_until_up()?;
     ensure_only_changes_are_sent(cluster, || {
         let job = return_and_wait(cluster, id)?.moves.pop();
-        job.context("the return has no move")
+        Ok(job.context("the return has no move")?.bytes_sent)
     })
+}
+
+/// Returns the standby of `db` to its old `image` on ash, which must be sent only what has changed, and promotes it.
+fn return_standby_with_only_changes(cluster: &Cluster, id: &str, image: &Path) -> Result<()> {
+    cluster.wait_until_up()?;
+    ensure_only_changes_to(fs::read(image)?, cluster, || {
+        ensure!(return_and_wait(cluster, id)?.moves.is_empty());
+        ensure!(standby_host(cluster)? == "ash");
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        let received = bytes_from_peers(cluster, "ash")?;
+        // This also brings into the image what the standby has only staged.
+        cluster.operate("standby promote db")?;
+        Ok(received)
+    })
+}
+
+/// Asks the kernel what `host` has received on its open connections from other agents. No report counts
+/// a standby's bytes.
+fn bytes_from_peers(cluster: &Cluster, host: &str) -> Result<u64> {
+    let address = cluster.node(host).listen_address().to_string();
+    let sockets = Command::new("ss")
+        .args(["-tni", "src", &address])
+        .output()?;
+    let sockets = String::from_utf8(sockets.stdout)?;
+    let words = sockets.split_whitespace();
+    let counts = words.filter_map(|word| word.strip_prefix("bytes_received:"));
+    counts.map(|count| Ok(count.parse::<u64>()?)).sum()
 }
 
 /// Checks that ash owns the disk and has every byte right.
@@ -148,6 +190,7 @@ fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Res
         let uri = cluster.node("ash").copy_uri(disk);
         guests.push((disk, Guest::install(layout(), &uri)?));
     }
+    let old = File::open(cluster.image("db", "ash")?)?;
     let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
     cluster.node("ash").restart()?;
     guests.pop();
@@ -163,11 +206,60 @@ fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Res
     let hashes_bytes = layout().filled_bytes() / 256;
     let sent = idle.context("log has no move")?.bytes_sent;
     ensure!(sent < hashes_bytes + FRAMING_BYTES, "{sent} bytes");
+    // This guest may write more than its disk holds. The next test limits the bytes of a busy disk.
+    let new = fs::metadata(cluster.image("db", "ash")?)?;
+    ensure!(
+        new.ino() == old.metadata()?.ino(),
+        "the old image is not used"
+    );
     for (disk, guest) in &guests {
         cluster.ensure_owner(disk, "ash", guest)?;
     }
     ensure_returned(cluster, &guests[0].1)?;
     wait_until("tracking to end", TIMEOUT, || Ok(!is_tracked(cluster)?))
+}
+
+#[test]
+fn a_disk_that_is_written_while_it_returns_is_sent_only_hashes_and_those_writes() -> Result<()> {
+    const DATA_BYTES: usize = 16 << 20;
+    /// What a write may cost besides its data, since it may have a frame and a checkpoint to itself.
+    const WRITE_FRAMING_BYTES: u64 = 256;
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 16M --host ash")?;
+        let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
+        let mut expected = vec![0; DATA_BYTES];
+        fastrand::fill(&mut expected);
+        for (number, data) in (0..).zip(expected.chunks(1 << 20)) {
+            guest.write(number * MIB, data)?;
+        }
+        let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+
+        let mut returning = cluster.begin(&format!("evacuation return {id} --wait"))?;
+        let mut writes = 0;
+        // The guest changes at most a quarter of the disk, so a whole copy cannot pass.
+        for (number, block) in (0..).zip(expected.chunks_mut(4096)).step_by(4) {
+            fastrand::fill(block);
+            guest.write(number * 4096, block)?;
+            writes += 1;
+            thread::sleep(Duration::from_millis(10));
+            if returning.try_wait()?.is_some() {
+                break;
+            }
+        }
+        let (_, returned) = finish(returning)?;
+        let sent = returned["moves"][0]["bytes_sent"].as_u64();
+        let sent = sent.with_context(|| format!("the return has no move: {returned}"))?;
+        // A block may be sent once because it was written, and once because its hash differs.
+        let allowed =
+            2 * writes * (4096 + WRITE_FRAMING_BYTES) + DATA_BYTES as u64 / 256 + FRAMING_BYTES;
+        println!("{sent} of {allowed} bytes were sent, for {writes} writes");
+        ensure!(sent <= allowed, "more than the changes were sent");
+        ensure!(owner(cluster)? == "ash");
+        for (number, data) in (0..).zip(expected.chunks(1 << 20)) {
+            ensure!(guest.read(number * MIB, 1 << 20)? == data);
+        }
+        Ok(())
+    })
 }
 
 #[test]
@@ -183,6 +275,7 @@ fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Resu
             .move_complete(&held.moves[0].id, &["--wait"])?;
         cluster.operate(&format!("evacuation show {} --wait", held.id))?;
 
+        let old = fs::read(cluster.image("db", "ash")?)?;
         let rivals = [cluster.begin(&line)?, cluster.begin(&line)?];
         let returned = return_and_wait(cluster, &held.id)?;
         for rival in rivals {
@@ -192,6 +285,7 @@ fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Resu
                 (Some(0), Some(&*returned.id))
             );
         }
+        ensure_only_changes_to(old, cluster, || Ok(returned.moves[0].bytes_sent))?;
         ensure_returned(cluster, &guest)?;
         cluster.refusal(&format!("evacuation return {}", returned.id))?;
 
@@ -233,7 +327,8 @@ fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Re
             cluster.node("ash").start()?;
             let wait = ["evacuation", "show", &again.id, "--wait"];
             let mut ended: Evacuation = cluster.cli().json(&wait)?;
-            ended.moves.pop().context("the return has no move")
+            let job = ended.moves.pop().context("the return has no move")?;
+            Ok(job.bytes_sent)
         })?;
         ensure_returned(cluster, &guest)
     })
@@ -375,7 +470,7 @@ fn a_disk_that_has_grown_moved_on_and_been_recovered_from_returns_by_a_plain_mov
         cluster.operate("host uncordon ash")?;
         cluster.operate("disk recover db --as rescued --from ash")?;
 
-        ensure_only_changes_are_sent(cluster, || cluster.move_to("db", "ash"))?;
+        ensure_only_changes_are_sent(cluster, || Ok(cluster.move_to("db", "ash")?.bytes_sent))?;
         let grown = Connection::open(&cluster.node("ash").copy_uri("db"))?;
         assert_eq!(grown.read(100 * MIB, 512)?[..], [9; 512]);
         ensure_returned(cluster, &guest)
@@ -582,23 +677,26 @@ fn a_forgotten_standby_is_recovered_from_if_it_is_newer_than_the_recorded_one() 
 #[test]
 fn a_recovery_waits_for_a_restarted_agent_to_open_its_source() -> Result<()> {
     with_cluster(|cluster| {
-        for number in 0..60 {
-            cluster.operate(&format!("disk create db{number} --size 1M --host ash"))?;
-        }
+        let guest = cluster.disk_with("db", "ash", layout())?;
         cluster.operate("evacuate --host ash --wait")?;
         cluster.operate("host uncordon ash")?;
-        cluster.node("ash").kill();
-        let recover = |n| cluster.begin(&format!("disk recover db{n} --as new{n} --from ash"));
-        let mut commands = (52..60).map(recover).collect::<Result<Vec<_>>>()?;
-        // On a busy machine ash may be shown as down first, which ends the commands.
-        wait_until("a recovery to be recorded", TIMEOUT, || {
-            Ok(commands[0].try_wait()?.is_some() || cluster.operate("disk show new52").is_ok())
+        let ash = cluster.node("ash");
+        ash.stall_at("copy-before-identity", TIMEOUT)?;
+        let recovery = cluster.begin("disk recover db --as new --from ash")?;
+        wait_until("the recovery to be under way", TIMEOUT, || {
+            Ok(!ash.is_stall_pending("copy-before-identity"))
         })?;
-        cluster.node("ash").start()?;
-        for command in commands {
-            let (_, answer) = crate::harness::finish(command)?;
-            ensure!(!answer.to_string().contains("is gone"), "{answer}");
-        }
+        ash.kill();
+        // The stale copy is the only one that ash has to open.
+        ash.stall_at("copy-before-open", Duration::from_secs(3))?;
+        ash.start()?;
+        let (code, answer) = finish(recovery)?;
+        // On a busy machine ash may be shown as down first. The command then ends, and the recovery goes on.
+        ensure!(matches!(code, Some(0 | 3)), "{answer}");
+        wait_for("the new disk to be served", TIMEOUT, || {
+            guest.verify_whole_disk(&ash.copy_uri("new"))
+        })?;
+        ensure!(!ash.is_stall_pending("copy-before-open"));
         Ok(())
     })
 }
@@ -635,20 +733,12 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
             cluster
                 .cli()
                 .wait_for_standby("db", StandbyState::Current)?;
-            let old = File::open(cluster.image("db", "ash")?)?;
+            let image = cluster.image("db", "ash")?;
             let id = evacuate(cluster, &guest)?;
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
-            assert!(return_and_wait(cluster, &id)?.moves.is_empty());
-            assert_eq!(standby_host(cluster)?, "ash");
-            // No report counts a standby's bytes. The simulation checks what is sent to an old image.
-            let new = fs::metadata(cluster.image("db", "ash")?)?;
-            ensure!(
-                new.ino() == old.metadata()?.ino(),
-                "the old image is not used"
-            );
-            cluster.operate("standby promote db")?;
+            return_standby_with_only_changes(cluster, &id, &image)?;
             ensure_returned(cluster, &guest)
         })?;
     }
@@ -659,7 +749,7 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
 fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
     for is_guest_busy in [false, true] {
         with_cluster(|cluster| {
-            let (_, guest) = import(cluster)?;
+            let (image, guest) = import(cluster)?;
             cluster.cli().standby_add("db", &["--to", "cedar"])?;
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             let id = match is_guest_busy {
@@ -669,7 +759,17 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
-            return_and_wait(cluster, &id)?;
+            ensure_only_changes_to(fs::read(image)?, cluster, || {
+                // The data goes to ash as to a standby, whose connection ends with the handoff.
+                cluster.wait_until_up()?;
+                cluster.operate(&format!("evacuation return {id} --hold"))?;
+                let job = active_move(cluster)?;
+                cluster.cli().wait_for_move(&job.id, MoveState::Ready)?;
+                let received = bytes_from_peers(cluster, "ash")?;
+                cluster.cli().move_complete(&job.id, &["--wait"])?;
+                return_and_wait(cluster, &id)?;
+                Ok(received)
+            })?;
             assert_eq!(standby_host(cluster)?, "cedar");
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             cluster.operate("disk verify db")?;
@@ -711,15 +811,15 @@ fn a_return_goes_ahead_of_a_preparation_of_the_host_that_it_leaves() -> Result<(
                 (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             }
             let copys_host = if is_standby { standby_host } else { owner };
+            let image = cluster.image("db", "ash")?;
             let id = evacuate(cluster, &guest)?;
             let away = copys_host(cluster)?;
             cluster.operate(&format!("evacuate --host {away} --prepare --wait"))?;
             change(cluster, &guest)?;
 
-            return_and_wait(cluster, &id)?;
-            assert_eq!(copys_host(cluster)?, "ash");
-            if is_standby {
-                cluster.operate("standby promote db")?;
+            match is_standby {
+                true => return_standby_with_only_changes(cluster, &id, &image)?,
+                false => return_with_only_changes(cluster, &id)?,
             }
             ensure_returned(cluster, &guest)
         })?;
@@ -795,7 +895,7 @@ fn a_disk_that_was_imported_through_a_symbolic_link_returns_into_its_file() -> R
         let guest = Guest::install(layout(), &disk.attach_uri)?;
         let id = evacuate(cluster, &guest)?;
         cluster.node("ash").restart()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)?;
         assert_eq!(cluster.image("db", "ash")?, link);
         Ok(())

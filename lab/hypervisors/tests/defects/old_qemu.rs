@@ -6,17 +6,34 @@ use tidewater_hypervisors::Site;
 
 use crate::tools::*;
 
-/// The runbook's upgrade restarts each agent. Only QEMU can make its connection again, so a guest that waits must
-/// be named by an alert, and the advice in that alert must end the wait.
+/// The runbook's upgrade restarts each agent.
+const RESTART_WHILE_PAUSED: &str =
+    "virsh suspend web; systemctl restart tidewater-agent; sleep 5; virsh resume web";
+
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_paused_vm_outlives_a_restart_of_its_agent() -> Result<()> {
     Site::run(|site| {
+        let web = site.start_vm("web", "ash", &["web"])?;
+        site.host("ash").shell(RESTART_WHILE_PAUSED)?;
+        ensure!(
+            writes_within(site, "web", "vda", 45),
+            "DEFECT: the guest has completed no write for 45 s, with {} alerts",
+            site.cli().alerts()?.len()
+        );
+        web.wait_for_boot(1)
+    })
+}
+
+/// The scenario above requires that the guest goes on. This one requires that a guest which does not is named by
+/// an alert, and that the advice in that alert ends the wait.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_guest_that_waits_after_a_restart_of_its_agent_raises_an_alert() -> Result<()> {
+    Site::run(|site| {
         let ash = site.host("ash");
         let web = site.start_vm("web", "ash", &["web"])?;
-        ash.shell(
-            "virsh suspend web; systemctl restart tidewater-agent; sleep 5; virsh resume web",
-        )?;
+        ash.shell(RESTART_WHILE_PAUSED)?;
         if !writes_within(site, "web", "vda", 45) {
             let alerts = || Ok::<_, anyhow::Error>(operate(site, "alerts")?.to_string());
             ensure!(

@@ -388,10 +388,10 @@ impl Disk {
         Vec::from_iter((inode.blocks().into_iter()).filter(|_| inode.unreadable.is_empty()))
     }
 
-    /// Whether the file exists, and has a block that [`Disk::spoil`] has made unreadable.
-    pub(crate) fn has_unreadable_block(&self, name: &Path) -> bool {
+    /// Counts the blocks of a file that [`Disk::spoil`] has made unreadable. The file need not exist.
+    pub(crate) fn unreadable_blocks(&self, name: &Path) -> u64 {
         let files = &self.0.lock().files;
-        (files.names.get(name)).is_some_and(|inode| !files.inodes[*inode].unreadable.is_empty())
+        (files.names.get(name)).map_or(0, |inode| files.inodes[*inode].unreadable.len() as u64)
     }
 
     /// Fails every write to a file with an I/O error, until this is called with `false`.

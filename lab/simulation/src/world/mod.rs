@@ -473,9 +473,12 @@ impl World {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
                     VerifyAction::Finish(comparison) => {
-                        if !std::mem::take(&mut stream.may_differ) {
-                            assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
-                        }
+                        let excused = std::mem::take(&mut stream.unreadable_blocks);
+                        let different = comparison.bytes_different / tidewater_volume::BLOCK_BYTES;
+                        assert!(
+                            different <= excused,
+                            "sound copies compare equal, but {different} blocks differ and {excused} are unreadable"
+                        );
                         stream.is_verifying = false;
                     }
                 }

@@ -34,6 +34,8 @@ use crate::storage::{Directory, LazySlot, Slot, is_corrupt, is_out_of_space};
 use crate::write_op::WriteOp;
 
 const PINS_FILE: &str = "pins";
+/// A scratch file, which exists only during [`Pins::check_drive`].
+const PROBE_FILE: &str = "pins.probe";
 
 /// The cuts that are durably pinned, oldest first. Reading them never waits for I/O.
 pub(super) type PinnedCuts = Arc<Mutex<Vec<Cut>>>;
@@ -171,6 +173,19 @@ impl Pins {
         self.remove_unused_undos()?;
         self.is_unknown = false;
         Ok(())
+    }
+
+    /// Fails if the drive refuses a write to a new file too, for another reason than a lack of space.
+    pub(super) fn check_drive(&self) -> io::Result<()> {
+        let name = Path::new(PROBE_FILE);
+        let written = self.directory.create(name).and_then(|file| {
+            file.write_at(&[&[1; 4096]], 0)?;
+            file.sync()
+        });
+        match written.and(self.directory.remove(name)) {
+            Err(error) if is_out_of_space(&error) => Ok(()),
+            result => result,
+        }
     }
 
     /// Stores `arrived`, as far as there is room. Their places must be durable in the journal, and no

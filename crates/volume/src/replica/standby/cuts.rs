@@ -93,6 +93,7 @@ impl Replica {
         let folder = &mut *self.folder.lock();
         if folder.shows_owners_pins {
             self.image.check()?;
+            folder.pins.reload()?;
             return step(folder, Vec::new());
         } else if folder.is_given_up {
             return Err(VolumeError::NotReplica.into());

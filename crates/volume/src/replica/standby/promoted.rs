@@ -4,7 +4,8 @@
 //! common point is all that is left of the VM at one instant. So a promoted copy keeps its pins until the VM has
 //! a new common point, and its guest's writes save the old blocks as folding did.
 //!
-//! No guest's write fails for the sake of a pin. The pins are given up if they cannot be kept.
+//! No guest's write fails for the sake of a pin. The pins are given up if they cannot be kept on a drive that takes
+//! other writes. On one that refuses them all, that would not help the guest, so its write fails and the pins stay.
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::{Folder, Replica};
 use crate::image::Preserver;
+use crate::replica::pins::Pins;
 use crate::write_op::WriteOp;
 
 impl Replica {
@@ -30,7 +32,16 @@ impl Replica {
 impl Preserver for Mutex<Folder> {
     fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
         let Folder { pins, image, .. } = &mut *self.lock();
-        let saved = (pins.drop_those_in_journal()).and_then(|()| pins.save(writes));
+        let save = |pins: &mut Pins| {
+            pins.reload()?;
+            pins.drop_those_in_journal()?;
+            pins.save(writes)
+        };
+        let mut saved = save(pins);
+        if saved.is_err() {
+            pins.check_drive()?;
+            saved = save(pins);
+        }
         if let Err(error) = saved {
             tracing::error!(%error, "an owner cannot keep its VM's last common point");
             pins.discard_all()?;

@@ -1,0 +1,46 @@
+"""A protected VM's disks are apart, so its last common point stands still. The drive of the standbys' host refuses new data for a few seconds, just
+as a standby must save an old block for that point. The standby gives the point up, and `vm recover` fails once the drive is sound again.
+
+    owner     the standby has been promoted, and it is its guest's write that must save the old block
+    run       the drive recovers, except for a run of sectors where that block was put, and the standby must then go on
+    control   the drive refuses nothing"""
+from bad_sectors import Drive
+from common import *
+import drive as guests
+is_owner, is_faulty = 'owner' in sys.argv, 'control' not in sys.argv
+drive = Drive('cedar', '640M'); start(names=('ash', 'birch', 'cedar'))
+for disk in 'root', 'data': tw(f'disk create {disk} --size 16M --host ash --vm web')
+before = fill('ash', 'root', 16 * MIB)
+tw('vm protect web --to cedar'); current('root'); current('data'); time.sleep(3)
+tw('move start root --to cedar --wait' if is_owner else 'move start data --to birch --wait'); time.sleep(3)
+directory = os.path.dirname(path_of('root', 'cedar'))
+def write(block):
+    h = guests.connect('ash', 'follow/root', 60)
+    return h and guests.write(h, 7, block, 30) and guests.flush(h, 30)
+def refuse_new_data():
+    "Leaves one stretch of the drive free, and refuses writes there. The file system would shut itself down if its own blocks failed."
+    filler = f'{drive.dir}/filler'; drive.fill(); sp.run(['sync', '-f', filler], check=True)
+    at = next(at for at in range(0, os.path.getsize(filler) - 65 * MIB, MIB) if drive.place(filler, at + 64 * MIB) - drive.place(filler, at) == 64 * MIB)
+    first = drive.place(filler, at)
+    sp.run(['fallocate', '--punch-hole', '-o', str(at), '-l', '64M', filler], check=True); sp.run(['sync', '-f', filler], check=True)
+    drive['bad_start'] = first; drive['bad_end'] = (first + 64 * MIB) * is_faulty
+assert write(0)
+if is_owner:
+    agents['cedar']['p'].send_signal(signal.SIGSTOP); refuse_new_data(); agents['cedar']['p'].send_signal(signal.SIGCONT)
+    threading.Thread(target=write, args=[1000], daemon=True).start()
+else:
+    assert until(lambda: any(b'\7' * 2048 in open(path, 'rb').read() for path in glob.glob(f'{directory}/journal*')), 30, 0.5)
+    time.sleep(2); kill('cedar'); refuse_new_data(); agent('cedar')
+assert not is_faulty or until(lambda: drive['hits'], 60), 'no write was refused'
+time.sleep(3)
+if 'run' in sys.argv:
+    place = drive.place(glob.glob(f'{directory}/undo.?')[0], 0)
+    drive['bad_start'], drive['bad_end'] = max(drive['bad_start'], place - 64 * 1024), place + 64 * 1024
+    os.remove(f'{drive.dir}/filler')
+    is_sound = until(lambda: write(2000) and (run('disk verify root')[0] == 0), 45, 1)
+    if not is_sound: verdict(True, f'a run of bad sectors stops the standby for good: {standby("root").get("error")}', '')
+else: os.remove(f'{drive.dir}/filler')
+drive['bad_end'] = 0; time.sleep(3); kill('ash')
+is_recovered = until(lambda: run('vm recover web --as saved')[0] == 0, 30, 1)
+if is_recovered: assert read_all('cedar', 'follow/' + next(disk['name'] for disk in tw('disk list') if disk['name'] != 'root' and 'root' in disk['name'])) == before
+verdict(not is_recovered, f'the common point is gone: {run("vm recover web --as saved")[2]}', 'the VM was recovered from its common point')
