@@ -3,8 +3,9 @@ as a standby must save an old block for that point. The standby gives the point 
 
     owner     the standby has been promoted, and it is its guest's write that must save the old block
     run       the drive recovers, except for a run of sectors where that block was put, and the standby must then go on
+    reads     the drive takes writes, but for a few seconds it cannot read a block of the standby's journal
     control   the drive refuses nothing"""
-from bad_sectors import Drive
+from bad_sectors import Drive, make_unreadable
 from common import *
 import drive as guests
 is_owner, is_faulty = 'owner' in sys.argv, 'control' not in sys.argv
@@ -30,8 +31,14 @@ if is_owner:
     threading.Thread(target=write, args=[1000], daemon=True).start()
 else:
     assert until(lambda: any(b'\7' * 2048 in open(path, 'rb').read() for path in glob.glob(f'{directory}/journal*')), 30, 0.5)
-    time.sleep(2); kill('cedar'); refuse_new_data(); agent('cedar')
-assert not is_faulty or until(lambda: drive['hits'], 60), 'no write was refused'
+    time.sleep(2); kill('cedar')
+    if 'reads' in sys.argv:
+        places = {path: open(path, 'rb').read().find(b'\7' * 2048) for path in glob.glob(f'{directory}/journal*')}
+        path = max(places, key=places.get); make_unreadable(drive, path, places[path] // 4096 * 4096)
+    else: refuse_new_data()
+    agent('cedar')
+if 'reads' in sys.argv: assert until(lambda: 'Input/output' in log('cedar') or 'cannot read' in log('cedar'), 60), 'no read has failed'
+else: assert not is_faulty or until(lambda: drive['hits'], 60), 'no write was refused'
 time.sleep(3)
 if 'run' in sys.argv:
     place = drive.place(glob.glob(f'{directory}/undo.?')[0], 0)
@@ -39,6 +46,7 @@ if 'run' in sys.argv:
     os.remove(f'{drive.dir}/filler')
     is_sound = until(lambda: write(2000) and (run('disk verify root')[0] == 0), 45, 1)
     if not is_sound: verdict(True, f'a run of bad sectors stops the standby for good: {standby("root").get("error")}', '')
+elif 'reads' in sys.argv: drive['unreadable'] = 0
 else: os.remove(f'{drive.dir}/filler')
 drive['bad_end'] = 0; time.sleep(3); kill('ash')
 is_recovered = until(lambda: run('vm recover web --as saved')[0] == 0, 30, 1)
