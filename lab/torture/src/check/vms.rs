@@ -127,7 +127,7 @@ mod tests {
             writes: (0..4).map(write).collect(),
             images: images.iter().map(image).collect(),
             refusals: Vec::from_iter(is_then_refused.then_some(at(200))),
-            moves: 0,
+            ..VmHistory::default()
         };
         let mut findings = Findings::default();
         check(&vm, &[], &mut findings);

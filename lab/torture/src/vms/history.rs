@@ -16,6 +16,9 @@ pub struct VmHistory {
     pub images: Vec<Seen<VmImage>>,
     /// Each `vm recover` that was refused because the standbys had no point in common.
     pub refusals: Vec<Span>,
+    /// Each other reason for which an image was not taken. They only explain a breach, and are not judged.
+    #[serde(default)]
+    pub failures: Vec<Seen<String>>,
     /// How many moves of its disks were seen to complete.
     pub moves: u64,
 }

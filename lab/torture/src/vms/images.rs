@@ -14,7 +14,7 @@ use super::guest::{BLOCK_BYTES, request};
 use super::history::{BLOCKS, VmImage};
 use super::{Vm, certificates};
 use crate::{
-    harness::{may_fail, sleep_ms},
+    harness::sleep_ms,
     history::{Seen, Time},
     nbd::{Header, Verb},
 };
@@ -25,7 +25,15 @@ type Blocks = Vec<(u32, u32)>;
 pub(super) fn keep_taking(vm: &Vm, mut random: Rng) {
     for number in (0..).take_while(|_| !vm.is_over.load(Relaxed)) {
         sleep_ms(random.u64(..200));
-        may_fail(take_one(vm, number));
+        note_failure(vm, vm.harness.now(), take_one(vm, number));
+    }
+}
+
+/// Records why a step that began at `start` has failed, if it has.
+fn note_failure(vm: &Vm, start: Time, outcome: Result<()>) {
+    if let Err(error) = outcome {
+        let (span, value) = (vm.harness.since(start), format!("{error:#}"));
+        vm.record(|history| history.failures.push(Seen { span, value }));
     }
 }
 
@@ -62,7 +70,7 @@ fn take_one(vm: &Vm, number: u64) -> Result<()> {
 
     let start = vm.harness.now();
     let recovered = recover(vm, &format!("from{}-{number}", vm.name));
-    may_fail(recovered.map(|disks| add(start, disks, true)));
+    note_failure(vm, start, recovered.map(|disks| add(start, disks, true)));
     // This also deletes what earlier commands have made although their outcome was unknown.
     let disks = vm.harness.ask(|cli| cli.disks()).value?;
     let prefix = format!("from{}-", vm.name);

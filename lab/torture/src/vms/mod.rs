@@ -177,9 +177,17 @@ impl Vm<'_> {
                 "the standby is stuck: {view:?}"
             );
         }
-        let has_new_image = self.record(|history| history.has_image_of_write_after(ended));
-        ensure!(has_new_image, "no image is new");
-        Ok(())
+        self.record(|history| {
+            ensure!(
+                history.has_image_of_write_after(ended),
+                "no image is new. The last write is {:?}, the last image was taken in {:?}, and the last \
+                 failure to take one is {:?}",
+                history.writes.last(),
+                history.images.last().map(|image| image.span),
+                history.failures.last(),
+            );
+            Ok(())
+        })
     }
 
     fn views(&self) -> Result<Vec<Disk>> {
