@@ -1,15 +1,24 @@
-# `vm recover` refuses while a VM's standbys are being brought together
+# `vm recover` refused while a VM's standbys were being brought together
 
-Date: 2027-01-06. Finding: review 390. Status: open. Found by a tester of the fix of review 342, in session 2.
+Date: 2027-01-06. Finding: review 390. Status: fixed. Found by a tester of the fix of review 342, in session 2.
 
-## How it shows
+## How it showed
 
-The owner died while mending was bringing a protected VM's standbys to one host. `vm recover` refused and advised `--partial`, although the last common point was intact. That happened in 9 of 15 runs.
+The owner died while mending was bringing a protected VM's standbys to one host. `vm recover` refused and advised `--partial`, although there was a common point. That happened in 9 of 15 runs.
 
 ## Cause
 
-It is probably the choice of a host in `controller/http/vms/recovery.rs`, which has not been confirmed.
+The new host had one disk's standby and the other disk's replacement, and the two had reached a common point. The controller rightly had that point held. But when it made the new disks, it looked for
+each disk's part only among its standby and its owners, and not in its replacement.
 
-## Why it is open
+## Fix
 
-It was found at the end of the session. No fix has been tried.
+A replacement counts among the copies that may have a part in a common point (`possible_holders` in `controller/http/vms/recovery.rs`).
+
+## Test
+
+`a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in` in `controller/tests/api/protected_vms.rs`, which failed without the fix.
+
+## Cost
+
+None.

@@ -17,6 +17,7 @@ on_both_registries! {
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
     a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby,
     a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
+    a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in,
 }
 
 pub(crate) const DISKS: [&str; 2] = ["web-data", "web-log"];
@@ -199,8 +200,8 @@ async fn a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby(cluster: Clu
     until(async || (owner().await == name("birch")).then_some(())).await;
 }
 
-async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {
-    protected_vm(&cluster).await;
+/// Has `birch` report a common point of the VM's disks, and hold it when it is asked to.
+async fn hold_points_on_birch(cluster: &Cluster) {
     let mut disks = Vec::new();
     for disk in DISKS {
         disks.push(cluster.record(disk).await.id);
@@ -216,6 +217,31 @@ async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut clu
             done.held = Some(cut.clone());
         }
     });
+}
+
+async fn a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in(cluster: Cluster) {
+    for (disk, to) in DISKS.into_iter().zip(["birch", "beech"]) {
+        cluster.create_for(Some("web"), disk, "ash").await;
+        cluster.protect(disk, Some(to), false).await;
+    }
+    // No replacement takes over without the owner's word.
+    cluster.agents["ash"].script(|report| report.standbys.clear());
+    hold_points_on_birch(&cluster).await;
+    protect(&cluster, "birch").await;
+    let request = RecoverVm {
+        new_name: name("new"),
+        partial: false,
+    };
+    let recover = async || cluster.client.recover_vm("web", &request).await.ok();
+    let from = until(recover).await.recovered_from.unwrap();
+    assert_eq!(from.host.as_str(), "birch");
+    let standby = cluster.record(DISKS[1]).await.standby.unwrap();
+    assert!(standby.replacement.is_some());
+}
+
+async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {
+    protected_vm(&cluster).await;
+    hold_points_on_birch(&cluster).await;
     cluster.decline_handoffs(true);
     let request = cluster.request(reqwest::Method::POST, "/v1/vms/web/recover");
     let request = request.json(&RecoverVm {

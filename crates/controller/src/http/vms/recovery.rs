@@ -117,11 +117,11 @@ fn refusal(vm: &str, why: impl std::fmt::Display) -> ApiError {
     ))
 }
 
-/// The record's standby, and its present and former owners, which may have kept pins from their time as standbys.
+/// The record's standby and its replacement, and its present and former owners, which may have kept pins from
+/// their time as standbys.
 fn possible_holders(record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
-    let standby = record.standby.as_ref().map(|standby| &standby.location);
     let former = (record.retired.iter()).filter(|it| !it.discard && it.owned.is_some());
-    (standby.into_iter().chain([&record.owner])).chain(former.map(|it| &it.location))
+    (record.standby_locations().chain([&record.owner])).chain(former.map(|it| &it.location))
 }
 
 /// When the cut was taken that `copy` reports as its part in a common point.
