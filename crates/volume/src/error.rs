@@ -123,6 +123,14 @@ pub enum VolumeError {
     /// A standby has dropped damaged files, which held writes of the stream that is running.
     #[error("the standby's staged writes were damaged, so it must be compared with the owner")]
     StagingDropped,
+    /// A standby cannot read a block that it needs, and has not yet taken that for a bad sector.
+    #[error(
+        "the drive cannot read the block at byte {offset} of one of the copy's files. Nothing is given up unless that lasts"
+    )]
+    UnreadableForNow {
+        /// Where the block starts in its file.
+        offset: u64,
+    },
     /// A replica's write would use up the free space that its host must keep.
     #[error("No space left for this copy; it carries on once its host has room")]
     NoHeadroom {
@@ -198,6 +206,7 @@ impl VolumeError {
             | Self::TooManyEarlyWrites
             | Self::Recovering
             | Self::StagingDropped
+            | Self::UnreadableForNow { .. }
             | Self::SnapshotTooLarge { .. }
             | Self::SnapshotWithoutRoom
             | Self::StandbyElsewhere

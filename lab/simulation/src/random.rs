@@ -219,6 +219,7 @@ pub(crate) fn random_limits() -> Limits {
         fold_bytes: any(&[1, 16 << 10, 4 << 20]),
         unfolded_bytes: any(&[4 << 10, 64 << 10, 256 << 20]),
         catch_up_slack_bytes: any(&[0, 0, 1 << 30]),
+        ..Limits::default()
     }
 }
 

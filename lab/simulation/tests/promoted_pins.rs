@@ -1,12 +1,13 @@
 //! A standby of a protected VM that becomes the owner keeps the VM's last common point. So does one whose
-//! drive refuses writes.
+//! drive refuses writes, or fails reads for a while.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_ownership::{CopyId, Cut, CutId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{BadSector, Disk, Fault, new_identity, seeds};
-use tidewater_volume::storage::Limits;
+use tidewater_volume::storage::{Limits, Reserve, WithReserve};
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
 const BLOCKS: u64 = 16;
@@ -241,4 +242,68 @@ fn an_undo_file_that_alone_refuses_writes_does_not_stop_a_guest() {
     disk.refuse_writes(Path::new("undo.0"), true);
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
     assert!(!check_cut(&volume));
+}
+
+/// Makes one block of each of a standby's files unreadable in turn. `go_on` must then read that block.
+fn with_each_file_unreadable(go_on: impl Fn(Disk, Arc<Volume>)) {
+    for (name, block) in [("image", 1), ("journal.0", 0), ("undo.0.index", 0)] {
+        println!("block {block} of {name} is unreadable");
+        let (disk, volume) = standby_about_to_save();
+        disk.set_unreadable_time(Duration::MAX);
+        disk.spoil(Path::new(name), block, BadSector::Unreadable);
+        go_on(disk, volume);
+    }
+}
+
+/// Kills the standby's agent. Returns what opens the copy in the next one.
+fn kill(disk: &Disk, volume: Arc<Volume>) -> impl Fn() -> std::io::Result<Arc<Volume>> {
+    disk.crash(Fault::Kill);
+    drop(volume);
+    disk.restart();
+    let directory = Arc::new(WithReserve {
+        directory: disk.clone(),
+        reserve: Arc::<Reserve>::default(),
+    });
+    move || Ok(Arc::new(Volume::open(directory.clone())?.unwrap()))
+}
+
+fn expect_both_points(volume: &Arc<Volume>) {
+    assert!(check_cut(volume), "the cut was lost");
+    assert_eq!(volume.replica().durable_position().sequence, Sequence(3));
+}
+
+#[test]
+fn a_standby_keeps_its_points_while_its_drive_fails_reads_for_a_while() {
+    with_each_file_unreadable(|disk, volume| {
+        for _ in 0..3 {
+            volume.replica().reset_to_last_point().ok();
+        }
+        disk.make_readable();
+        volume.replica().reset_to_last_point().unwrap();
+        expect_both_points(&volume);
+    });
+}
+
+#[test]
+fn a_standby_keeps_its_points_if_its_drive_fails_reads_while_it_is_opened() {
+    with_each_file_unreadable(|disk, volume| {
+        let open = kill(&disk, volume);
+        // The agent starts a replica over if it is told that the copy is damaged.
+        assert_ne!(open().unwrap_err().kind(), std::io::ErrorKind::InvalidData);
+        disk.make_readable();
+        expect_both_points(&open().unwrap());
+    });
+}
+
+#[test]
+fn a_standby_is_opened_once_a_block_has_stayed_unreadable() {
+    with_each_file_unreadable(|disk, volume| {
+        disk.set_unreadable_time(Duration::from_millis(20));
+        let open = kill(&disk, volume);
+        let mut tries = (0..1000).map(|_| {
+            std::thread::sleep(Duration::from_millis(5));
+            open()
+        });
+        assert!(!check_cut(&tries.find_map(Result::ok).unwrap()));
+    });
 }

@@ -1,5 +1,7 @@
 //! The size limits of a volume's batches, queues and logs.
 
+use std::time::Duration;
+
 /// The size limits of one volume.
 ///
 /// The defaults are judgements for real devices, and were not tuned one by one. Simulated storage
@@ -35,6 +37,9 @@ pub struct Limits {
     /// A catch-up moves from the journal to the spill once it takes this much more than twice the
     /// size of the blocks that it has written.
     pub catch_up_slack_bytes: u64,
+    /// A standby gives up its recovery point or its pins for a block that has been unreadable for this long. The
+    /// default is as long as an owner tries a write that its drive refuses.
+    pub unreadable_time: Duration,
 }
 
 impl Limits {
@@ -60,6 +65,7 @@ impl Default for Limits {
             fold_bytes: 4 << 20,
             unfolded_bytes: 256 << 20,
             catch_up_slack_bytes: 1 << 30,
+            unreadable_time: Duration::from_secs(25),
         }
     }
 }

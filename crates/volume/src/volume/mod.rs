@@ -193,7 +193,7 @@ impl Volume {
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
         let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
-        let replica = Replica::recover(&directory, &state, &image)?;
+        let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
         }

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_ownership::DiskId;
@@ -60,6 +61,8 @@ pub struct Disk(Arc<Mutex<State>>);
 struct State {
     files: Files,
     limits: Limits,
+    /// It takes the place of the one in `limits`. No time passes in a history, so by default it is zero.
+    unreadable_time: Duration,
     /// The guest's disk whose copies the directory holds.
     disk_id: DiskId,
     /// Whether the files have been rolled back or damaged, or have run out of space, since
@@ -400,6 +403,17 @@ impl Disk {
         files.inodes[files.names[name]].refuses_all_writes = refuses;
     }
 
+    /// Sets [`Limits::unreadable_time`].
+    pub fn set_unreadable_time(&self, time: Duration) {
+        self.0.lock().unreadable_time = time;
+    }
+
+    /// Makes the blocks readable again that [`Disk::spoil`] has made unreadable.
+    pub fn make_readable(&self) {
+        let inodes = &mut self.0.lock().files.inodes;
+        inodes.iter_mut().for_each(|inode| inode.unreadable.clear());
+    }
+
     /// Puts a bad sector into one block of a file.
     pub fn spoil(&self, name: &Path, block: u64, how: BadSector) {
         let state = &mut *self.0.lock();
@@ -579,6 +593,10 @@ impl Directory for Disk {
     }
 
     fn limits(&self) -> Limits {
-        self.0.lock().limits
+        let state = self.0.lock();
+        Limits {
+            unreadable_time: state.unreadable_time,
+            ..state.limits
+        }
     }
 }

@@ -11,7 +11,8 @@
 //!
 //! A standby that has no space for an undo file gives up its pins. It would otherwise be stuck for good,
 //! since only a newer common point frees that space, and it could not be promoted either. The same goes for
-//! an old block that cannot be read. A write that the drive refuses costs no pin: folding fails, and is tried again.
+//! an old block that stays unreadable. A write that the drive refuses, or a read that fails only for a while, costs
+//! no pin: folding fails, and is tried again.
 
 mod undo;
 
@@ -25,6 +26,7 @@ use tidewater_ownership::{Cut, CutId, PINS_MAX, Position};
 
 pub(super) use self::undo::Undo;
 use self::undo::{UNDO_FILES, UndoState};
+use super::patience::Patience;
 use super::standby::expect_room;
 use crate::crash;
 use crate::error::VolumeError;
@@ -96,6 +98,7 @@ pub(super) struct Pins {
     /// The open undo files, by their numbers.
     undos: [Option<Arc<Undo>>; PINS_MAX],
     published: PinnedCuts,
+    patience: Patience,
     /// Set until the files have been read, and again after any error, because the device may then hold
     /// either the old list or the new one. The image must not change meanwhile.
     is_unknown: bool,
@@ -108,6 +111,7 @@ impl Pins {
         directory: &Arc<dyn Directory>,
         image: &Arc<Image>,
         published: &PinnedCuts,
+        patience: Patience,
     ) -> Self {
         Self {
             directory: Arc::clone(directory),
@@ -116,6 +120,7 @@ impl Pins {
             pins: Vec::new(),
             undos: Default::default(),
             published: Arc::clone(published),
+            patience,
             is_unknown: true,
             has_changed_files: false,
         }
@@ -126,7 +131,7 @@ impl Pins {
         if !self.is_unknown {
             return Ok(());
         }
-        match self.read_files() {
+        match (self.read_files()).map_err(|error| self.patience.judge(error)) {
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's common point is damaged, and is given up");
                 self.discard_all()
@@ -313,7 +318,7 @@ impl Pins {
         if std::mem::replace(&mut self.is_unknown, true) {
             return Err(VolumeError::Recovering.into());
         }
-        match step(self) {
+        match step(self).map_err(|error| self.patience.judge(error)) {
             Ok(()) => self.is_unknown = false,
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby cannot keep its common point");

@@ -18,11 +18,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ownership::{Epoch, Position};
+use tidewater_ownership::{CopyId, Epoch, Position};
 
 use super::change_log::ChangeLog;
 use super::early::EARLY_FILE;
 use super::journal::{JOURNAL_FILES, Journal, Segment};
+use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
@@ -64,6 +65,7 @@ pub struct Replica {
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
     pinned_cuts: PinnedCuts,
+    patience: Patience,
     /// Held by the [`super::StandbyGroup`] that is changing or opening the pins. It is taken first.
     pub(super) group_lock: Mutex<()>,
     /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
@@ -137,11 +139,16 @@ enum StagingArea {
 impl Replica {
     pub(crate) fn recover(
         directory: &Arc<dyn Directory>,
+        copy: CopyId,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
     ) -> io::Result<Self> {
         let pinned_cuts = PinnedCuts::default();
-        let pins = Pins::new(directory, image, &pinned_cuts);
+        let patience = Patience {
+            directory: Arc::clone(directory),
+            copy,
+        };
+        let pins = Pins::new(directory, image, &pinned_cuts, patience.clone());
         let changes = ChangeLog::open(directory, block_count(image.size_bytes()))?;
         let replica = Self {
             had_change_records: !changes.records().is_empty(),
@@ -163,6 +170,7 @@ impl Replica {
             }),
             points: Mutex::default(),
             pinned_cuts,
+            patience,
             group_lock: Mutex::default(),
             has_dropped_damage: false.into(),
             place: Mutex::default(),

@@ -43,7 +43,7 @@ impl Replica {
             StagingArea::Journal(journal) => self.empty_journal(folder, journal),
             _ => self.apply_files_to_image(folder, staging),
         };
-        let (point, area) = match applied {
+        let (point, area) = match applied.map_err(|error| self.patience.judge(error)) {
             Ok((applied, area)) => (applied.or(point), area),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
@@ -100,6 +100,7 @@ impl Replica {
             has_unsynced_point: false,
         };
         inner.area = area;
+        self.patience.reset();
         Ok(())
     }
 
