@@ -24,7 +24,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::agent::RegistryMark;
 use crate::wire::{
-    self, ClientError, FIRST_MARK_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER, RETRY_HEADER,
+    self, ClientError, FIRST_MARK_HEADER, NO_RETRY_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER,
+    RETRY_HEADER,
 };
 
 /// How long one controller is asked alone before the next is asked too. This and the other
@@ -99,6 +100,8 @@ enum TryFailure {
     NoResponse(String),
     /// The controller responded that it cannot give a final response yet, and said why.
     Unavailable(String),
+    /// The controller responded that it will never be able to give a final response, and said why.
+    Unknowable(String),
 }
 
 /// Why one pass over the controllers gave no final response.
@@ -109,6 +112,8 @@ struct NoFinalResponse {
     was_answered: bool,
     /// Whether every one of them rejected the client's certificate.
     is_rejected_by_all: bool,
+    /// Whether one of them said that another pass is of no use.
+    is_unknowable: bool,
 }
 
 /// The value of [`FIRST_MARK_HEADER`] for all tries of one change. It is set before the first try
@@ -184,6 +189,7 @@ impl Controllers {
                 reasons,
                 was_answered,
                 is_rejected_by_all,
+                is_unknowable,
             } = match self
                 .pass(policy, &build, first_mark.as_ref(), &mut may_have_arrived)
                 .await
@@ -216,7 +222,8 @@ impl Controllers {
             } else {
                 RETRY_TIMEOUT_IF_NOT_SENT
             };
-            if policy != RetryPolicy::WaitForLeader || since.elapsed() > retry_for {
+            if policy != RetryPolicy::WaitForLeader || is_unknowable || since.elapsed() > retry_for
+            {
                 let effect = if may_have_arrived && id.is_some() {
                     MAY_TAKE_EFFECT
                 } else if was_answered {
@@ -250,7 +257,7 @@ impl Controllers {
         let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();
-        let mut was_answered = false;
+        let (mut was_answered, mut is_unknowable) = (false, false);
         let mut rejections = 0;
         let mut overlapped = false;
         let (mut latest, mut repeated) = (first, None);
@@ -271,7 +278,7 @@ impl Controllers {
                     Some(ended) => ended,
                     None => {
                         let is_rejected_by_all = rejections > 0 && rejections == reasons.len();
-                        return Err(NoFinalResponse { reasons, was_answered, is_rejected_by_all });
+                        return Err(NoFinalResponse { reasons, was_answered, is_rejected_by_all, is_unknowable });
                     }
                 },
                 () = self.until_next_try(policy, newest) => continue,
@@ -281,7 +288,8 @@ impl Controllers {
                     continue;
                 }
             };
-            was_answered |= matches!(outcome, Err(TryFailure::Unavailable(_)));
+            is_unknowable |= matches!(outcome, Err(TryFailure::Unknowable(_)));
+            was_answered |= is_unknowable || matches!(outcome, Err(TryFailure::Unavailable(_)));
             rejections += usize::from(matches!(outcome, Err(TryFailure::Rejected(_))));
             let response = match outcome {
                 Ok(body) => Ok(body),
@@ -299,7 +307,11 @@ impl Controllers {
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
                 }
-                Err(TryFailure::NoResponse(reason) | TryFailure::Unavailable(reason)) => {
+                Err(
+                    TryFailure::NoResponse(reason)
+                    | TryFailure::Unavailable(reason)
+                    | TryFailure::Unknowable(reason),
+                ) => {
                     *may_have_arrived = true;
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
@@ -427,12 +439,14 @@ impl Controllers {
 async fn exchange(request: RequestBuilder) -> Result<Bytes, TryFailure> {
     let response = request.send().await.map_err(|error| classify(&error))?;
     let status = response.status();
+    let is_unknowable = response.headers().contains_key(NO_RETRY_HEADER);
     let body = response.bytes().await.map_err(|error| classify(&error))?;
     if status.is_success() {
         return Ok(body);
     }
     Err(
         match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
+            Ok(ClientError::Unknown(reason)) if is_unknowable => TryFailure::Unknowable(reason),
             Ok(ClientError::Unknown(reason)) => TryFailure::Unavailable(reason),
             Ok(refusal) => TryFailure::Refused(refusal),
             Err(_) => TryFailure::NoResponse(format!("it answered {status}, unlike a controller")),

@@ -20,6 +20,8 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 /// The results of requests are stored in the registry, and are lost if it is replaced. With this
 /// header a controller can tell whether the result of an earlier try may have been lost.
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
+/// Marks a response which says that the outcome is unknown, and that no retry can tell it either.
+pub const NO_RETRY_HEADER: &str = "tidewater-no-retry";
 
 /// Carries an agent's [`AgentKey`](crate::agent::AgentKey) with a compare-and-swap.
 pub const AGENT_HEADER: &str = "tidewater-agent";

@@ -137,6 +137,8 @@ pub(crate) struct Caller {
     pub decided_at: Arc<OnceLock<RegistryMark>>,
     /// Set once this attempt has stored a result under the request's id, or has found one.
     pub has_result: Arc<OnceLock<()>>,
+    /// Set once this attempt has found that the result may have been lost, as every later one would.
+    pub has_lost_result: Arc<OnceLock<()>>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
 }
@@ -148,6 +150,7 @@ impl Caller {
         Self {
             request: None,
             has_result: Arc::default(),
+            has_lost_result: Arc::default(),
             ..self.clone()
         }
     }
@@ -316,6 +319,7 @@ impl Controller {
                         });
                 }
                 if caller.may_have_lost_result(&cluster) {
+                    caller.has_lost_result.get_or_init(|| ());
                     return Err(ApiError::unavailable(
                         "the registry has restarted or has deleted old results, and has no record of \
                          whether an earlier try took effect, so the request is not carried out again",

@@ -13,8 +13,8 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{
-    AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER,
-    VERSION_HEADER, base_url, is_dashboard_change,
+    AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, NO_RETRY_HEADER, REQUEST_ID_HEADER,
+    RETRY_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
 };
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -157,7 +157,7 @@ pub(super) async fn admit(
         return lost_leadership();
     }
     let mut term = leader.clone();
-    let response = tokio::select! {
+    let mut response = tokio::select! {
         Ok(()) = term.changed(), if leads => return lost_leadership(),
         error = until_registry_fails(&controller), if is_change => return Err(error),
         response = next.run(Request::from_parts(parts, Body::from(body))) => response,
@@ -186,6 +186,9 @@ pub(super) async fn admit(
     if is_retried_change && response.status().is_client_error() && caller.has_result.get().is_none()
     {
         return Err(store_refusal(&controller, &caller, response).await);
+    }
+    if caller.has_lost_result.get().is_some() {
+        (response.headers_mut()).insert(NO_RETRY_HEADER, HeaderValue::from_static("1"));
     }
     as_problem(response).await
 }
@@ -345,6 +348,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         first_mark,
         decided_at: Default::default(),
         has_result: Default::default(),
+        has_lost_result: Default::default(),
         certificate,
     })
 }
@@ -397,9 +401,12 @@ async fn forward(
         .await
         .ok()
         .filter(|response| response.status() != NOT_LEADER)?;
-    let relayed = Response::builder()
+    let mut relayed = Response::builder()
         .status(response.status())
         .header(CONTENT_TYPE, json);
+    if let Some(value) = response.headers().get(NO_RETRY_HEADER) {
+        relayed = relayed.header(NO_RETRY_HEADER, value);
+    }
     relayed.body(response.bytes().await.ok()?.into()).ok()
 }
 

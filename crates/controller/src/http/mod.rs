@@ -71,7 +71,8 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     let info = InfoBuilder::new().title("Tidewater").version(env!("CARGO_PKG_VERSION")).description(Some(
         "Any controller may be asked. A change with an `Idempotency-Key` header (a UUID) is made \
          at most once. Status 503 means that the outcome is unknown: retry with the same key \
-         and the header `Tidewater-Retry: 1`.",
+         and the header `Tidewater-Retry: 1`. If the response has the header `Tidewater-No-Retry`, \
+         no retry can tell the outcome either.",
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())

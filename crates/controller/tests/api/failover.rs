@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use reqwest::{Method, StatusCode};
-use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER};
+use tidewater_api::wire::{FIRST_MARK_HEADER, NO_RETRY_HEADER, REQUEST_ID_HEADER, RETRY_HEADER};
 use tidewater_api::*;
 use tidewater_registry::Transaction;
 use tidewater_transport::Security;
@@ -170,15 +170,49 @@ async fn a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent(
             .header(REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string())
             .header(RETRY_HEADER, "1")
             .header(FIRST_MARK_HEADER, &first_mark);
-        request.send().await.unwrap().status()
+        let response = request.send().await.unwrap();
+        let is_last = response.headers().contains_key(NO_RETRY_HEADER);
+        (response.status(), is_last)
     };
 
     let status = retry(Method::PUT, "/v1/disks/db/attachments/birch?mode=force").await;
     let attachments = cluster.record("db").await.attachments;
     assert!(attachments.is_unused(), "{attachments:?}");
-    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(status, (StatusCode::SERVICE_UNAVAILABLE, true));
     let status = retry(Method::POST, "/v1/hosts/birch/cordon").await;
-    assert_eq!(status, StatusCode::OK);
+    assert_eq!(status, (StatusCode::OK, false));
+}
+
+#[tokio::test]
+async fn a_client_stops_once_no_retry_can_tell_the_outcome() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (tries, mut counted) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut connection, _)) = listener.accept().await {
+            let mut head = Vec::new();
+            while let Ok(byte) = connection.read_u8().await {
+                head.push(byte);
+                if head.ends_with(b"\r\n\r\n") {
+                    break;
+                }
+            }
+            if head.starts_with(b"GET /v1/status") {
+                tries.send(()).unwrap();
+            }
+            let body = r#"{"kind":"unavailable","message":"the result was lost"}"#;
+            let response = format!(
+                "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n{NO_RETRY_HEADER}: 1\r\n\r\n{body}"
+            );
+            connection.write_all(response.as_bytes()).await.ok();
+        }
+    });
+    let outcome = Client::new(vec![address], &Security::insecure())
+        .status()
+        .await;
+    assert!(matches!(outcome, Err(ClientError::Unknown(_))));
+    assert!(counted.try_recv().is_ok());
+    assert!(counted.try_recv().is_err(), "the request was repeated");
 }
 
 async fn a_change_is_not_refused_because_the_registry_forgets_it_before_the_response(
