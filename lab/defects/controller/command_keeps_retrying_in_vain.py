@@ -5,10 +5,10 @@ start('ash'); tw('disk create db --size 16M --host ash')
 relay, tries = HttpRelay(), []
 def restart_under_the_first_try(line):
     if not line.startswith('DELETE'): return None
-    if not tries: kill(controllers[0]); controller(); hosts_up('ash')
-    tries.append(time.time())
+    tries.append(line)
+    if len(tries) == 1: kill(controllers[0]); controller()
 relay.on_request = restart_under_the_first_try
 result = run('disk delete db --force', env=dict(ENV, TIDEWATER_CONTROLLER=relay.address))
 print(f'disk delete: exit {result.returncode} after {len(tries)} tries,', result.stderr.strip())
 assert result.returncode == 3 and 'no record' in result.stderr
-verdict(len(tries) > 5, 'the command went on trying after it had been told that its outcome cannot be known', 'the command ended at once')
+verdict(len(tries) > 20, 'the command went on trying after it had been told that its outcome cannot be known', 'the command ended at once')

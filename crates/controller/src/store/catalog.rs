@@ -82,7 +82,8 @@ pub(crate) struct Index {
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
     pub keeping: BTreeSet<DiskId>,
-    /// Disks whose records are provisional, or whose owners have been written off.
+    /// Disks whose records are provisional, or whose owners have been written off. A deleted record that is
+    /// provisional is among them, because its owner's copy is not released until a roll call has confirmed it.
     pub ownerless: BTreeSet<DiskId>,
     /// Each host's last arrival, the oldest first.
     pub arrivals: BTreeSet<(u64, HostName)>,
@@ -526,7 +527,7 @@ impl Index {
             ),
             (
                 &mut self.ownerless,
-                !record.deleted && (record.provisional.is_some() || record.is_written_off()),
+                record.provisional.is_some() || (!record.deleted && record.is_written_off()),
             ),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];

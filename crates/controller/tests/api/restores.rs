@@ -1,7 +1,8 @@
 //! Tests of a registry that is restored from a backup, rolled back or lost.
 
+use futures_util::future::join_all;
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Role, Sequence};
+use tidewater_ownership::{Change, CopyId, Epoch, MoveId, Position, Role, Sequence};
 use tidewater_registry::Transaction;
 use tokio::net::TcpListener;
 
@@ -22,6 +23,7 @@ on_both_registries! {
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_copy_is_left,
+    the_deletion_of_a_disk_whose_record_is_provisional_ends,
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
     a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
     a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt,
@@ -383,6 +385,36 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_
     cluster.until_settled().await;
     let record = cluster.record("db").await;
     assert!(record.is_written_off(), "{record:?}");
+}
+
+/// A roll call that happens to be open hides the flaw, so this deletes many disks.
+async fn the_deletion_of_a_disk_whose_record_is_provisional_ends(mut cluster: Cluster) {
+    let disks = Vec::from_iter((0..24).map(|number| format!("db{number}")));
+    cluster.decline_handoffs(true);
+    let back_up = async {
+        join_all(disks.iter().map(|disk| cluster.record(disk))).await;
+        let backup = cluster.backup().await;
+        cluster.decline_handoffs(false);
+        backup
+    };
+    let create = join_all(disks.iter().map(|disk| cluster.create(disk, "ash")));
+    let (_, backup) = tokio::join!(create, back_up);
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.restore(Some(&backup)).await;
+    cluster.until_settled().await;
+    cluster.agents["ash"].script(|report| report.copies.clear());
+    for disk in &disks {
+        let record = cluster.record(disk).await;
+        assert!(record.provisional.is_some(), "{record:?}");
+        cluster.client.delete_disk(&record.name).await.unwrap();
+        let copy = record.owner.copy;
+        until(async || {
+            let answer = cluster.agents["ash"].compare_and_swap(&record, Change::Release { copy });
+            (!matches!(answer.await, Err(ClientError::Unknown(_)))).then_some(())
+        })
+        .await;
+    }
 }
 
 async fn a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since(
