@@ -19,6 +19,8 @@ A replacement counts among the copies that may have a part in a common point (`p
 
 `a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in` in `controller/tests/api/protected_vms.rs`, which failed without the fix.
 
+The story required the very point that it had recovered before the reunion. The new host's common point is rightly newer, so the story now accepts that point or a later one. It still compares every block with one instant.
+
 ## Cost
 
 None.

@@ -8,4 +8,4 @@ before = vm.recover(); assert isinstance(before, int), before
 assert until(lambda: any(disk(d)['standby']['moving_to'] for d in vm.disks), 20) or 'control' in sys.argv
 time.sleep(2); kill_host('birch'); await_down('birch'); time.sleep(3); after = vm.recover(); print(before, after, vm.layout())
 if isinstance(after, str): time.sleep(10); after = vm.recover()
-verdict(after != before, f'the last common point was recoverable before the reunion began, and now: {after}', 'the last common point was recovered')
+verdict(isinstance(after, str) or after < before, f'the last common point was recoverable before the reunion began, and now: {after}', 'the last common point was recovered')
