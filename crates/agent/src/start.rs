@@ -125,11 +125,9 @@ pub async fn run(
         .map_err(unusable)?;
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
-    config.vhost_dir = config
-        .vhost_dir
-        .map(std::path::absolute)
-        .transpose()
-        .map_err(unusable)?;
+    // The libvirt service knows a socket by its path as written, so a link in `--data` is not resolved here.
+    let vhost_dir = config.vhost_dir.unwrap_or_else(|| path.join("vhost"));
+    config.vhost_dir = Some(std::path::absolute(vhost_dir).map_err(unusable)?);
     record_flushes(&config.data);
     // This comes before any other file is touched, because it refuses a directory that is too new.
     let owner = open_host_file(&config).map_err(unusable)?;

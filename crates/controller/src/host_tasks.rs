@@ -9,7 +9,7 @@ use crate::controller::Controller;
 use crate::fleet::PendingHostTask;
 
 /// Bounds the size of a host's orders. The number is a judgement.
-const TASKS_PER_HOST_MAX: usize = 64;
+pub(crate) const TASKS_PER_HOST_MAX: usize = 64;
 
 /// Keeps a task in a host's orders. Dropping the handle withdraws the task.
 pub(crate) struct HostTaskHandle<'a> {

@@ -35,8 +35,9 @@ pub async fn redeem(token: &Token, address: Option<IpAddr>, keys: &Keys) -> Resu
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
         if let Some(address) = address {
-            (socket.bind((address, 0).into()))
-                .with_context(|| format!("{address} is not an address of this machine"))?;
+            (socket.bind((address, 0).into())).with_context(|| {
+                format!("{address} is not an address of this machine. Choose one with --address")
+            })?;
         }
         let mut socket = socket.connect(service).await.map_err(unanswered)?;
         let authority: String = receive(&mut socket).await.map_err(unanswered)?;

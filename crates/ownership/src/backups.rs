@@ -42,6 +42,11 @@ pub struct Backup {
     /// have been read from the damaged one, and no change record lists the damaged blocks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_damaged: bool,
+    /// Whether the registry has gone back since this backup ended. Its name may then have been given to a later
+    /// backup, which the record has forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub may_be_replaced: bool,
     /// The record's epoch when the backup began.
     pub epoch: Epoch,
     /// The export is given up once it would have to keep more overwritten data than this.
@@ -162,6 +167,13 @@ impl DiskRecord {
         (self.backups.iter_mut()).for_each(|backup| backup.may_be_damaged = true);
     }
 
+    /// Notes that this record has lost later changes, which may have used the names of its backups again.
+    pub(crate) fn doubt_backup_names(&mut self) {
+        for backup in &mut self.backups {
+            backup.may_be_replaced |= backup.state == BackupState::Ended;
+        }
+    }
+
     pub(crate) fn change_backups(&mut self, change: &BackupChange) -> Result<(), Refusal> {
         match change {
             BackupChange::Begin {
@@ -179,6 +191,7 @@ impl DiskRecord {
                     base: base.map(|base| base.id),
                     reuses_name: false,
                     may_be_damaged: false,
+                    may_be_replaced: false,
                     epoch: self.epoch,
                     pinned_bytes_max: *pinned_bytes_max,
                     state: BackupState::Beginning,

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Epoch, RecordMark};
+use tidewater_ownership::{BackupState, CopyId, CopyLocation, DiskRecord, Epoch, RecordMark};
 use tidewater_volume::{Notes, unblock};
 
 use super::error::CopyError;
@@ -39,6 +39,7 @@ impl LocalCopy {
     ///
     /// `has_move_ended` says that `record` lacks the move of the record before it. An owner then
     /// notes the record's version, so that a restored registry cannot give that move another ending.
+    /// It does the same when a backup begins, which may have taken the name of an earlier one.
     pub(super) async fn reconcile_notes(&self, record: &Arc<DiskRecord>, has_move_ended: bool) {
         let record = Arc::clone(record);
         let kept = record.keep_reason(self.id());
@@ -59,6 +60,7 @@ impl LocalCopy {
             }
             let is_listed = |noted: &CopyLocation| record.replicas().any(|listed| listed == noted);
             let has_news = has_move_ended
+                || (record.backups.iter()).any(|it| it.state == BackupState::Beginning)
                 || record.abandoned_replicas().next().is_some()
                 || !noted.replicas.iter().all(is_listed);
             if is_owner && record.mark() >= noted.seen && has_news {

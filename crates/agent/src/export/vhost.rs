@@ -78,10 +78,7 @@ enum Predecessor {
 pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let config = &host.context.config;
     let mut orders = host.has_orders.subscribe();
-    let directory = config
-        .vhost_dir
-        .clone()
-        .unwrap_or_else(|| config.data.join("vhost"));
+    let directory = (config.vhost_dir.clone()).expect("the agent's start has chosen a directory");
     let mut sockets = HashMap::<DiskId, Socket>::new();
     host.await_first_orders().await;
     loop {

@@ -99,6 +99,9 @@ impl DiskRecord {
             Ok(verdict) => verdict,
             Err(wait) => return Some(wait),
         };
+        if self.is_outdated(call) {
+            next.doubt_backup_names();
+        }
         let is_unborn = self.epoch == Epoch::UNINITIALIZED
             && call.answers.iter().all(|answer| !answer.has_owned());
         if is_unborn {

@@ -12,7 +12,7 @@ use tidewater_transport::authority::{SECRET_MODE, write_atomically};
 use tidewater_transport::{AUTHORITY_FILE, Role};
 use tokio::time::{Duration, Instant, sleep};
 
-use super::{HostOptions, SETTINGS_DIRECTORY, credentials_of, host};
+use super::{AGENT_SETTINGS, HostOptions, SETTINGS_DIRECTORY, Settings, credentials_of, host};
 use crate::exit::BadUsage;
 use crate::output::Output;
 
@@ -26,7 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Join {
     /// What `tidewater token create` printed, or - to read it from stdin, where other users cannot see it
     token: String,
-    /// Where other hosts and guests reach this machine [default: its address towards the authority]
+    /// Where other hosts and guests reach this machine [default: the address that it has joined with, or
+    /// else its address towards the authority]
     #[arg(long, value_name = "IP")]
     address: Option<IpAddr>,
     #[command(flatten)]
@@ -57,7 +58,9 @@ impl Join {
                 .with_context(|| format!("remove {}", pending.display()))?,
             Err(_) => store_new_keys()?,
         };
-        let grant = redeem_patiently(&token, self.address, &keys).await?;
+        // A renewal must not change the address by which guests know the host.
+        let address = (self.address).or(Settings::read(AGENT_SETTINGS.as_ref())?.address());
+        let grant = redeem_patiently(&token, address, &keys).await?;
         self.host.install(&grant, &keys)?;
         fs::remove_file(pending)?;
 

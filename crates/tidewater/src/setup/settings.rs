@@ -1,6 +1,7 @@
 //! The `NAME=value` files from which systemd gives the daemons their settings.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -47,6 +48,12 @@ impl Settings {
     pub(crate) fn controllers(&self) -> Vec<String> {
         let addresses = self.get("CONTROLLERS").split_terminator(',');
         addresses.map(|address| address.trim().to_owned()).collect()
+    }
+
+    /// The setting `ADDRESS`, if it is one particular IP address.
+    pub(super) fn address(&self) -> Option<IpAddr> {
+        let address: IpAddr = self.get("ADDRESS").trim_matches(['[', ']']).parse().ok()?;
+        (!address.is_unspecified()).then_some(address)
     }
 
     pub(super) fn set(&mut self, name: &str, value: &str) {

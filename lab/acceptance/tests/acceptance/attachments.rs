@@ -659,3 +659,20 @@ fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
         })
     })
 }
+
+#[test]
+fn a_socket_is_named_by_the_data_directory_as_written_although_that_is_a_link() -> Result<()> {
+    crate::harness::with_cluster(|cluster| {
+        let (ash, elsewhere) = (cluster.node("ash"), cluster.sandbox().path("elsewhere"));
+        ash.stop()?;
+        std::fs::rename(ash.data_dir(), &elsewhere)?;
+        std::os::unix::fs::symlink(&elsewhere, ash.data_dir())?;
+        ash.start()?;
+        cluster.wait_until_up()?;
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let attached = cluster.operate("disk attach db --host ash")?;
+        let socket = ash.data_dir().join("vhost/db.sock");
+        ensure!(attached["socket"].as_str() == socket.to_str(), "{attached}");
+        Ok(())
+    })
+}

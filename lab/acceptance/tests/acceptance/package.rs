@@ -63,6 +63,8 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
         Ok(cli.hosts()?.iter().filter(|host| host.up).count() == 2)
     })?;
 
+    renew_under_the_same_address(&ash, &birch)?;
+
     // An import and an attachment use system calls that the unit's sandbox could forbid.
     ash.shell("truncate --size=32M /srv/images/db.raw; chown tidewater /srv/images/db.raw")?;
     cli.disk_import("db", Path::new("/srv/images/db.raw"), "ash")?;
@@ -113,6 +115,19 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
         "the agent on ash crashed"
     );
     Ok(())
+}
+
+/// A renewal asks for the address in the host's settings, and not for the one that leads to the authority.
+fn renew_under_the_same_address(ash: &Container, birch: &Container) -> Result<()> {
+    let token = ash.shell("tidewater token create birch --replace")?;
+    let join = format!("tidewater join --rack north {}", token.trim());
+    birch.shell("sed -i 's|^ADDRESS=.*|ADDRESS=192.0.2.1|' /etc/tidewater/agent.conf")?;
+    let said = birch.shell(&format!("{join} 2>&1 || true"))?;
+    ensure!(said.contains("192.0.2.1 is not an address"), "{said}");
+    let address = birch.place().address();
+    birch
+        .shell(&format!("{join} --address {address}"))
+        .map(drop)
 }
 
 /// Builds the package, and returns its path, which is the same in every container.

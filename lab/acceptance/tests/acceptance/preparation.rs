@@ -457,3 +457,39 @@ fn a_hold_or_a_command_is_refused_for_an_evacuation_that_holds_nothing() -> Resu
         ensure_refused(&format!("evacuation return {id} --hold"))
     })
 }
+
+#[test]
+fn a_lost_disk_is_recovered_from_a_prepared_standby_that_is_newer() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("standby add db --to birch")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        prepare(cluster, "--host birch")?;
+        cluster.node("birch").stop()?;
+        let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        guest.write(0, &[2; 512])?;
+        guest.execute(tidewater_device::Request::Flush)?;
+        let has_write = |disk| {
+            let copy = Connection::open(&cluster.node("cedar").copy_uri(disk))?;
+            Ok(copy.read(0, 512)?[0] == 2)
+        };
+        // A standby's image gets a write only once that is part of a durable point.
+        let image = cluster.image("db", "cedar")?;
+        wait_until("the write to reach cedar", TIMEOUT, || {
+            Ok(std::fs::read(&image)?[0] == 2)
+        })?;
+
+        cluster.node("ash").kill();
+        cluster.node("birch").start()?;
+        wait_until("only ash to be down", TIMEOUT, || {
+            let hosts = cluster.cli().hosts()?;
+            Ok(hosts.iter().all(|host| host.up == (host.name != "ash")))
+        })?;
+        for (name, flags) in [("named", "--from cedar"), ("chosen", "")] {
+            let disk = cluster.operate(&format!("disk recover db --as {name} {flags}"))?;
+            ensure!(disk["recovered_from"]["host"] == "cedar", "{disk}");
+            wait_until("the new disk to be served", TIMEOUT, || has_write(name))?;
+        }
+        Ok(())
+    })
+}

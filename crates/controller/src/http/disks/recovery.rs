@@ -247,9 +247,9 @@ fn expect_not_overtaken(
     )))
 }
 
-/// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless the standby
-/// that it has just replaced, or one that the registry has forgotten, has a newer one. Any other copy is used
-/// only if `from` names its host.
+/// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless its
+/// replacement, the standby that it has just replaced, or one that the registry has forgotten has a newer one. Any
+/// other copy is used only if `from` names its host.
 fn choose_unkept<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
@@ -259,8 +259,10 @@ fn choose_unkept<'a>(
         let taken_at = assess::point_taken_at(cluster, &old.location);
         return Ok(described(&old.location, CopyRole::Stale, taken_at));
     }
-    let standby = record.standby.as_ref().map(|standby| &standby.location);
-    let standby = standby.filter(|location| from.is_none_or(|from| location.host == *from));
+    let standby = match from {
+        Some(host) => record.standby_locations().find(|at| at.host == *host),
+        None => newest_standby(cluster, record),
+    };
     let seeded = standby.filter(|location| assess::is_seeded(cluster, record, location));
     let forgotten = decide::forgotten_standby(cluster, record, from);
     let durable = |at: &CopyLocation| cluster.copy_report(at).map(|copy| copy.durable);
@@ -322,6 +324,27 @@ fn choose_unkept<'a>(
         "cannot recover {}: {why}. {advice}",
         record.name
     )))
+}
+
+/// The record's standby, or its replacement if the owner is lost and that is known to have a newer point.
+fn newest_standby<'a>(cluster: &Cluster, record: &'a DiskRecord) -> Option<&'a CopyLocation> {
+    let mut standbys = record.standby_locations();
+    let standby = standbys.next()?;
+    // The last report of a host that is down may be out of date.
+    let durable = |at: &CopyLocation| {
+        let report = cluster.copy_report(at).filter(|_| cluster.is_up(&at.host));
+        report
+            .filter(|copy| !copy.is_unreadable)
+            .map(|copy| copy.durable)
+    };
+    let is_newer = |replacement: &&CopyLocation| {
+        cluster.is_owner_lost(record)
+            && record.in_sync().is_none()
+            && !record.differs(replacement.copy)
+            && assess::is_seeded(cluster, record, replacement)
+            && durable(standby).is_some_and(|old| durable(replacement) > Some(old))
+    };
+    standbys.find(is_newer).or(Some(standby))
 }
 
 fn described(

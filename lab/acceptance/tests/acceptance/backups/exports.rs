@@ -205,3 +205,34 @@ fn backups_are_begun_under_a_busy_guest_while_the_disk_moves() -> Result<()> {
         guest.verify(&uri)
     })
 }
+
+#[test]
+fn a_backup_that_a_restore_has_given_up_does_not_end_well_under_a_reused_name() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 1M --host ash")?;
+        cluster.operate("backup begin db --name nightly")?;
+        cluster.operate("backup end db --name nightly")?;
+        let registry = cluster.sandbox().path("registry.json");
+        cluster.back_up_registry(&registry)?;
+        let await_roll_call = || {
+            cluster.wait_until_up()?;
+            let change = || cluster.operate("disk limit db --iops none");
+            tidewater_rig::wait_for("the roll call", tidewater_rig::TIMEOUT, change)
+        };
+
+        // A restore that loses nothing leaves the command free to be repeated.
+        cluster.replace_registry(Some(&registry))?;
+        await_roll_call()?;
+        cluster.operate("backup end db --name nightly")?;
+
+        cluster.back_up_registry(&registry)?;
+        cluster.operate("backup begin db --name nightly")?;
+        cluster.node("ash").kill();
+        cluster.replace_registry(Some(&registry))?;
+        cluster.node("ash").start()?;
+        await_roll_call()?;
+        let refusal = cluster.refusal("backup end db --name nightly")?;
+        assert!(refusal.contains("has been given up"), "{refusal}");
+        Ok(())
+    })
+}

@@ -169,3 +169,18 @@ fn a_vms_backup_ends_on_the_disks_that_it_began_with() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_backup_of_more_disks_than_a_host_takes_tasks_can_be_ended() -> Result<()> {
+    crate::harness::with_cluster(|cluster| {
+        for number in 0..65 {
+            cluster.operate(&format!(
+                "disk create d{number} --size 1M --host ash --vm web"
+            ))?;
+        }
+        cluster.operate("backup begin --vm web --name monday")?;
+        cluster
+            .operate("backup end --vm web --name monday")
+            .map(drop)
+    })
+}

@@ -14,8 +14,11 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
-use crate::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::host_tasks::{HostTaskHandle, HostTaskState, TASKS_PER_HOST_MAX};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
+
+/// How many exports are checked at a time. A host takes only so many tasks, so this is half of that number.
+const CHECKS_AT_ONCE: usize = TASKS_PER_HOST_MAX / 2;
 
 /// Closes a backup's exports, and frees the space that they held. Unless the backup is abandoned, the
 /// blocks that are written from its instant on are still recorded, so that a later backup can follow it.
@@ -32,11 +35,13 @@ pub(super) async fn end_backup(
     let backups = Vec::from_iter(
         (records.iter()).filter_map(|record| Some((record, record.backup_named(&request.name)?))),
     );
-    let checks = (backups.iter()).map(|(record, backup)| check(&controller, record, backup));
-    let mut given_up = match request.abandon {
-        true => Vec::new(),
-        false => try_join_all(checks).await?,
-    };
+    let mut given_up = Vec::new();
+    if !request.abandon {
+        for batch in backups.chunks(CHECKS_AT_ONCE) {
+            let checks = (batch.iter()).map(|(record, backup)| check(&controller, record, backup));
+            given_up.extend(try_join_all(checks).await?);
+        }
+    }
     if !request.abandon && matches!(request.of, BackupSubject::Vm(_)) {
         given_up.push(find_missing_disk(&backups));
     }
@@ -49,6 +54,19 @@ pub(super) async fn end_backup(
             )));
         }
         let mut given_up = Vec::from_iter(given_up.iter().flatten().cloned());
+        // The roll call that finds this out may have ended only after the checks.
+        let is_in_doubt = |(record, backup): &&(&DiskRecord, &Backup)| {
+            let now = cluster.catalog.disks.get(&record.id);
+            !request.abandon
+                && (now.and_then(|now| now.backup(backup.id))).is_some_and(|it| it.may_be_replaced)
+        };
+        if let Some((record, _)) = backups.iter().find(is_in_doubt) {
+            return Err(ApiError::conflict(format!(
+                "the backup {} of {} had ended before the registry went back. If you have begun another \
+                 with that name since, that one has been given up. Discard its copy, and begin again",
+                request.name, record.name
+            )));
+        }
         // Another request may have ended the backup since it was checked.
         let has_failed = |(record, backup): &&(&DiskRecord, &Backup)| {
             let now = cluster.catalog.disks.get(&record.id);
