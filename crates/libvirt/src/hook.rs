@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::adoption::bypass;
 use crate::config::HookConfig;
 use crate::deferred::Deferred;
+use crate::refusal;
 use crate::xml::{DomainXml, Source};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
@@ -34,12 +35,30 @@ pub enum HookError {
          autostart is started as soon as it can be"
     )]
     NotReady(String, String),
+    /// One of the other two was found when the hook was asked about the domain's saved memory.
+    #[error("{0}")]
+    OfRestore(String),
 }
 
 /// Handles one call from libvirt, whose input is the domain's `xml`. Returns the XML that libvirt is to use
 /// instead, if it has to change. `connect` is called only for a domain that has some of Tidewater's disks, so
 /// nothing that is wrong with the cluster can affect any other.
 pub async fn run_hook<E: ToString>(
+    config: &HookConfig,
+    xml: &str,
+    connect: impl FnOnce() -> Result<Client, E>,
+) -> Result<Option<String>, HookError> {
+    match (config.operation.as_str(), refusal::find(xml)) {
+        ("prepare", Some(message)) => Err(HookError::OfRestore(message)),
+        ("stopped", Some(_)) => Ok(None),
+        ("restore", _) => (handle(config, xml, connect).await)
+            .or_else(|error| refusal::add(xml, &error.to_string()).map(Some).ok_or(error)),
+        _ => handle(config, xml, connect).await,
+    }
+}
+
+/// Like [`run_hook`], but fails at once if a restore must not go on.
+async fn handle<E: ToString>(
     config: &HookConfig,
     xml: &str,
     connect: impl FnOnce() -> Result<Client, E>,
@@ -139,6 +158,15 @@ fn adapt(
             let (disk, socket) = (attachment.disk, attachment.socket.display());
             let why = format!(
                 "the agent puts the socket of {disk} at {socket}. Give every agent the same --vhost-dir"
+            );
+            return Err(HookError::Refused(vm.to_owned(), why));
+        }
+        if operation == "restore" && xml.names_another_attachment(&attachment) {
+            let why = format!(
+                "its saved memory may not match its disks, because {} has not stayed attached to this \
+                 host, so another guest may have written it. Discard that memory, with `virsh \
+                 managedsave-remove {vm}` if libvirt keeps it, and boot the VM anew",
+                attachment.disk
             );
             return Err(HookError::Refused(vm.to_owned(), why));
         }

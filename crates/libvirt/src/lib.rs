@@ -19,6 +19,7 @@ mod deferred;
 mod definitions;
 mod hook;
 mod marks;
+mod refusal;
 mod service;
 mod survey;
 mod tasks;

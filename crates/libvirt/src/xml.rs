@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
+use tidewater_api::Attachment;
 use tidewater_api::libvirt::Exports;
 use tidewater_ownership::DiskName;
 
@@ -91,6 +92,22 @@ impl DomainXml {
         self.disks.iter().map(|(name, _)| name.clone()).collect()
     }
 
+    /// Whether the domain reaches the disk over NBD through another attachment than `current`, or through one
+    /// of another disk of that name. An export's name says both, after the epoch of its write session.
+    pub(crate) fn names_another_attachment(&self, current: &Attachment) -> bool {
+        fn after_epoch(export: &str) -> Option<&str> {
+            let (_, rest) = export.rsplit_once('-')?;
+            rest.contains('/').then_some(rest)
+        }
+        self.disks.iter().any(|(disk, source)| match source {
+            Source::Nbd { export, .. } if *disk == current.disk => {
+                let named = after_epoch(&self.text[export.clone()]);
+                named.is_some() && named != after_epoch(&current.nbd_export)
+            }
+            _ => false,
+        })
+    }
+
     /// The XML with each NBD disk pointed at its entry in `exports`, or `None` if that changes nothing.
     pub(crate) fn with_exports(&self, exports: &Exports) -> Option<String> {
         let mut edits = Vec::new();
@@ -134,13 +151,14 @@ fn nvram(element: Node) -> Nvram {
     }
 }
 
-/// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, or a
-/// directory of the host.
+/// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, persistent
+/// memory, or a directory of the host.
 fn is_writable(device: Node) -> bool {
     let is_storage = match device.tag_name().name() {
         "disk" => device.attribute("device") != Some("cdrom"),
         "filesystem" => device.attribute("type") != Some("ram"),
         "hostdev" => matches!(device.attribute("type"), Some("scsi" | "scsi_host")),
+        "memory" => matches!(device.attribute("model"), Some("nvdimm" | "virtio-pmem")),
         _ => false,
     };
     let has = |name| children(device, name).next().is_some();
@@ -245,6 +263,8 @@ mod tests {
             ),
             ("filesystem", "type='mount'", "dir='/srv'", true),
             ("hostdev", "type='scsi'", "", true),
+            ("memory", "model='nvdimm'", "", true),
+            ("memory", "model='virtio-pmem'", "", true),
         ] {
             let source = format!("<source {source}/>");
             assert_eq!(

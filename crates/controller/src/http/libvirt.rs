@@ -277,7 +277,9 @@ async fn show_definition(
             )));
         }
         // A definition that the entry does not name is that of an earlier domain.
-        entry.definition.as_ref().ok_or_else(missing)?;
+        if entry.definition.is_none() || entry.has_left_its_disks() {
+            return Err(missing());
+        }
         machines::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
             Err(ApiError::not_found(format!(
                 "the registry's definition of {vm} does not use {}, to which an adoption may have switched \

@@ -127,7 +127,7 @@ pub(crate) struct Migration {
     pub bytes_per_second: Option<u64>,
     /// The disks that the destination's hook has attached.
     pub disks: Vec<DiskId>,
-    /// What libvirt on the source has said of the migration, if it was ordered and has ended. It is also an
+    /// What libvirt on the source has said of the migration, once that has ended. It is also an
     /// error once the source's agent and libvirt service have both fallen silent before the verdict.
     pub result: Option<Result<(), String>>,
     pub started_at: Timestamp,
@@ -206,10 +206,20 @@ impl VmEntry {
 
     /// Whether the machine is known not to use the disk `id`, whatever that disk's label is.
     pub(crate) fn is_without(&self, id: DiskId) -> bool {
-        let migrated = self.migration.iter().flat_map(|it| &it.disks);
+        // A migration's hook has seen the running domain, which may lack a disk of the stored definition.
+        if let Some(migration) = self.migration.as_ref().filter(|it| it.is_announced()) {
+            return !migration.disks.contains(&id);
+        }
         let adopted = self.adoption.iter().flat_map(|it| it.disks.values());
-        let mut used = self.disks.iter().chain(migrated).chain(adopted);
+        let mut used = self.disks.iter().chain(adopted);
         !self.disks.is_empty() && used.all(|disk| *disk != id)
+    }
+
+    /// Whether the domain's stored definition has none of Tidewater's disks any more, as after an external
+    /// snapshot. The service sends no such definition, so the one in the registry is out of date.
+    pub(crate) fn has_left_its_disks(&self) -> bool {
+        // An entry of an earlier version has neither field.
+        self.uuid.is_some() && self.disks.is_empty()
     }
 
     /// The adoption that is under way.

@@ -10,6 +10,7 @@ on_both_registries!(
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
+    a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
     a_running_namesake_does_not_claim_the_machine,
 );
@@ -149,8 +150,20 @@ async fn a_running_namesake_does_not_claim_the_machine(cluster: Cluster) {
 }
 
 async fn a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label(cluster: Cluster) {
+    migrate_beside_another_guest(cluster, &["root"]).await;
+}
+
+async fn a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has(
+    cluster: Cluster,
+) {
+    migrate_beside_another_guest(cluster, &["root", "data"]).await;
+}
+
+/// Migrates `web`, which runs on `root` and whose definition has the `stored` disks, while another guest uses `data`.
+async fn migrate_beside_another_guest(cluster: Cluster, stored: &[&str]) {
     let web = make_vm(&cluster).await;
     cluster.create_for(Some("web"), "data", "ash").await;
+    report(&cluster, "ash", &domain(1, DomainState::Running, stored)).await;
     attach(&cluster, "data", "ash").await;
     cluster.agents["ash"].script(|report| {
         report.guests.insert(name("data"), 1);

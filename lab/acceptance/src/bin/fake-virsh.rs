@@ -11,6 +11,7 @@
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
 //! | `ended` | why the domain's latest hypervisor has ended |
+//! | `locked` | a command waits for the guest's requests, and libvirt answers no question about its jobs |
 //! | `suspended` | an operator has paused the guest, or it has arrived paused |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
@@ -89,6 +90,7 @@ fn run(args: &[String]) -> Result<()> {
             println!("shut off ({})", reason.as_deref().unwrap_or("unknown"));
         }
         "domstate" => println!("{}", domain.state()),
+        "domjobinfo" if domain.has("locked") => bail!("cannot acquire state change lock"),
         "domjobinfo" if domain.has("incoming") => bail!("statistics are only on the source"),
         "domjobinfo" if domain.has("outgoing") => {
             println!("Job type: Unbounded\nOperation: Outgoing migration\nData remaining: 1 MiB");
@@ -105,9 +107,12 @@ fn run(args: &[String]) -> Result<()> {
         }
         "undefine" => domain.undefine(),
         "start" if domain.has("saved") => {
-            let xml = domain.get("stored")?;
-            let edited = domain.run_hook("restore", &xml)?;
-            domain.start(if edited.is_empty() { &xml } else { &edited })?;
+            let saved = Some(domain.get("saved")?).filter(|xml| !xml.is_empty());
+            let xml = saved.map_or_else(|| domain.get("stored"), Ok)?;
+            // libvirt 11.3 takes a failure of this hook for a success, and so discards the memory.
+            if let Ok(edited) = domain.run_hook("restore", &xml) {
+                domain.start(if edited.is_empty() { &xml } else { &edited })?;
+            }
             domain.remove("saved");
         }
         "start" => domain.start(&domain.get("stored")?)?,
@@ -301,6 +306,9 @@ impl Domain {
         if self.has("live") {
             self.log(&format!("shutting down, reason={reason}"))?;
             self.put("ended", reason)?;
+            if self.has("saved") {
+                self.put("saved", &self.get("live")?)?;
+            }
             self.remove("live");
             self.remove("suspended");
         }

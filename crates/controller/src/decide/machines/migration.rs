@@ -108,7 +108,15 @@ pub(super) fn advance(
                 (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(Stage::Sending)));
             next.is_held &= !matches!(said, Some(Ok(said)) if said == RESUMED);
         }
-        Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
+        Stage::Watching => {
+            next.stage = result(source).map(|_| Stage::Receiving)?;
+            // The new guest's first write must not wait for its own host, whose libvirt may be waiting for that write.
+            let task = migration.task(Stage::Watching);
+            let said = (cluster.libvirt(source)).and_then(|it| it.outcome(task));
+            if matches!(said, Some(Ok(said)) if said == MIGRATED) && migration.is_announced() {
+                next.result = Some(Ok(()));
+            }
+        }
         Stage::Receiving => next.stage = result(&migration.to).map(|_| Stage::Confirming)?,
         Stage::Confirming => return conclude(cluster, vm, entry, migration),
     }

@@ -62,6 +62,7 @@ pub(super) fn has_failed_to_start(cluster: &Cluster, vm: &str, entry: &VmEntry) 
 pub(crate) fn has_usable_definition(cluster: &Cluster, vm: &str, entry: &VmEntry) -> bool {
     entry.definition.is_some()
         && entry.bypassed.is_none()
+        && !entry.has_left_its_disks()
         && unconfirmed_switch(cluster, vm, entry).is_none()
 }
 

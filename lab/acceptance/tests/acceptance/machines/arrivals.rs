@@ -301,3 +301,19 @@ fn a_guest_that_was_paused_just_before_its_move_stays_paused() -> Result<()> {
         libvirt.await_only_on("web", "cedar", "paused")
     })
 }
+
+#[test]
+fn a_guest_writes_although_a_command_that_waits_for_it_holds_its_domain() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        std::fs::create_dir_all(libvirt.path("birch", "web"))?;
+        libvirt.set("birch", "web/locked", true)?;
+        libvirt.migrate("web", "ash", "birch")?;
+        let new = libvirt.connect("web", "birch")?;
+        let write = std::thread::spawn(move || new[0].write(8192, &[2; 512]));
+        wait_until("the first write", TIMEOUT, || Ok(write.is_finished()))?;
+        ensure!(write.join().is_ok_and(|outcome| outcome.is_ok()));
+        libvirt.set("birch", "web/locked", false)?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}

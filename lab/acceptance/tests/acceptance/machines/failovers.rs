@@ -115,3 +115,23 @@ fn a_machine_that_was_taken_out_of_tidewater_is_not_restarted_from_its_old_disk(
         Ok(())
     })
 }
+
+#[test]
+fn a_machine_that_runs_on_an_overlay_is_not_restarted_from_the_disk_below_it() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        protect(cluster, "web", "--to cedar --sync")?;
+        let _backing = libvirt.connect("web", "ash")?;
+        // An external snapshot changes the stored definition too. The new size shows when that has been reported.
+        let overlay = format!(
+            "<domain><name>web</name><memory>1024</memory><devices>{LOCAL_DISK}</devices></domain>"
+        );
+        std::fs::write(libvirt.path("ash", "web/stored"), overlay)?;
+        libvirt.await_shown("web", |shown| shown["machine"]["memory_bytes"] != 1 << 30)?;
+        fail_ash(cluster, libvirt);
+
+        finish(cluster.begin("failover --host ash --wait")?)?;
+        ensure!(!libvirt.has("web", "cedar", "stored"));
+        Ok(())
+    })
+}

@@ -139,3 +139,46 @@ fn it_is_resumed_after_a_promotion_that_has_lost_no_flushed_write() -> Result<()
         libvirt.write("web", "ash", 2)
     })
 }
+
+#[test]
+fn it_outlasts_a_start_that_is_put_off() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        save(libvirt)?;
+        cluster.node("birch").kill();
+        wait_for("the owner to be missed", TIMEOUT, || {
+            ensure!(cluster.operate("disk show web")?["serving"] == false);
+            Ok(())
+        })?;
+        let refusal = libvirt.refused_start("web", "ash")?;
+        ensure!(refusal.contains("Try again soon"), refusal);
+        ensure!(libvirt.has("web", "ash", "saved"));
+        cluster.node("birch").start()?;
+        wait_for("the guest to resume", TIMEOUT, || {
+            libvirt.virsh("ash", "start --domain web")
+        })?;
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn it_is_not_resumed_over_a_disk_that_was_attached_elsewhere_before_a_later_boot() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        save(libvirt)?;
+        let (saved, file) = (
+            libvirt.path("ash", "web/saved"),
+            libvirt.path("ash", "web/file"),
+        );
+        std::fs::rename(&saved, &file)?;
+        for host in ["cedar", "ash"] {
+            cluster.operate(&format!("disk attach web --host {host} --force"))?;
+        }
+        wait_for("the boot", TIMEOUT, || {
+            libvirt.virsh("ash", "start --domain web")
+        })?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        std::fs::rename(file, saved)?;
+        ensure_outdated(libvirt, "has not stayed attached")
+    })
+}
