@@ -24,5 +24,5 @@ The same gap let `disk detach` of the source, `disk attach --force` and a failov
 
 ## Cost
 
-A guest that has not yet written after a plain `virsh migrate` is rebooted needlessly if libvirt's word is lost before the verdict. That takes a log that is missing, or a restart of libvirtd where the domain stays defined.
+A guest that has not yet written after a plain `virsh migrate` is rebooted needlessly if libvirt's word is lost before the verdict. That takes a log that is missing. Until [review 500](bug-review-500-crash-of-libvirtd-reboots-a-migrated-vm.md), a restart of libvirtd where the domain stays defined did it too.
 A host whose logs are not in `/var/log/libvirt/qemu` needs `--log-dir`. While the source's service is down, a detach no longer releases the new guest's first write. No type changes. A service of 7da652d4 is believed as before.

@@ -154,3 +154,28 @@ These three runs together checked every promise. The second was the first of the
 The story `migration` first met that bug too. It now waits 5 s after changing the mark, so that it tests the faults and `new_mark` tests the race.
 
 Three stories in `lab/defects/testers`, which are no part of the check, broke P43, P78 and P80 at the same commit. All concern an async standby, and two of them a large trim, which no part sends.
+
+## 179d0f96, on 2027-01-06 at 09:10
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 3101 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P89 (in libvirt-migrations), P123 (in libvirt-migrations).
+- **Not checked:** none.
+- **Held,** with the number of tests: P1 (91718), P2 (71144), P3 (91711), P4 (44080), P5 (71188), P6 (71144), P7 (2), P8 (1), P9 (1), P10 (1341), P11 (9368), P12 (27125), P13 (902), P14 (8941), P15 (64), P16 (44024), P17 (44032), P18 (28), P19 (166), P20 (22), P21 (2), P22 (339), P23 (12), P24 (1), P25 (26), P26 (155427), P27 (154926), P28 (10), P29 (12), P30 (8), P31 (2), P32 (2), P33 (6528), P34 (3), P35 (2), P36 (375), P37 (40), P38 (6155), P39 (345), P40 (190), P41 (1), P42 (50), P43 (4), P44 (154926), P45 (16), P46 (4), P47 (3), P48 (5), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1109), P54 (13), P55 (1), P56 (92), P57 (3), P58 (52), P59 (5), P60 (4), P61 (73), P62 (192), P63 (26), P64 (18), P65 (9), P66 (3), P67 (6619), P68 (48), P69 (2), P70 (92), P71 (44), P72 (32), P73 (2), P74 (10), P75 (13), P76 (2), P77 (1), P78 (134), P79 (12), P80 (1), P81 (5), P82 (67), P83 (4199), P84 (458), P85 (366), P86 (742), P87 (15), P88 (2), P90 (11), P91 (18), P92 (14), P93 (297), P94 (4), P95 (4), P96 (4), P97 (7), P98 (39), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (31), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (1), P116 (2), P117 (1), P118 (2), P119 (20), P120 (1), P121 (1), P122 (8), P124 (2), P125 (11), P126 (6).
+
+The machine's load was between 250 and 450 on 32 cores.
+
+| report | what it was |
+| --- | --- |
+| P89 | **A new bug.** The source's libvirtd was killed 0.2 s after it had ended the old guest, and before it had undefined the domain. The verdict took the migration for a failure, so the new guest was fenced and the VM booted anew. No synced file was lost. It is [review 500](bug-review-500-crash-of-libvirtd-reboots-a-migrated-vm.md), and has since been fixed. |
+| P123, and three more reports of P89 | The same event. Each later judgement of the guest's console counted that guest's I/O errors again. The other four tests of P123 held. |
+
+Stories that are no part of the check broke further promises at the same commit:
+
+| promises | story |
+| --- | --- |
+| P6, P78, P79 | A host comes back with another address, and is turned away for good. |
+| P18, P84 | A certificate expires under a running command, which exits 1 although its change is carried out. |
+| P10, P78 | One controller's clock is wrong, so healthy hosts seem silent and are failed over. |
+| P10, P84 | The clock jumps under a running command, which exits 1 although its change is carried out. |
+| P86 | Five commands never end while a drive hangs. |

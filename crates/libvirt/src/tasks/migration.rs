@@ -271,8 +271,12 @@ pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
 /// does. So a success needs libvirt's own word, which does not depend on anybody having watched.
 pub(super) async fn judge_end(run: &Run, vm: &str) -> Outcome {
     let virsh = &run.virsh;
-    let reason = match virsh.state(vm).await? {
-        Some(_) => virsh.on(vm, "domstate", &["--reason"]).await?,
+    let shown = match virsh.state(vm).await? {
+        Some(_) => Some(virsh.on(vm, "domstate", &["--reason"]).await?),
+        None => None,
+    };
+    let reason = match shown.filter(|state| !hides_end(state)) {
+        Some(state) => state,
         None => logged_end(&run.service.config.log_dir, vm).await,
     };
     let end = match reason {
@@ -283,9 +287,26 @@ pub(super) async fn judge_end(run: &Run, vm: &str) -> Outcome {
     Ok(end.to_owned())
 }
 
-/// What `virsh domstate --reason` would say of `vm`, which libvirt has forgotten, according to its log. That
-/// outlives the domain. The result is empty unless the log ends with the end of a hypervisor.
+/// Whether `state` may have replaced the reason for which the domain's last hypervisor ended. A restart of libvirt
+/// does that, and so does an attempt to start the domain, even if the hook refuses it.
+fn hides_end(state: &str) -> bool {
+    let reasons = [
+        "(unknown)",
+        "(crashed)",
+        "(daemon)",
+        "(failed)",
+        "(starting up)",
+    ];
+    reasons.iter().any(|reason| state.contains(reason))
+}
+
+/// What `virsh domstate --reason` said of `vm` when its latest hypervisor ended, according to its log. That
+/// outlives the domain and libvirt's process. The result is empty if the log has no such end.
+///
+/// Only the first end after the latest start counts. libvirt logs another for each start that the hook refuses, and
+/// if it restarts before it has cleared up.
 async fn logged_end(directory: &Path, vm: &str) -> String {
+    let mut end = String::new();
     // The log may just have been rotated.
     for file in [format!("{vm}.log"), format!("{vm}.log.0")] {
         let path = directory.join(file);
@@ -301,13 +322,13 @@ async fn logged_end(directory: &Path, vm: &str) -> String {
             let event = line.split_once(": ").filter(|it| it.0.ends_with("+0000"));
             let event = event.map_or("", |it| it.1);
             if let Some(reason) = event.strip_prefix("shutting down, reason=") {
-                return format!("shut off ({reason})");
+                end = format!("shut off ({reason})");
             } else if event.starts_with("starting up") {
-                return String::new();
+                return end;
             }
         }
     }
-    String::new()
+    end
 }
 
 /// Returns the domains that are migrating from this host and are stopped for the switch, one on each line.
@@ -394,7 +415,10 @@ mod tests {
         const END: &str = "2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\n";
         const QEMU: &str = "2027-01-05T10:00:09.1Z qemu-system-x86_64: terminating on signal 15\n";
         let destroyed = END.replace("migrated", "destroyed");
+        let failed = END.replace("migrated", "failed");
         for (rotated, log, expected) in [
+            ("", vec![START, END, QEMU, &failed], "shut off (migrated)"),
+            ("", vec![START, END, START, &failed], "shut off (failed)"),
             ("", vec![START, END, QEMU], "shut off (migrated)"),
             (END, vec![QEMU], "shut off (migrated)"),
             (END, vec![START, &destroyed], "shut off (destroyed)"),

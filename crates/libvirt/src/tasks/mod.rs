@@ -96,9 +96,14 @@ impl Run {
                 Ok(_) => tracing::info!(?task, "a task is done"),
                 Err(error) => tracing::warn!(?task, error, "a task has failed"),
             }
+            // A migration may get no verdict until both of its ends have been asked successfully.
             let must_succeed = matches!(
                 task,
-                Task::Restart { .. } | Task::Remove { .. } | Task::Settle { .. }
+                Task::Restart { .. }
+                    | Task::Remove { .. }
+                    | Task::Settle { .. }
+                    | Task::AwaitIdle { .. }
+                    | Task::Receive { .. }
             );
             let is_final = outcome.is_ok() || !must_succeed;
             self.set_state(TaskState::Done(outcome));

@@ -17,7 +17,9 @@
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
+//! With `crash` they end the source's guest, and libvirt then restarts before it has removed that domain.
 //! While `stall-early` exists they do not reach the destination.
+//! While `down` exists, every new command fails.
 //! While `hang` exists, a host without active domains answers no other host, and notes their calls in `called`.
 //! The arguments of each migration are appended to `migrations`. Each domain's log is in `logs`.
 
@@ -51,6 +53,7 @@ fn run(args: &[String]) -> Result<()> {
         bail!("give --connect and a command");
     };
     let host = Path::new(host);
+    ensure!(!host.join("down").exists(), "failed to connect");
     // A host's own service lists its active domains only if it has any.
     if command == "list" && !has("--all") {
         answer_peer(host)?;
@@ -139,6 +142,11 @@ fn run(args: &[String]) -> Result<()> {
                 false => migrate_live(&domain, &copy, define)?,
             }
             domain.stop("migrated")?;
+            if domain.host.join("crash").exists() {
+                domain.remove("ended");
+                domain.remove("outgoing");
+                bail!("End of file while reading data");
+            }
             if has("--undefinesource") {
                 domain.undefine();
             }
@@ -297,7 +305,13 @@ impl Domain {
 
     fn start(&self, xml: &str) -> Result<()> {
         ensure!(!self.has("live"), "Domain is already active");
-        self.run_hook("prepare", xml)?;
+        if let Err(refusal) = self.run_hook("prepare", xml) {
+            self.log("shutting down, reason=failed")?;
+            if self.exists() {
+                self.put("ended", "failed")?;
+            }
+            return Err(refusal);
+        }
         self.log("starting up")?;
         self.put("live", xml)
     }

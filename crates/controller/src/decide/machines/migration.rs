@@ -228,10 +228,13 @@ fn evidence(
     let source = match (seen(from, Stage::Confirming)?, said) {
         // It may have been resumed, and have written, before something else paused it.
         (Seen::Paused, Some(Ok(said))) if said.starts_with(PAST_THE_SWITCH) => Seen::Running,
+        // Somebody is trying to start the domain again, which the hook refuses until the verdict.
+        (Seen::Paused, Some(Ok(said))) if said == MIGRATED => Seen::ShutOff,
         (source, _) => source,
     };
+    let has_migrated = matches!(said, Some(Ok(said)) if said == MIGRATED);
     // The service of an earlier version says nothing, and is believed as it always was.
-    let has_ended_well = matches!(said, Some(Ok(said)) if said == MIGRATED || said.is_empty());
+    let has_ended_well = has_migrated || matches!(said, Some(Ok(said)) if said.is_empty());
     Some(Evidence {
         source,
         may_have_resumed: !has_ended_well && !migration.is_confirmed(),
@@ -239,7 +242,7 @@ fn evidence(
         fence: fence(cluster, from, migration),
         is_confirmed: migration.is_confirmed(),
         is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
-        has_failed: matches!(migration.result, Some(Err(_))),
+        has_failed: matches!(migration.result, Some(Err(_))) && !has_migrated,
     })
 }
 
@@ -281,10 +284,10 @@ fn conclude(
                 && matches!(evidence.destination, Seen::Paused | Seen::Unknown);
             ended.settling = (is_owed || is_held).then(|| settling(is_owed, is_held));
             ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
-            (
-                from,
-                evidence.source.may_be_active() && !evidence.is_confirmed,
-            )
+            // An ordered migration undefines its source, unless libvirt has died before that.
+            let is_left = evidence.source.may_be_active()
+                || (evidence.source == Seen::ShutOff && migration.evacuation.is_some());
+            (from, is_left && !evidence.is_confirmed)
         }
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));

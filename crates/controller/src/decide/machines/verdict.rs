@@ -39,8 +39,8 @@ pub(super) struct Evidence {
     pub is_confirmed: bool,
     /// Whether the migration began so long ago that the destination's domain would have appeared.
     pub is_overdue: bool,
-    /// Whether libvirt has reported a failure, or the source has fallen silent. The source may then have
-    /// resumed its guest.
+    /// Whether libvirt has reported a failure or the source has fallen silent, and libvirt has not said since
+    /// that the migration has ended the source's guest. The source may then have resumed that.
     pub has_failed: bool,
     /// Whether nothing shows that libvirt has ended the source's guest because the migration succeeded.
     pub may_have_resumed: bool,

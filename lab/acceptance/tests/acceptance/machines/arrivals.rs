@@ -188,6 +188,60 @@ fn a_migration_that_succeeded_while_its_sources_service_was_down_keeps_its_guest
 }
 
 #[test]
+fn a_migrated_guest_is_kept_if_the_sources_libvirt_crashes_after_ending_the_old_one() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        let new = libvirt.connect("web", "birch")?;
+        libvirt.set("ash", "crash", true)?;
+        libvirt.set("ash", "stall", false)?;
+
+        libvirt.await_only_on("web", "birch", "running")?;
+        new[0].write(8192, &[2; 512])
+    })
+}
+
+#[test]
+fn a_migrated_guest_is_kept_if_a_start_is_refused_on_its_source() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        // The verdict waits for this service.
+        libvirt.kill_service("ash");
+        let peer = libvirt.path("birch", "");
+        let migrate = format!("migrate --domain web --desturi {}", peer.display());
+        libvirt.virsh("ash", &migrate)?;
+        let new = libvirt.connect("web", "birch")?;
+        ensure!(libvirt.virsh("ash", "start --domain web").is_err());
+
+        libvirt.start_service("ash", "--memory 4G")?;
+
+        new[0].write(8192, &[2; 512])
+    })
+}
+
+#[test]
+fn a_migration_gets_its_verdict_once_the_sources_libvirt_is_back() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        libvirt.set("ash", "down", true)?;
+        libvirt.set("ash", "crash", true)?;
+        libvirt.set("ash", "stall", false)?;
+        wait_until("the last question to fail", TIMEOUT, || {
+            let log = std::fs::read_to_string(cluster.sandbox().log_path("libvirt-ash"))?;
+            Ok(log.contains("AwaitIdle"))
+        })?;
+
+        libvirt.set("ash", "down", false)?;
+
+        wait_until("a verdict", TIMEOUT, || {
+            Ok(cluster.operate("vm show web")?["machine"]["migrating_to"].is_null())
+        })
+    })
+}
+
+#[test]
 fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "cedar")?;
