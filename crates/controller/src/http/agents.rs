@@ -295,13 +295,15 @@ fn drive_list_bytes(list: &DriveList) -> usize {
 /// place. An address alone proves nothing, because a machine that replaces another often gets its name.
 fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: &Report) -> bool {
     let (old, new) = (&entry.registration, &report.registration);
-    let last_heard = cluster.host_status(host).and_then(|status| status.agent);
+    // A successor is registered before its first report is taken, so the last to be heard may have been replaced.
+    let last_heard = (cluster.host_status(host).and_then(|status| status.agent))
+        .filter(|last| !entry.former_directories.contains(&last.directory));
     match entry.directory.zip(report.agent) {
         // In one boot of a machine, no two agents listen at one address. So the data directory has been
         // emptied, or the entry has been rolled back.
         Some((registered, agent)) if registered != agent.directory => {
             last_heard.is_some_and(|last| {
-                (last == agent && !entry.former_directories.contains(&agent.directory))
+                last == agent
                     || (agent.boot != 0
                         && last.boot == agent.boot
                         && old.peer_address == new.peer_address)

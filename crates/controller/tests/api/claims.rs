@@ -115,11 +115,16 @@ async fn a_claim_with_the_registrys_proof_takes_the_disk_from_a_reverted_owner(
     assert_eq!(cluster.agents["ash"].copies()[&former].epochs.won, Epoch(1));
 }
 
+/// Waits until the disk waits for an operator, and `ash` has answered too. The claim alone begins that wait.
+async fn until_both_are_candidates(cluster: &Cluster) -> Waiting {
+    let command = "disk force-start db --use birch";
+    let waiting = async || cluster.until_waiting("db", command).await;
+    until(async || Some(waiting().await).filter(|it| it.candidates.len() == 2)).await
+}
+
 async fn a_claim_without_proof_takes_the_disk_only_on_an_operators_word(mut cluster: Cluster) {
     let (former, latest) = revert_former_owner_with_the_registry(&mut cluster, false).await;
-    let waiting = cluster
-        .until_waiting("db", "disk force-start db --use birch")
-        .await;
+    let waiting = until_both_are_candidates(&cluster).await;
     assert!(waiting.reason.contains("cannot prove"), "{waiting:?}");
     let record = cluster.stored_record("db").await;
     assert_eq!((record.owner.copy, record.epoch), (former, Epoch(1)));
@@ -131,9 +136,7 @@ async fn a_claim_without_proof_takes_the_disk_only_on_an_operators_word(mut clus
 
 async fn a_claim_that_an_operator_rejects_leaves_its_copy_kept(mut cluster: Cluster) {
     let (former, latest) = revert_former_owner_with_the_registry(&mut cluster, false).await;
-    cluster
-        .until_waiting("db", "disk force-start db --use birch")
-        .await;
+    until_both_are_candidates(&cluster).await;
 
     cluster.force_start("db", None).await.unwrap();
     let record = until_kept(&cluster, "birch", latest).await;

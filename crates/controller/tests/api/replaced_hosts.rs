@@ -15,6 +15,7 @@ on_both_registries!(
     only_the_registered_machine_gets_a_former_directory_in_at_the_registered_address,
     a_host_keeps_its_name_at_a_new_address,
     a_copy_of_the_registered_directory_on_another_machine_is_turned_away,
+    a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_be_heard,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
@@ -160,6 +161,26 @@ async fn only_the_registered_machine_gets_a_former_directory_in_at_the_registere
 
     // The old machine's drive is moved to the new machine.
     install_on(&mut cluster, Some(2), 1).await;
+}
+
+async fn a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_be_heard(
+    mut cluster: Cluster,
+) {
+    install_on(&mut cluster, Some(1), 1).await;
+    cluster.stop_until_down("elm").await;
+    // The successor is registered, and dies before its first report has been taken.
+    let stored = cluster.registry.get("host/elm").await.unwrap().unwrap();
+    let mut entry: serde_json::Value = serde_json::from_slice(&stored.value).unwrap();
+    (entry["directory"], entry["machine"]) = (2.into(), 2.into());
+    entry["former_directories"] = [1].into();
+    let edit = tidewater_registry::Transaction::new().put("head", "");
+    let edit = edit.put("host/elm", entry.to_string());
+    let _unconditional = cluster.registry.commit(edit).await.unwrap();
+    let key = AgentKey::new(2, &cluster.agents["elm"].registration);
+    let successor = cluster.client.clone().with_key(key);
+    until(async || successor.orders(&name("elm"), None).await.ok()).await;
+
+    expect_superseded(&start_on(&cluster, Some(1), 1, "elm:7001")).await;
 }
 
 async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut cluster: Cluster) {
