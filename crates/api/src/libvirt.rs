@@ -65,7 +65,7 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub on_vhost_user: Vec<DiskName>,
-    /// Those of the domains' disks that lack their guests' latest writes, because a snapshot or a block
+    /// The disks that lack their guests' latest writes, because a snapshot or a block
     /// copy has put an adopted guest on storage that its stored definition does not name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

@@ -129,7 +129,8 @@ impl Service {
             let disks = report.domains.values().flat_map(|domain| &domain.disks);
             let bypassed =
                 disks.filter(|disk| adoption::bypass::is_bypassed(&self.config.host, disk));
-            report.bypassed = bypassed.cloned().collect();
+            report.bypassed = adoption::bypass::marked_disks(&self.config.host);
+            report.bypassed.extend(bypassed.cloned());
             report.on_vhost_user = survey.on_vhost_user();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;

@@ -13,6 +13,7 @@ on_both_registries!(
     a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
     a_running_namesake_does_not_claim_the_machine,
+    a_disk_that_its_last_host_knows_to_be_bypassed_boots_nowhere_else,
 );
 
 fn uuid(number: u8) -> Option<String> {
@@ -37,6 +38,15 @@ async fn report(cluster: &Cluster, host: &str, web: &Domain) {
 }
 
 async fn report_all(cluster: &Cluster, host: &str, domains: &[(&str, &Domain)]) {
+    report_bypassed(cluster, host, domains, &[]).await;
+}
+
+async fn report_bypassed(
+    cluster: &Cluster,
+    host: &str,
+    domains: &[(&str, &Domain)],
+    bypassed: &[&str],
+) {
     let (client, host) = (&cluster.client, name(host));
     until(async || {
         let orders = client.libvirt_orders(&host, None).await.ok()?;
@@ -50,6 +60,7 @@ async fn report_all(cluster: &Cluster, host: &str, domains: &[(&str, &Domain)]) 
                 .map(|&(vm, it)| (vm.to_owned(), it.clone()))
                 .collect(),
             tasks: done.collect(),
+            bypassed: bypassed.iter().map(|disk| name(disk)).collect(),
             ..Report::default()
         };
         client.report_domains(&host, &report).await.ok()
@@ -203,4 +214,33 @@ async fn a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next(cluster: Clu
         cluster.record("data").await.vm.filter(|vm| vm == "db")
     })
     .await;
+}
+
+async fn a_disk_that_its_last_host_knows_to_be_bypassed_boots_nowhere_else(cluster: Cluster) {
+    cluster.create_for(Some("web"), "root", "ash").await;
+    attach(&cluster, "root", "ash").await;
+    let birch = name("birch");
+    let boot = admission(&domain(1, DomainState::ShutOff, &["root"]), false);
+    // The domain on ash was transient, and has gone.
+    report_bypassed(&cluster, "ash", &[], &["root"]).await;
+    let reporting = until(async || {
+        report_bypassed(&cluster, "ash", &[], &["root"]).await;
+        cluster
+            .record("root")
+            .await
+            .attachments
+            .on(&birch)
+            .map(drop)
+    });
+    let refusal = until(async || {
+        let error = cluster.client.admit_domain(&birch, &boot).await.err()?;
+        error
+            .to_string()
+            .contains("lacks its guest's latest writes")
+            .then_some(())
+    });
+    tokio::select! {
+        () = reporting => panic!("the disk has been attached to birch"),
+        () = refusal => {}
+    }
 }

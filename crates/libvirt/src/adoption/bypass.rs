@@ -11,7 +11,7 @@
 //! that disk, as it is after `blockcommit --pivot`. The hook refuses a domain that names a marked disk.
 //! A power cut may come before either has looked, and `watermark` covers that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -39,6 +39,16 @@ const UNSEEN_CHANGE: &str = "The domain changed, and its host stopped before tha
 
 fn mark(host: &Host, disk: &DiskName) -> Mark {
     Mark(host.state_dir.join("bypassed").join(disk.as_str()))
+}
+
+/// The disks whose marks can be listed, whether or not a domain still names them.
+pub(crate) fn marked_disks(host: &Host) -> BTreeSet<DiskName> {
+    let files = fs::read_dir(host.state_dir.join("bypassed"))
+        .into_iter()
+        .flatten();
+    files
+        .filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok())
+        .collect()
 }
 
 /// Whether `disk` is marked as bypassed, or may be.

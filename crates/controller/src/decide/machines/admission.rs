@@ -302,6 +302,19 @@ fn expect_unused(
              To start it regardless, run `tidewater disk attach DISK --host {host} --force` for each disk"
         )));
     }
+    // A transient domain takes the machine's entry with it as it stops, and then only its host knows this.
+    let is_bypassed = |disk: &&DiskName| {
+        cluster
+            .libvirt(other)
+            .is_some_and(|it| it.report.bypassed.contains(*disk))
+    };
+    if let Some(disk) = records.iter().map(|record| &record.name).find(is_bypassed) {
+        return Err(ApiError::conflict(format!(
+            "{disk} lacks its guest's latest writes, because a snapshot or a block copy has put that guest on \
+             other storage on {other}. The note bypassed/{disk} in the state directory of tidewater-libvirt \
+             there names it. Copy those writes to {disk}, and remove the note"
+        )));
+    }
     Err(ApiError::conflict(match (domain, used) {
         (Some(domain), _) if domain.state.is_active() => format!(
             "{vm} is already running on {other}. Stop it there first, or bring it here with \
