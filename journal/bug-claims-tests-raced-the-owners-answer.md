@@ -6,3 +6,6 @@ Date: 2027-01-06. Status: fixed, in the tests. Found by repeating them on a busy
 The claim alone begins that wait, so the recorded owner had sometimes not answered yet. A forced start on its copy was then rightly refused, with "ash has offered no copy that can serve".
 
 Both now wait until the two copies are listed as candidates, as an operator would read them there. They assert the same as before.
+
+The second test still hung about once in 150 runs. The tests' controllers are tasks, and one that had been killed answered for a moment longer. An agent that was rolled back at that moment
+fetched its orders once more, and so learnt that its copy was stale. `kill_controller` now returns only once the server has closed its socket.

@@ -176,6 +176,9 @@ impl Cluster {
         if let Some(controller) = self.controllers[index].take() {
             controller.abort();
             let _ = controller.await;
+            // Its server is another task, which ends a moment later and would answer until then.
+            let address = self.addresses[index];
+            until(async || TcpListener::bind(address).await.ok()).await;
         }
     }
 
