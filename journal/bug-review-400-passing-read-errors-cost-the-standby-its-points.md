@@ -1,13 +1,13 @@
 # A drive that failed reads for a second cost a standby its recovery point, or its VM's common point
 
-Date: 2027-01-06. Finding: review 400. Status: fixed.
+Date: 2027-01-06. Finding: review 400 and review 436. Status: fixed.
 
 ## How it showed
 
 `the_standbys_of_whole_vms_keep_a_point_in_common_under_faults` reported `CommonPointLost` in CI, with seed 2345058757. That seed showed it again in one of ten runs, and
 `torture run --mix vms --faults FailingReads` in three of seven. Each time, the drive of the standbys' host had failed reads for a few seconds. Its agent had logged "a standby's common point is damaged",
 or "a standby's staging is damaged". The second is worse, and needs no VM: the standby gives up its own recovery point, and if its owner has died, `disk recover` has nothing to read.
-Found by the torture test in CI, after session 2.
+Found by the torture test in CI, after session 2, and again in session 3 with seed 3270788438, as review 436. CI's logs show the same: reads failed for 1.7 s, and the pins were given up after 0.3 s.
 
 ## Cause
 

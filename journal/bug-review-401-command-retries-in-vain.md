@@ -5,7 +5,7 @@ Date: 2027-01-06. Finding: review 401. Status: fixed.
 ## How it showed
 
 In `torture --mix vms`, most of the slowest recoveries followed a restart of the embedded registry. A command that was under way then hung for up to 12 s before it exited with 3.
-That is a large part of the 30 s in which the test wants a new image of each VM. Found by the fixer of [review 400](bug-review-400-passing-read-errors-cost-the-standby-its-points.md), while looking for the cause of a `NoRecovery` in CI.
+That is a large part of the 30 s in which the test wants a new image of each VM. Found by the fixer of [review 403](bug-review-403-export-waits-for-the-common-point.md), while looking for the cause of a `NoRecovery` in CI.
 
 ## Cause
 

@@ -4,9 +4,8 @@ Date: 2027-01-06. Finding: review 402. Status: fixed.
 
 ## How it showed
 
-`the_standbys_of_whole_vms_keep_a_point_in_common_under_faults` reported `NoRecovery`, "no image is new", in CI. The logs of that run are lost. But in runs with the same seed on a slow core, the thread that takes
-a VM's images sometimes spent 5 s on each `disk delete` of an interrupted `vm recover`. The VM that failed in CI has four disks, so that can take 20 s, and [review 401](bug-review-401-command-retries-in-vain.md) adds up to 12 s. The test allows 30 s.
-Found by the fixer of [review 400](bug-review-400-passing-read-errors-cost-the-standby-its-points.md), while looking for the cause of that report.
+In `torture --mix vms`, the thread that takes a VM's images sometimes spent 5 s on each `disk delete` of an interrupted `vm recover`. With four disks that is 20 s of the 30 s that the test allows.
+Found by the fixer of [review 403](bug-review-403-export-waits-for-the-common-point.md), while looking for the cause of that report.
 
 ## Cause
 

@@ -2,11 +2,11 @@
 //! drive refuses writes, or fails reads for a while.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidewater_ownership::{CopyId, Cut, CutId, DurableEpochs, Epoch, Position, Sequence};
-use tidewater_simulation::{BadSector, Disk, Fault, new_identity, seeds};
+use tidewater_ownership::{CopyId, Cut, CutId, DiskId, DurableEpochs, Epoch, Position, Sequence};
+use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
 use tidewater_volume::storage::{Limits, Reserve, WithReserve};
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
@@ -306,4 +306,46 @@ fn a_standby_is_opened_once_a_block_has_stayed_unreadable() {
         });
         assert!(!check_cut(&tries.find_map(Result::ok).unwrap()));
     });
+}
+
+#[test]
+fn a_reader_does_not_wait_while_the_common_point_is_being_moved_on() {
+    let disks = [1, 2].map(DiskId::from_u128);
+    let standbys = disks.map(|disk| {
+        let mut identity = new_identity(CopyId(2));
+        identity.disk = disk;
+        Arc::new(Volume::create(Arc::new(Disk::default()), &identity, SIZE_BYTES).unwrap())
+    });
+    let receive_cut = |volume: &Volume, number: u8| {
+        (volume.replica().apply(write(0, BLOCK_BYTES, number))).unwrap();
+        let cut = Cut {
+            id: CutId(number.into()),
+            disks: disks.into(),
+            taken_at: 0,
+        };
+        volume.replica().mark_cut(cut).unwrap();
+        seal(volume, number.into()).unwrap();
+    };
+    for volume in &standbys {
+        seal(volume, 0).unwrap();
+        receive_cut(volume, 1);
+    }
+    let group = StandbyGroup::from_iter(standbys.clone());
+    assert!(group.advance().unwrap().is_some());
+    receive_cut(&standbys[0], 2);
+
+    // The first standby's drive does not store its next pin until the second has been read.
+    let mut readers_group = Some(group.clone());
+    let read_meanwhile = move || {
+        let Some(group) = readers_group.take() else {
+            return;
+        };
+        let (opened, reader) = mpsc::channel();
+        std::thread::spawn(move || opened.send(group.open_one(disks[1], u64::MAX)).ok());
+        let reader = reader.recv_timeout(Duration::from_secs(30));
+        let reader = reader.expect("the reader waits").unwrap().unwrap();
+        assert_eq!(reader.read(0..BLOCK_BYTES).unwrap()[0], 1);
+    };
+    interleaved(read_meanwhile, || group.advance()).unwrap();
+    assert_eq!(standbys[0].replica().pinned_cuts().len(), 2);
 }

@@ -74,7 +74,6 @@ impl LocalCopy {
             return Ok(None);
         };
         let own = volume.identity().disk;
-        let point = unblock(move || group.open(|disk| disk == own, pinned_bytes_max)).await?;
-        Ok(point.and_then(|mut point| point.readers.remove(&own)))
+        unblock(move || group.open_one(own, pinned_bytes_max)).await
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::MutexGuard;
-use tidewater_ownership::{Cut, DiskId, PinTable};
+use tidewater_ownership::{Cut, DiskId, PINS_MAX, PinTable};
 
 use super::snapshot::SnapshotReader;
 use crate::volume::Volume;
@@ -69,11 +69,42 @@ impl StandbyGroup {
         Ok(Some(CommonPoint { cut, readers }))
     }
 
+    /// Like [`StandbyGroup::open`], for one disk. While the common point is being moved on, this opens the last one
+    /// instead of waiting. On a slow drive the streams move it on without a pause, and each step takes many syncs.
+    pub fn open_one(
+        &self,
+        disk: DiskId,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+        let is_busy = (self.0.values()).any(|volume| volume.replica().group_lock.is_locked());
+        if is_busy && let Some(replica) = self.0.get(&disk).map(|volume| volume.replica()) {
+            // Each try can lose its cut to the next. The pins alone may show one that never becomes common.
+            for _ in 0..PINS_MAX {
+                let last = replica.last_common_point.lock().clone();
+                let is_pinned_by_all = |cut: &Cut| {
+                    let mut members = cut.disks.iter().filter_map(|disk| self.0.get(disk));
+                    members.all(|volume| volume.replica().pinned_cuts().contains(cut))
+                };
+                if let Some(cut) =
+                    last.filter(|cut| cut.disks.contains(&disk) && is_pinned_by_all(cut))
+                    && let Some(reader) = replica.open_cut(cut.id, pinned_bytes_max)?
+                {
+                    return Ok(Some(reader));
+                }
+            }
+        }
+        let point = self.open(|wanted| wanted == disk, pinned_bytes_max)?;
+        Ok(point.and_then(|mut point| point.readers.remove(&disk)))
+    }
+
     fn advance_while_locked(&self) -> io::Result<Option<Cut>> {
         for volume in self.0.values() {
             volume.replica().pin_marked_cuts()?;
         }
         let table = self.pin_table();
+        for volume in self.0.values() {
+            *volume.replica().last_common_point.lock() = table.common_point().cloned();
+        }
         for (disk, volume) in &self.0 {
             // Background folding may have pinned a newer cut since the table was made.
             let is_new = |cut| table.0[disk].iter().all(|known| known.id != cut);

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ownership::{CopyId, Epoch, Position};
+use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
 use super::early::EARLY_FILE;
@@ -68,6 +68,8 @@ pub struct Replica {
     patience: Patience,
     /// Held by the [`super::StandbyGroup`] that is changing or opening the pins. It is taken first.
     pub(super) group_lock: Mutex<()>,
+    /// The common point that was last found under that lock.
+    pub(super) last_common_point: Mutex<Option<Cut>>,
     /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
     /// running has had those writes acknowledged, and would never send them again.
     has_dropped_damage: AtomicBool,
@@ -172,6 +174,7 @@ impl Replica {
             pinned_cuts,
             patience,
             group_lock: Mutex::default(),
+            last_common_point: Mutex::default(),
             has_dropped_damage: false.into(),
             place: Mutex::default(),
             has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
