@@ -27,6 +27,7 @@ Holding back the losing guest's errors until it is destroyed was rejected. The c
 `a_guest_that_was_paused_just_before_its_move_stays_paused` covers the note.
 
 Four older scenarios in `lost_reply.rs` need both guests to run. They now begin with a plain `virsh migrate`, which still allows that, and keep all their checks.
+Three of them also run with `vm move`, as they used to. There the new guest is paused, and must never be resumed from its old memory.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Migrating it safely needs an attachment whose reads do not count, which is a new
 
 ## Test
 
-`a_guest_whose_hypervisor_would_read_past_the_header_boots_but_does_not_migrate` in the hook's tests. It failed without the fix.
+`a_guest_whose_hypervisor_would_read_past_the_header_boots_but_does_not_migrate` in the hook's tests. It failed without the fix. [Review 542](bug-review-542-formatted-vm-cannot-move-while-shut-off.md) has since moved the refusal and its test.
 
 ## Cost
 

@@ -385,6 +385,10 @@ pub struct Admission {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_restore: bool,
+    /// A writable disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub formatted_disk: Option<DiskName>,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

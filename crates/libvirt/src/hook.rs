@@ -75,12 +75,6 @@ async fn handle<E: ToString>(
     if xml.disks.is_empty() {
         return Ok(None);
     }
-    if let (Some(disk), "migrate") = (&xml.formatted_disk, operation) {
-        return Err(refused(format!(
-            "QEMU keeps an image format, encryption or an offset on {disk}, so it would read that disk here while \
-             the VM still writes it, and be fenced as a second boot. Shut the VM down to move it, or give it a raw disk"
-        )));
-    }
     if operation == "prepare" {
         bypass::note_start(&config.host, vm, &xml.text).map_err(refused)?;
     }
@@ -97,6 +91,7 @@ async fn handle<E: ToString>(
         uuid: xml.uuid.clone(),
         is_migration: operation == "migrate",
         is_restore: operation == "restore",
+        formatted_disk: xml.formatted_disk.clone(),
     };
 
     let deferred = Deferred::under(&config.host.run_dir);
@@ -228,26 +223,6 @@ mod tests {
             hook(&directory, "stopped", ON_VHOST_USER).await;
         }
         assert_eq!(hook(&directory, "prepare", ON_OVERLAY).await, "");
-    }
-
-    #[tokio::test]
-    async fn a_guest_whose_hypervisor_would_read_past_the_header_boots_but_does_not_migrate() {
-        let directory = tempfile::tempdir().unwrap();
-        let is_refused = async |operation, disk: &str| {
-            !(hook(&directory, operation, disk).await).contains("the controllers are asked")
-        };
-        let within_source = |part| ON_NBD.replace("/>", &format!(">{part}</source>"));
-        for disk in [
-            format!("{ON_NBD}<driver type='qcow2'/>"),
-            format!("{ON_NBD}<encryption format='luks'/>"),
-            within_source("<encryption format='luks'/>"),
-            within_source("<slices/>"),
-        ] {
-            assert!(is_refused("migrate", &disk).await, "{disk}");
-            assert!(!is_refused("prepare", &disk).await, "{disk}");
-            assert!(!is_refused("migrate", &format!("{disk}<readonly/>")).await);
-        }
-        assert!(!is_refused("migrate", &format!("{ON_NBD}<driver type='raw'/>")).await);
     }
 
     #[tokio::test]

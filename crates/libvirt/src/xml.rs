@@ -280,6 +280,28 @@ mod tests {
     }
 
     #[test]
+    fn a_format_encryption_or_offset_on_a_writable_export_is_noticed() {
+        let is_formatted = |in_source: &str, beside: &str| {
+            let xml = format!(
+                "<domain><devices><disk type='network'><source protocol='nbd' name='follow/db@1-aa/1'>\
+                 {in_source}</source>{beside}</disk></devices></domain>"
+            );
+            let xml = DomainXml::parse(&xml, Path::new("/sockets/")).unwrap();
+            xml.formatted_disk.is_some()
+        };
+        for (in_source, beside) in [
+            ("", "<driver type='qcow2'/>"),
+            ("", "<encryption format='luks'/>"),
+            ("<encryption format='luks'/>", ""),
+            ("<slices/>", ""),
+        ] {
+            assert!(is_formatted(in_source, beside), "{in_source}{beside}");
+            assert!(!is_formatted(in_source, &format!("{beside}<readonly/>")));
+        }
+        assert!(!is_formatted("", "<driver type='raw'/>"));
+    }
+
+    #[test]
     fn an_export_is_replaced_with_its_server_and_nothing_else_changes() {
         let edit = |name: &str, address: &str| {
             let (name, address) = (name.to_owned(), address.to_owned());

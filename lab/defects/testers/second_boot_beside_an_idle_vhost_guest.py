@@ -3,6 +3,7 @@ shut down. docs/guests.md says that the migrated VM is then fenced even if it ha
 
     paused    it arrives paused, and is resumed after the second boot
     restart   the agent on ash is down when the first hypervisor ends
+    wiped     with `restart`: its sockets are gone too, as they are from /run after a reboot
     silent    the agent on birch is down during the second boot
     late      there is no second boot. The VM has booted anew on ash, and makes its first request there during its migration. It must go on
     control   it has read on birch"""
@@ -17,6 +18,7 @@ if 'late' in sys.argv:
     verdict(status != OK, 'the only guest gets errors after its migration', 'the VM writes')
 path = socket_of('birch', '--migrating'); vm.stop()
 if 'restart' in sys.argv: kill('ash')
+if 'wiped' in sys.argv: os.unlink(old_socket)
 vm.close(); vm.inflight = None; vm.connect(path, start='paused' not in sys.argv); time.sleep(2)
 if 'restart' in sys.argv: start_agent('ash'); socket_of('birch', '--migrating'); time.sleep(3)
 if 'silent' in sys.argv: kill('birch'); vm.close()

@@ -81,9 +81,12 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let directory = (config.vhost_dir.clone()).expect("the agent's start has chosen a directory");
     let mut sockets = HashMap::<DiskId, Socket>::new();
     host.await_first_orders().await;
+    // These may have had a hypervisor before the agent started, even if their sockets' files have gone.
+    let mut inherited = Vec::from_iter(host.attached.lock().keys().copied());
     loop {
         let wanted = host.attached.lock().clone();
         sockets.retain(|id, _| wanted.contains_key(id));
+        inherited.retain(|id| wanted.contains_key(id));
         let mut states = BTreeMap::new();
         for (id, record_cache) in wanted {
             let Some(record) = record_cache.record() else {
@@ -97,7 +100,8 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
                     record_cache,
                 });
                 let socket_path = path.clone();
-                match unblock(move || open(disk, &socket_path)).await {
+                let is_inherited = inherited.contains(&id);
+                match unblock(move || open(disk, &socket_path, is_inherited)).await {
                     Ok(socket) => {
                         place.insert(socket);
                     }
@@ -131,8 +135,8 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     }
 }
 
-/// Starts listening on `path`. It blocks.
-fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
+/// Starts listening on `path`, for a disk that `is_inherited` if it was attached before the agent started. It blocks.
+fn open(disk: Arc<AttachedDisk>, path: &Path, is_inherited: bool) -> io::Result<Socket> {
     let name = disk.record().name.clone();
     let mut returning = path.exists().then(|| disk.count_hypervisor());
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
@@ -151,9 +155,9 @@ fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let security = disk.host.context.security.clone();
     let serving_nbd = tokio::spawn(tidewater_nbd::serve(nbd_listener, security, exports));
     let listening = tokio::spawn(async move {
-        let mut predecessor = match returning {
-            Some(_) => Predecessor::CutOff,
-            None => Predecessor::None,
+        let mut predecessor = match is_inherited || returning.is_some() {
+            true => Predecessor::CutOff,
+            false => Predecessor::None,
         };
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {

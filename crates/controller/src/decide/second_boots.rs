@@ -37,11 +37,22 @@ fn arrival(cluster: &Cluster, record: &DiskRecord, vacant: &HostName) -> Option<
         .filter(|it| it.stage == NewcomerStage::Unread)?;
     let has_guest = (cluster.host_status(&newcomer.host)?.guests).contains_key(&record.name);
     // The VM may have migrated past an attachment that was left behind, and be migrating on from there.
-    let has_left = writer.host == *vacant && newcomers.len() == 1;
+    let has_left =
+        writer.host == *vacant && newcomers.len() == 1 && !may_have_domain(cluster, record, vacant);
     (has_left && has_guest).then_some(Change::Newcomer {
         copy: record.owner.copy,
         attachment: newcomer.number,
         step: NewcomerStep::MarkReading,
+    })
+}
+
+/// Whether libvirt on `host` may still run the disk's machine. An idle guest on NBD can be without a connection
+/// for any time, and libvirt's hook refuses a second boot there anyway.
+fn may_have_domain(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let machine = (record.vm.as_ref()).and_then(|vm| cluster.catalog.machines.named(vm));
+    machine.is_some_and(|(vm, entry)| {
+        entry.host == *host
+            && (cluster.libvirt(host).is_none() || cluster.is_domain_active(host, vm))
     })
 }
 

@@ -139,6 +139,10 @@ pub(crate) struct Migration {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_held: bool,
+    /// Whether the guest was paused when the migration began, and so is not resumed if that fails.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub was_paused: bool,
 }
 
 /// The steps of a migration. It begins with one of the first two, and then takes the last two.

@@ -93,6 +93,7 @@ fn admission(domain: &Domain, is_migration: bool) -> Admission {
         disks: domain.disks.clone(),
         memory_bytes: domain.memory_bytes,
         is_restore: false,
+        formatted_disk: None,
         is_migration,
         uuid: domain.uuid.clone(),
     }

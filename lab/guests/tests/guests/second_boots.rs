@@ -3,9 +3,12 @@
 //! Each scenario runs with a VM that keeps writing, and with one that is idle. An idle VM is known
 //! to be running only on vhost-user-blk.
 
-use anyhow::{Result, ensure};
+use std::os::unix::net::UnixStream;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tidewater_guests::Machine;
-use tidewater_rig::{Cluster, StandbyState};
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_until};
 
 use crate::harness::{
     DISK, Protocol, attach, attach_with, await_failing_guest, boot, expect_no_harm, run_scenario,
@@ -129,5 +132,31 @@ fn a_second_boot_on_a_leftover_attachment_is_fenced(protocol: Protocol) -> Resul
         second.run("dd if=/dev/vda of=/dev/null bs=64K count=1")?;
         running.wait_for_more()?;
         expect_fenced(cluster, &second, &running)
+    })
+}
+
+/// A host that keeps its sockets under `/run` has none after a reboot.
+#[test]
+fn a_second_boot_on_an_old_host_that_has_lost_its_sockets_bars_a_paused_vm() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let socket = |host| (cluster.node(host).data_dir()).join(format!("vhost/{DISK}.sock"));
+        let disks = attach(cluster, "cedar", Protocol::Vhost)?;
+        let migrating = ["disk", "attach", DISK, "--host", "birch", "--migrating"];
+        let arrived: Value = cluster.cli().json(&migrating)?;
+        let uri = cluster.guest_uri(arrived["nbd_uri"].as_str().context("no URI")?, DISK)?;
+        let _paused = UnixStream::connect(socket("birch"))?;
+        cluster.node("cedar").kill();
+        std::fs::remove_file(socket("cedar"))?;
+        cluster.node("cedar").start()?;
+        wait_until("the new socket", TIMEOUT, || Ok(socket("cedar").exists()))?;
+
+        let second = boot(cluster, "cedar", &disks)?;
+        // NBD makes the paused VM's write, which is easier to send that way.
+        let mut write = cluster.client().command("qemu-io");
+        second.run("stop_writing && sync && umount /mnt")?;
+        drop(second);
+        let outcome = write.args(["-f", "raw", "-c", "write 0 512", &uri]).run();
+        ensure!(outcome.is_err(), "the paused VM has written");
+        Ok(())
     })
 }

@@ -15,12 +15,24 @@ fn migrate_by_hand(site: &Site) -> Result<()> {
     site.host("ash").shell(migrate).map(drop)
 }
 
+/// Begins a migration from ash to birch whose guest arrives paused.
+fn order_migration(site: &Site) -> Result<()> {
+    operate(site, "vm move web --to birch").map(drop)
+}
+
+/// Waits until the migration has ended on birch, where the guest runs unless it was made to arrive paused.
+fn await_arrival(site: &Site) -> Result<()> {
+    let has_arrived = |state: String| state.starts_with("running") || state == "paused (user)";
+    ensure!(within(15, || has_arrived(state(site.host("birch"), "web"))));
+    Ok(())
+}
+
 /// The last reply of a migration that Tidewater has ordered is lost. The guest must not have run on birch when it
 /// resumes on ash, and no guest may get an error.
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_vm_that_is_moved_does_not_run_on_both_hosts() -> Result<()> {
-    lose_the_last_reply(|site| operate(site, "vm move web --to birch").map(drop))
+    lose_the_last_reply(order_migration)
 }
 
 /// The same after a plain `virsh migrate`.
@@ -71,11 +83,22 @@ fn lose_the_last_reply(begin: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_source_that_is_cut_off_in_the_last_step_loses_no_synced_file() -> Result<()> {
+    cut_the_source_off(migrate_by_hand)
+}
+
+/// The same in a migration that Tidewater has ordered.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_source_that_is_cut_off_at_the_end_of_a_move_loses_no_synced_file() -> Result<()> {
+    cut_the_source_off(order_migration)
+}
+
+fn cut_the_source_off(begin: fn(&Site) -> Result<()>) -> Result<()> {
     Site::run(|site| {
         let (ash, birch) = (site.host("ash"), site.host("birch"));
         site.start_vm("web", "ash", &["web"])?;
         limit_links(site, 30)?;
-        migrate_by_hand(site)?;
+        begin(site)?;
         await_migrating(site, "ash")?;
         // The pause of libvirtd only aims the cut.
         birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
@@ -84,7 +107,7 @@ fn a_source_that_is_cut_off_in_the_last_step_loses_no_synced_file() -> Result<()
         pause(1);
         cut_off(site, "ash")?;
         birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
-        ensure!(within(15, || state(birch, "web").starts_with("running")));
+        await_arrival(site)?;
         let at_switch = last_synced(site, "web", "vda");
         within(65, || last_synced(site, "web", "vda") > at_switch + 50);
 
@@ -237,8 +260,19 @@ fn a_resumed_source_that_is_destroyed_is_not_taken_for_a_success() -> Result<()>
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_resumed_source_that_is_undefined_is_not_taken_for_a_success() -> Result<()> {
+    undefine_a_resumed_source(migrate_by_hand)
+}
+
+/// The same in a migration that Tidewater has ordered.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_move_whose_resumed_source_is_undefined_is_not_taken_for_a_success() -> Result<()> {
+    undefine_a_resumed_source(order_migration)
+}
+
+fn undefine_a_resumed_source(migrate: fn(&Site) -> Result<()>) -> Result<()> {
     Site::run(|site| {
-        let begin = || migrate_by_hand(site);
+        let begin = || migrate(site);
         end_a_resumed_source(site, begin, "virsh destroy web; virsh undefine web", || {
             Ok(())
         })
@@ -249,13 +283,24 @@ fn a_resumed_source_that_is_undefined_is_not_taken_for_a_success() -> Result<()>
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_source_that_resumed_unwatched_is_not_taken_for_a_success() -> Result<()> {
+    resume_unwatched(migrate_by_hand)
+}
+
+/// The same in a migration that Tidewater has ordered.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_move_whose_source_resumed_unwatched_is_not_taken_for_a_success() -> Result<()> {
+    resume_unwatched(order_migration)
+}
+
+fn resume_unwatched(migrate: fn(&Site) -> Result<()>) -> Result<()> {
     Site::run(|site| {
         let service = |verb: &str| {
             let command = format!("systemctl {verb} tidewater-libvirt");
             site.host("ash").shell(&command).map(drop)
         };
         let begin = || {
-            migrate_by_hand(site)?;
+            migrate(site)?;
             await_migrating(site, "ash")?;
             service("stop")
         };
@@ -314,7 +359,7 @@ fn end_a_resumed_source(
     pause(1);
     cut_off(site, "ash")?;
     birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
-    ensure!(within(15, || state(birch, "web").starts_with("running")));
+    await_arrival(site)?;
     let at_switch = last_synced(site, "web", "vda");
     ensure!(
         within(90, || last_synced(site, "web", "vda") > at_switch + 20),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_api::libvirt::Admission;
+use tidewater_api::libvirt::{Admission, DomainState};
 use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName};
 
 use super::migration::new_migration;
@@ -34,6 +34,16 @@ pub(crate) fn hosts_to_ask(
     }
     if let Some(entry) = cluster.catalog.machines.stored(&request.vm) {
         check_entry(cluster, host, request, entry)?;
+    }
+    // libvirt does not tell the hook whether a migration is live. Every boot is noted in the entry before it happens.
+    if let Some(disk) = &request.formatted_disk
+        && request.is_migration
+        && entry.is_none_or(|it| it.is_running)
+    {
+        return Err(ApiError::conflict(format!(
+            "QEMU keeps an image format, encryption or an offset on {disk}, so it would read that disk on {host} while \
+             the VM still writes it, and be fenced as a second boot. Shut the VM down to move it, or give it a raw disk"
+        )));
     }
     for record in records.iter().filter(|_| request.is_restore) {
         saved_memory::expect_unchanged(cluster, host, &request.vm, record)?;
@@ -84,9 +94,10 @@ pub(crate) fn admit(
     }
     next.disks.extend(records.iter().map(|record| record.id));
     let mode = if is_arriving(entry, request) && next.host != *host {
+        let state = cluster.domain_state(&next.host, vm);
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
-            ..announced(next.migration.take(), host, &records)
+            ..announced(next.migration.take(), host, &records, state)
         });
         AttachMode::Migrating
     } else {
@@ -130,15 +141,21 @@ fn is_arriving(entry: Option<&Versioned<VmEntry>>, request: &Admission) -> bool 
 
 /// The migration to `host` once its hook has run. Any stage but the first begins again, because the hosts
 /// may have answered before this domain existed.
-fn announced(known: Option<Migration>, host: &HostName, records: &Records) -> Migration {
+fn announced(
+    known: Option<Migration>,
+    host: &HostName,
+    records: &Records,
+    state: Option<DomainState>,
+) -> Migration {
     let migration = match known {
         Some(ordered) if ordered.stage == Stage::Sending => ordered,
         Some(other) => Migration {
             evacuation: other.evacuation,
             is_held: other.is_held,
-            ..new_migration(host, Stage::Watching)
+            was_paused: other.was_paused,
+            ..new_migration(host, Stage::Watching, state)
         },
-        None => new_migration(host, Stage::Watching),
+        None => new_migration(host, Stage::Watching, state),
     };
     Migration {
         disks: records.iter().map(|record| record.id).collect(),

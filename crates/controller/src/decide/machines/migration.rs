@@ -24,8 +24,8 @@ use crate::{assess, clock};
 /// only if the source cannot be asked. The value is a judgement.
 const ARRIVAL_TIMEOUT: SignedDuration = SignedDuration::from_secs(30);
 
-/// A new migration to `to`, in its first `stage`.
-pub(super) fn new_migration(to: &HostName, stage: Stage) -> Migration {
+/// A new migration to `to`, in its first `stage`, of a domain whose state was last reported as `state`.
+pub(super) fn new_migration(to: &HostName, stage: Stage, state: Option<DomainState>) -> Migration {
     Migration {
         to: to.clone(),
         stage,
@@ -37,6 +37,7 @@ pub(super) fn new_migration(to: &HostName, stage: Stage) -> Migration {
         started_at: Timestamp::now(),
         agent: None,
         is_held: false,
+        was_paused: state == Some(DomainState::Paused),
     }
 }
 
@@ -53,12 +54,13 @@ pub(crate) fn start_migration(
         bytes_per_second,
     }: &Transit,
 ) -> RegistryUpdate {
+    let state = cluster.domain_state(from, vm);
     let migration = Migration {
         evacuation: Some(evacuation.id.clone()),
         bytes_per_second: *bytes_per_second,
-        is_held: cluster.domain_state(from, vm) == Some(DomainState::Running)
+        is_held: state == Some(DomainState::Running)
             && cluster.catalog.cluster_version() >= Version::HELD_ARRIVALS,
-        ..new_migration(to, Stage::Sending)
+        ..new_migration(to, Stage::Sending, state)
     };
     let migrating = VmEntry {
         migration: Some(migration),
@@ -138,7 +140,10 @@ fn correct_entry(
     let mut corrected = entry.clone();
     match (cluster.libvirt(&entry.host)?).progress(migration.task(Stage::Sending))? {
         said @ (MARKED | UNMARKED) => corrected.autostart = said == MARKED,
-        said @ (RUNNING | SUSPENDED) => corrected.migration.as_mut()?.is_held = said == RUNNING,
+        said @ (RUNNING | SUSPENDED) => {
+            let migration = corrected.migration.as_mut()?;
+            (migration.is_held, migration.was_paused) = (said == RUNNING, said == SUSPENDED);
+        }
         _ => return None,
     }
     (corrected != *entry).then(|| store(cluster, vm, &corrected))
@@ -291,7 +296,8 @@ fn conclude(
         }
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));
-            if matches!(evidence.source, Seen::Paused | Seen::Unknown) {
+            // libvirt gives a guest that was restored paused the same reason as one that a migration has stopped.
+            if matches!(evidence.source, Seen::Paused | Seen::Unknown) && !migration.was_paused {
                 let is_owed = entry.settling.is_some_and(|it| it.autostart);
                 ended.settling = Some(settling(is_owed, was_held));
             }

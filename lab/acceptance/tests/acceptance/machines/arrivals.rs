@@ -371,3 +371,70 @@ fn a_guest_writes_although_a_command_that_waits_for_it_holds_its_domain() -> Res
         libvirt.await_only_on("web", "birch", "running")
     })
 }
+
+#[test]
+fn a_restored_guest_that_is_paused_stays_so_after_a_failed_migration() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        // libvirt gives such a guest the same reason as one that a migration has stopped.
+        libvirt.set("ash", "web/stopped", true)?;
+        libvirt.await_vm("web", "ash", "paused")?;
+        libvirt.set("ash", "fail", true)?;
+        ensure!(libvirt.migrate("web", "ash", "birch").is_err());
+        cluster.operate("vm move web --to birch")?;
+        wait_until("the move to be tried again", TIMEOUT, || {
+            let tries = std::fs::read_to_string(libvirt.path("ash", "migrations"))?;
+            Ok(tries.lines().count() >= 3)
+        })?;
+        ensure!(libvirt.has("web", "ash", "stopped"), "it was resumed");
+        Ok(())
+    })
+}
+
+#[test]
+fn an_idle_source_without_a_connection_may_write_during_its_migration() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.define("web", "ash", &["web"], "ash")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_vm("web", "ash", "running")?;
+        // This disk is vacant from a later time on. Once its newcomer has read, that of `web` would have too.
+        cluster.operate("disk create clock --size 1M --host ash")?;
+        cluster.operate("disk attach clock --host ash")?;
+        libvirt.set("ash", "stall", true)?;
+        cluster.operate("vm move web --to birch")?;
+        libvirt.await_incoming("web")?;
+        let new = libvirt.connect("web", "birch")?;
+        let arrived = cluster.operate("disk attach clock --host birch --migrating")?;
+        let _arrived = Connection::open(&cluster.guest_uri(text(&arrived["nbd_uri"]), "clock")?)?;
+        wait_until("the old host to count as vacant", TIMEOUT, || {
+            let log = std::fs::read_to_string(cluster.sandbox().log_path("controller-0"))?;
+            Ok((log.lines()).any(|it| it.contains("clock") && it.contains("MarkReading")))
+        })?;
+        libvirt.write("web", "ash", 1)?;
+        libvirt.set("ash", "stall", false)?;
+        libvirt.await_only_on("web", "birch", "running")?;
+        new[0].write(8192, &[3; 512])
+    })
+}
+
+#[test]
+fn a_vm_with_a_format_on_its_export_migrates_only_while_it_is_shut_off() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        let disk = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+        let disk = disk.replace("</disk>", "<driver type='qcow2'/></disk>");
+        libvirt.put_definition("web", "ash", &disk)?;
+        libvirt.await_vm("web", "ash", "shut_off")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        let refusal = libvirt.migrate("web", "ash", "birch").err();
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("Shut the VM down")));
+        libvirt.virsh("ash", "destroy --domain web")?;
+        // libvirt calls the hook in the same way for a domain that is shut off.
+        wait_until("the hook to let the domain come", TIMEOUT, || {
+            let mut hook = std::process::Command::new("sh");
+            (hook.arg(libvirt.path("birch", "hook")))
+                .args(["web", "migrate", "begin", "-"])
+                .stdin(std::fs::File::open(libvirt.path("ash", "web/stored"))?);
+            Ok(hook.output()?.status.success())
+        })
+    })
+}

@@ -193,10 +193,19 @@ fn a_registry_that_is_restored_or_lost_learns_where_the_machine_is_and_stops_not
 fn a_guest_that_a_failed_migration_has_left_paused_is_resumed() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
-        libvirt.set("ash", "web/stopped", true)?;
+        libvirt.set("ash", "stall", true)?;
         libvirt.set("ash", "fail", true)?;
-        libvirt.await_vm("web", "ash", "paused")?;
-        ensure!(libvirt.migrate("web", "ash", "birch").is_err());
+        std::thread::scope(|scope| {
+            let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+            let stopped = (libvirt.await_incoming("web"))
+                .and_then(|_| libvirt.set("ash", "web/stopped", true));
+            libvirt.set("ash", "stall", false)?;
+            ensure!(migration.join().is_ok_and(|outcome| outcome.is_err()));
+            stopped
+        })?;
+        wait_until("the guest to be resumed", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "stopped"))
+        })?;
         libvirt.await_vm("web", "ash", "running")?;
         libvirt.write("web", "ash", 2)
     })
