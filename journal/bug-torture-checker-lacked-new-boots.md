@@ -21,6 +21,10 @@ The workload, the limits and the seeds are unchanged.
 
 The checker does not demand this fence, because a client cannot know when the agent has seen its goodbye. `a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read` in the acceptance tests demands it.
 
+A second reader held this against the agent and the controller, and changed three things. A goodbye is an excuse only if another connection has followed it, since only that is a new boot. A write of a third attachment
+counts even if it was sent before the goodbye. And after a vacancy the newcomer need only have been attached, because the leader takes any guest of the disk on its host for it. The last two were legal fences that
+the checker would have reported, though no run has shown one. The two tests that follow the one below cover all three.
+
 ## Test
 
 `a_newcomer_that_has_not_read_may_be_refused_only_after_a_new_boot_on_the_old_host` in torture's checker. The history that showed the report passes now.

@@ -22,6 +22,8 @@ pub(super) struct Activity {
     connected: Vec<Span>,
     /// When each connection was closed that the agent had not dropped.
     goodbyes: Vec<Time>,
+    /// When its last connection ended.
+    last_close: Time,
 }
 
 impl Default for Activity {
@@ -37,6 +39,7 @@ impl Default for Activity {
             first_connection: NEVER,
             connected: Vec::new(),
             goodbyes: Vec::new(),
+            last_close: 0,
         }
     }
 }
@@ -44,6 +47,7 @@ impl Default for Activity {
 impl Activity {
     pub(super) fn add(&mut self, connection: &Connection) {
         self.first_connection = self.first_connection.min(connection.span.start);
+        self.last_close = self.last_close.max(connection.span.end);
         let requests = || connection.requests.iter();
         let served = || requests().filter(|it| it.answer == Answer::Done);
         let first_answer = served().map(|it| it.span.end).min();
@@ -96,16 +100,23 @@ impl Activity {
         gaps
     }
 
-    /// The first moment after which the next guest of this attachment, which exists since `made`, may count as a new boot at
-    /// `since` or later. That takes a goodbye or a long vacancy. A guest that merely reconnects is none.
-    pub(super) fn earliest_departure(&self, made: Time, since: Time) -> Time {
-        let departures = self.gaps(made).into_iter().filter_map(|gap| {
-            let goodbyes = self.goodbyes.iter().copied();
-            let left = (goodbyes.filter(|goodbye| *goodbye >= gap.start))
-                .fold(gap.start + VACANCY, Time::min);
-            (left.max(since) <= gap.end).then_some(left)
+    /// The first goodbye after which a new boot may have connected, and have found there a newcomer that first connected at
+    /// `since`. The attachment exists since `made`. A guest that reconnects after a broken connection is no new boot.
+    pub(super) fn earliest_goodbye_before_boot(&self, made: Time, since: Time) -> Option<Time> {
+        let gaps = self.gaps(made).into_iter().filter(|gap| since <= gap.end);
+        let goodbyes = gaps.flat_map(|gap| {
+            let in_gap = move |goodbye: &Time| (gap.start..=gap.end).contains(goodbye);
+            self.goodbyes.iter().copied().filter(in_gap)
         });
-        departures.min().unwrap_or(NEVER)
+        goodbyes.filter(|it| *it < self.last_close).min()
+    }
+
+    /// The first moment at which the attachment, which exists since `made`, may have been vacant for long enough, in a
+    /// vacancy that lasted until `since` or later.
+    pub(super) fn earliest_vacancy(&self, made: Time, since: Time) -> Option<Time> {
+        let mut gaps = self.gaps(made).into_iter();
+        let gap = gaps.find(|gap| (gap.start + VACANCY).max(since) <= gap.end)?;
+        Some(gap.start + VACANCY)
     }
 
     /// The first moment after `time` at which a write, whatever its answer, may have been on its way.

@@ -401,19 +401,31 @@ impl<'a> Attachments<'a> {
                     && other.fence.is_none_or(|fence| fence.since > at)
             })
         };
-        let first_write = |sent_after: Time, read: Time| {
-            let writes = rivals(read).flat_map(|other| &other.activity.writes);
-            let later = writes.filter(|write| write.start > sent_after && write.end >= read);
+        // A guest that has left has no write in flight, but the guest of a third attachment may have.
+        let first_write = |read: Time, departure: Option<(&Attachment, Time)>| {
+            let writes = rivals(read).flat_map(|other| {
+                let own = departure.filter(|(gone, _)| std::ptr::eq(*gone, other));
+                let writes = other.activity.writes.iter();
+                writes.filter(move |write| own.is_none_or(|(_, left)| write.start > left))
+            });
+            let later = writes.filter(|write| write.end >= read);
             later.map(|write| write.start.max(read)).min()
         };
-        // A VM that has migrated brings a cache along. So once it is connected and its source has left, it counts as having read.
-        let connected = newcomer.activity.first_connection;
-        let after_departures = rivals(connected).filter_map(|other| {
-            let left = (other.activity).earliest_departure(other.made_after, connected);
-            first_write(left, left.max(connected))
+        // A VM that has migrated brings a cache along, so it counts as having read once its source has left. For a new
+        // boot it must be connected. After a vacancy, any guest of the disk on its host will do.
+        let (made, connected) = (newcomer.made_after, newcomer.activity.first_connection);
+        let after_boots = rivals(connected).filter_map(|other| {
+            let left =
+                (other.activity).earliest_goodbye_before_boot(other.made_after, connected)?;
+            first_write(left.max(connected), Some((other, left)))
         });
-        let after_read = first_write(0, newcomer.activity.first_full_read.start);
-        after_departures.chain(after_read).min().unwrap_or(NEVER)
+        let after_vacancies = rivals(made).filter_map(|other| {
+            let left = other.activity.earliest_vacancy(other.made_after, made)?;
+            first_write(left.max(made), Some((other, left)))
+        });
+        let after_read = first_write(newcomer.activity.first_full_read.start, None);
+        let all = after_boots.chain(after_vacancies).chain(after_read);
+        all.min().unwrap_or(NEVER)
     }
 
     /// The disk stays attached until any host is detached, unless another's attachment is live.

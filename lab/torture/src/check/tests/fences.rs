@@ -233,6 +233,58 @@ fn a_newcomer_that_has_not_read_may_be_refused_only_after_a_new_boot_on_the_old_
 }
 
 #[test]
+fn a_new_boot_on_a_third_attachment_lets_a_write_that_was_in_flight_bar_the_newcomer() {
+    let refuse_newcomer = |has_returned| {
+        breaches(|scenario| {
+            let writer = scenario.attach("ash", Exclusive, 1);
+            scenario.write(writer, 100, Stamp(1));
+            let abandoned = scenario.attach("birch", Migrating, 2);
+            let newcomer = scenario.attach("cedar", Migrating, 3);
+            scenario.read_zeroes(newcomer, HEADER_SECTORS);
+            scenario.write(writer, 100, Stamp(2)).span.end += 100;
+            scenario.disk().connections[writer].span.end += 100;
+            scenario.flush(abandoned);
+            if has_returned {
+                scenario.open("birch", Export::Attached(1));
+            }
+            scenario.now += 100;
+            // A later write excuses nothing if the guest that said goodbye had no successor.
+            if !has_returned {
+                scenario.write(writer, 100, Stamp(3));
+            }
+            scenario.write(newcomer, 101, Stamp(4)).answer = Answer::Error(EPERM);
+        })
+    };
+    let found = [refuse_newcomer(true), refuse_newcomer(false)];
+    assert_eq!(found, [vec![], vec![WronglyFenced]]);
+}
+
+#[test]
+fn a_newcomer_that_connects_only_after_a_vacancy_may_be_refused_if_it_was_attached_in_time() {
+    let refuse_newcomer = |is_attached_in_time: bool| {
+        breaches(|scenario| {
+            let first = scenario.attach("ash", Exclusive, 1);
+            scenario.write(first, 100, Stamp(1));
+            scenario.write(first, 100, Stamp(2)).answer = Answer::Dropped;
+            scenario.now += 16 * SECOND;
+            let attach = |scenario: &mut Scenario| {
+                let order = AttachmentOrder::Attach("birch".into(), Migrating);
+                scenario.give(order, Outcome::Done, Some("follow/db@0/2".into()))
+            };
+            let early = is_attached_in_time.then(|| attach(scenario));
+            let second = scenario.open("ash", Export::Attached(0));
+            scenario.flush(second);
+            let command = early.unwrap_or_else(|| attach(scenario));
+            scenario.write(second, 100, Stamp(3));
+            let newcomer = scenario.open("birch", Export::Attached(command));
+            scenario.write(newcomer, 101, Stamp(4)).answer = Answer::Error(EPERM);
+        })
+    };
+    assert_eq!(refuse_newcomer(true), []);
+    assert_eq!(refuse_newcomer(false), [WronglyFenced]);
+}
+
+#[test]
 fn a_second_boot_is_fenced_for_good_and_the_running_guest_is_not() {
     let after_second_boot = |then: fn(&mut Scenario, usize, usize)| {
         breaches(|scenario| {
