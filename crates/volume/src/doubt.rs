@@ -7,7 +7,8 @@
 //! as far as its owner was then.
 //!
 //! A stale copy's doubt never ends. But its data no longer changes either, so files from after its retirement
-//! have all that it ever had. The file `retired` marks those.
+//! have all that it ever had. The file `retired` marks those. It names the image's time of last write, because
+//! a restore may leave it beside an older image.
 
 use std::io;
 use std::path::Path;
@@ -16,14 +17,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::Position;
+use tidewater_ownership::{Epoch, Position};
 
 use crate::fingerprint::{FileEvidence, Fingerprint, was_state_restored_in_place};
 use crate::state::Identity;
-use crate::storage::{Directory, LazySlot, Slot, is_corrupt};
+use crate::storage::{Directory, FileTime, LazySlot, Slot, is_corrupt, is_same_time};
 
 const DOUBT_FILE: &str = "doubt";
-/// This empty file says that the copy was in no doubt when it became stale.
+/// This file says that the copy was in no doubt when it became stale.
 const RETIRED_FILE: &str = "retired";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,12 @@ struct Contents {
     fingerprint: Fingerprint,
     /// The position that the copy must reach before its doubt ends.
     ends_at: Position,
+}
+
+/// The contents of [`RETIRED_FILE`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Retirement {
+    image_modified: FileTime,
 }
 
 /// The doubt file, and its last durable contents.
@@ -50,6 +57,16 @@ pub(crate) struct DoubtFile {
     ends_at: Mutex<Option<Position>>,
     /// Whether [`RETIRED_FILE`] exists.
     is_retired: AtomicBool,
+}
+
+/// Whether [`RETIRED_FILE`] can be read, and the image is the one that it describes.
+fn fits_retirement(directory: &dyn Directory, identity: &Identity) -> bool {
+    let stored = Slot::<Retirement>::open(directory, Path::new(RETIRED_FILE));
+    (stored
+        .ok()
+        .flatten()
+        .zip(directory.metadata(&identity.image)))
+    .is_some_and(|((_, then), now)| is_same_time(now.modified, then.image_modified))
 }
 
 impl DoubtFile {
@@ -76,7 +93,16 @@ impl DoubtFile {
         let was_only_image_replaced = evidence == FileEvidence::Replaced
             && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
             && !was_state_restored_in_place(&**directory);
-        let trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
+        let mut trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
+        let is_retired = fits_retirement(&**directory, identity);
+        if !is_retired && directory.metadata(Path::new(RETIRED_FILE)).is_some() {
+            // The image may have been overwritten in place, which its fingerprint does not show.
+            if let Some(trusted) = &mut trusted {
+                trusted.ends_at.epoch = Epoch(u64::MAX);
+                slot.store(&**directory, Path::new(DOUBT_FILE), trusted)?;
+            }
+            directory.remove(Path::new(RETIRED_FILE))?;
+        }
         Ok(Self {
             directory: Arc::clone(directory),
             fingerprint,
@@ -84,7 +110,7 @@ impl DoubtFile {
             evidence,
             was_only_image_replaced,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
-            is_retired: directory.metadata(Path::new(RETIRED_FILE)).is_some().into(),
+            is_retired: is_retired.into(),
         })
     }
 
@@ -118,13 +144,18 @@ impl DoubtFile {
         Ok(())
     }
 
-    /// Stores that a stale copy at `position` has all the data that it ever had, unless it is in doubt.
-    pub(crate) fn note_retirement(&self, position: Position) -> io::Result<()> {
+    /// Stores that a stale copy at `position` has all the data that it ever had, unless it is in doubt. Its
+    /// image was durably last written at `image_modified`.
+    pub(crate) fn note_retirement(
+        &self,
+        position: Position,
+        image_modified: FileTime,
+    ) -> io::Result<()> {
         let slot = self.slot.lock();
         let is_open = !matches!(*slot, LazySlot::Closed);
         if is_open && !self.is_in_doubt(position) && !self.was_retired_whole() {
-            self.directory.create(Path::new(RETIRED_FILE))?;
-            self.directory.sync()?;
+            let retirement = Retirement { image_modified };
+            Slot::create(&*self.directory, Path::new(RETIRED_FILE), &retirement)?;
             self.is_retired.store(true, Ordering::Relaxed);
         }
         Ok(())

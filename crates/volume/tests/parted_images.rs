@@ -390,3 +390,21 @@ fn a_snapshot_is_given_up_once_its_imported_file_has_been_reused() {
     assert!(snapshot.read(0..512).is_err());
     assert!(snapshot.failure().is_some());
 }
+
+#[test]
+fn a_former_owner_is_no_longer_whole_once_an_older_image_has_been_put_back() {
+    let (files, volume) = Files::create(false);
+    volume.track_only(&[]).unwrap();
+    write_and_flush(&volume, 1);
+    win(&volume, Validity::Stale);
+    volume.note_retirement().unwrap();
+    drop(volume);
+    assert!(files.open().was_retired_whole());
+
+    files.edit(7, SystemTime::now() - Duration::from_secs(3600));
+    for _restart in 0..2 {
+        let volume = files.open();
+        volume.note_retirement().unwrap();
+        assert!(volume.is_in_doubt() && !volume.was_retired_whole());
+    }
+}

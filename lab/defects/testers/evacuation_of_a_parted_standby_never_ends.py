@@ -1,6 +1,7 @@
 """One disk of a protected VM is promoted, which parts the VM's standbys, and the VM is moved together again. The host of the other disk's
 standby is evacuated while the first one's host is cordoned. The new standby is alone on a third host, so it never gets the common point
 that it needs to take over. The evacuation never ends, lists nothing as blocked, and raises no `move_stuck`. Mending does not help.
+It passes if the evacuation succeeds, by itself or once the command has been run that it names as it raises that alert.
 
     control   no host is cordoned, so the new standby joins the other"""
 from operator_rig import *
@@ -13,4 +14,4 @@ is_explained = any("vm protect" in it["reason"] for it in tw("evacuation list")[
 if is_explained:
     tw(tw("evacuation list")[-1]["blocked"][0]["reason"].split("`")[1].removeprefix("tidewater ")); is_explained = until(lambda: evacuation.poll() == 0, 60, 0.5)
 state = f"the evacuation has the exit status {evacuation.poll()}. Blocked: {tw('evacuation list')[-1]['blocked']}. Alerts: {alerts()}"
-verdict(evacuation.poll() is None and not is_explained, state, state)
+verdict(evacuation.poll() != 0, state, state)

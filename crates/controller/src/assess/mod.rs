@@ -27,8 +27,8 @@ pub(crate) use power_off::{
     Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
 };
 pub(crate) use protection::{
-    is_unit_apart, is_unit_seeding, lacks_common_point, may_hold_last_common_point,
-    may_replace_standby, standbys_host, standbys_on, unit,
+    has_no_point_to_lose, is_unit_apart, is_unit_seeding, lacks_common_point,
+    may_hold_last_common_point, may_replace_standby, standbys_host, standbys_on, unit,
 };
 pub(crate) use returns::{
     destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled, start_time,

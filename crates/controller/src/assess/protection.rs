@@ -59,6 +59,16 @@ pub(crate) fn lacks_common_point(
             || standbys_on(cluster, record, &standby.host).is_none())
 }
 
+/// Whether the standby `old` may be replaced by one that has no common point, because it has no usable part of one.
+pub(crate) fn has_no_point_to_lose(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    old: &CopyLocation,
+) -> bool {
+    lacks_common_point(cluster, record, old)
+        && (reports_common_point(cluster, old) == Some(false) || cluster.is_known_down(&old.host))
+}
+
 /// Whether the former owner `retired` may have pins that its VM still needs, because the disk's standby has no
 /// part in a common point. Such a copy neither expires nor seeds another.
 pub(crate) fn may_hold_last_common_point(
@@ -162,8 +172,7 @@ pub(crate) fn may_replace_standby(
                         && (it.foreground_move()).is_none_or(|job| it.is_promotion(job) || job.held)
                 })
         };
-        (lacks_common_point(cluster, record, old)
-            && (reports_common_point(cluster, old) == Some(false) || is_down))
+        has_no_point_to_lose(cluster, record, old)
             || (is_given_up && is_out_of_service(cluster, record, old) && runs_apart())
     });
     let has_needed_point =

@@ -50,8 +50,8 @@ pub(crate) use promotion::{
     start_promotion,
 };
 pub(crate) use protection::{
-    await_removed_standby, dismiss_standby, follow_unit, protect, prune_unit, replace_standbys,
-    replacement_obstacle, reseed_differing_replacement, standby_changes,
+    await_removed_standby, dismiss_standby, follow_unit, lone_standby_advice, protect, prune_unit,
+    replace_standbys, replacement_obstacle, reseed_differing_replacement, standby_changes,
 };
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use returns::{

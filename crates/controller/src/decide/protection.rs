@@ -172,17 +172,21 @@ pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Op
         ))
     } else {
         let is_alone = assess::standbys_on(cluster, record, host).is_none();
-        let sync = match record.standby.as_ref()?.mode {
-            Mode::Sync => " --sync",
-            Mode::Async => "",
-        };
-        is_alone.then(|| {
-            format!(
-                "its new standby on {host} gets no common point while other standbys of {vm} are \
-                 elsewhere. Run `tidewater vm protect {vm} --to {host}{sync}`"
-            )
-        })
+        let mode = record.standby.as_ref()?.mode;
+        is_alone.then(|| lone_standby_advice(vm, host, mode))
     }
+}
+
+/// Why a new standby on `host` cannot take over while its VM's other standbys are elsewhere, and what to do.
+pub(crate) fn lone_standby_advice(vm: &str, host: &HostName, mode: Mode) -> String {
+    let sync = match mode {
+        Mode::Sync => " --sync",
+        Mode::Async => "",
+    };
+    format!(
+        "its new standby on {host} gets no common point while other standbys of {vm} are \
+         elsewhere. Run `tidewater vm protect {vm} --to {host}{sync}`"
+    )
 }
 
 /// The changes that seed the record's replacement anew, if it was found to differ. The old one is kept.

@@ -85,8 +85,9 @@ async fn evacuate(
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;
         return controller.read(|cluster| {
+            let stranded = render::stranded(cluster, &entry, &forecast);
             let mut plan = render::dry_run(cluster, &entry, forecast);
-            plan.blocked.extend(render::stranded(cluster, &entry));
+            plan.blocked.extend(stranded);
             Ok(Json(plan))
         });
     }

@@ -11,7 +11,7 @@ use crate::assess::RemainingWork;
 use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::decide::Forecast;
-use crate::planner::{MachineWait, Wait};
+use crate::planner::{MachineWait, Step, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{assess, decide, planner};
 
@@ -191,23 +191,44 @@ pub(crate) fn unplaced(
 }
 
 /// The disks and standbys that an evacuation would accept, but could not move until their owners serve
-/// again, or until their VMs are on one host.
-pub(crate) fn stranded(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Blocked> {
+/// again, or until their VMs' disks and standbys have each been brought together.
+pub(crate) fn stranded(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    forecast: &Forecast,
+) -> Vec<Blocked> {
     let remaining = assess::remaining_work(cluster, entry);
+    let mut replacements = BTreeMap::new();
+    for decision in forecast.plan.decisions.iter().flatten() {
+        for step in &decision.steps {
+            if let Step::RehomeStandby(host) = step {
+                replacements.insert(decision.disk, host);
+            }
+        }
+    }
     let needs_reunion = |record: &Versioned<DiskRecord>| {
-        let (vm, standby) = (record.vm.as_ref()?, &record.standby.as_ref()?.location);
+        let (vm, standby) = (record.vm.as_ref()?, record.standby.as_ref()?);
         let stays = |member: &Versioned<DiskRecord>| {
             !remaining.disks.contains_key(&member.id) && member.foreground_move().is_none()
         };
-        let is_stuck = assess::is_unit_apart(cluster, record)
-            && assess::unit(cluster, record).all(stays)
-            && !assess::lacks_common_point(cluster, record, standby);
-        is_stuck.then(|| {
-            format!(
+        let needs_point = record.needs_common_point()
+            && !assess::has_no_point_to_lose(cluster, record, &standby.location);
+        if !needs_point || !assess::unit(cluster, record).all(stays) {
+            return None;
+        } else if assess::is_unit_apart(cluster, record) {
+            return Some(format!(
                 "a new standby gets no common point while the disks of {vm} are on several hosts. \
                  Run `tidewater vm move {vm}`"
-            )
-        })
+            ));
+        }
+        let begun = standby.replacement.as_ref().map(|at| &at.host);
+        let host = replacements.get(&record.id).copied().or(begun)?;
+        let stays_elsewhere = |member: &Versioned<DiskRecord>| {
+            !remaining.standbys.contains_key(&member.id)
+                && member.standby_locations().all(|at| at.host != *host)
+        };
+        (assess::unit(cluster, record).any(stays_elsewhere))
+            .then(|| decide::lone_standby_advice(vm, host, standby.mode))
     };
     let stranded = remaining.records().filter_map(|record| {
         let problem = assess::source_problem(cluster, record).map(|it| it.to_string());

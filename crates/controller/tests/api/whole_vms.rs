@@ -364,8 +364,10 @@ async fn a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_joi
         cluster.relocate(DISKS[0], host).await;
     }
     cluster.client.cordon_host(&name("aspen")).await.unwrap();
-    let ordered = cluster.client.evacuate(&of("birch")).await;
     let advises = |it: &Blocked| it.reason.contains("vm protect web --to beech");
+    let foreseen = blocked_in_dry_run(&cluster, "birch").await;
+    assert!(foreseen.iter().any(advises), "{foreseen:?}");
+    let ordered = cluster.client.evacuate(&of("birch")).await;
     let id = &ordered.as_ref().unwrap().id;
     evacuation_until(&cluster, id, |it| it.blocked.iter().any(advises)).await;
     cluster.agents["beech"].script(with_common_point);

@@ -365,10 +365,15 @@ impl Volume {
     /// Stores that this stale copy has all that it ever held, if it has owned the disk and is in no doubt. It blocks.
     pub fn note_retirement(&self) -> io::Result<()> {
         let epochs = self.epochs();
-        match epochs.validity == Validity::Stale && epochs.won > Epoch::UNINITIALIZED {
-            true => self.doubt.note_retirement(self.durable_position()),
-            false => Ok(()),
+        let has_retired = epochs.validity == Validity::Stale && epochs.won > Epoch::UNINITIALIZED;
+        if !has_retired || self.is_in_doubt() || self.was_retired_whole() {
+            return Ok(());
         }
+        // An ordinary sync may leave out the time of the last write.
+        self.image.sync_attributes()?;
+        let image = self.directory.metadata(&self.identity.image);
+        let modified = image.ok_or(io::ErrorKind::NotFound)?.modified;
+        (self.doubt).note_retirement(self.durable_position(), modified)
     }
 
     /// Returns whether [`Volume::note_retirement`] has stored that. This never waits for a sync.

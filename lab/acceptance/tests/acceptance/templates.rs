@@ -1,6 +1,7 @@
 //! `disk create`, with a template to copy or without a host.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -10,7 +11,9 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::image::ensure_identical;
-use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
+};
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
 
@@ -248,6 +251,40 @@ fn a_copy_is_one_instant_although_its_template_crashes_or_moves_or_its_own_host_
             ensure_created(command)?;
             (["first", "second", "third"].iter()).try_for_each(|it| ensure_one_instant(cluster, it))
         })
+    })
+}
+
+#[test]
+fn a_copy_takes_nothing_from_an_imported_file_that_was_reused_after_a_failover() -> Result<()> {
+    const BYTES: usize = 64 << 20;
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        let path = cluster.node("ash").import_dir().join("base.raw");
+        fs::write(&path, vec![1; BYTES])?;
+        let shown = path.display();
+        cluster.operate(&format!("disk import base --path {shown} --host ash"))?;
+        cluster.operate("standby add base --to cedar --sync")?;
+        (cluster.cli()).wait_for_standby("base", StandbyState::Current)?;
+
+        // The outcome must be the same if the stall ends before the failover.
+        let command = begin_and_stall(cluster, "db", "birch", 4 * STALL)?;
+        cluster.partition(&["ash"], &["cedar", "controller-0"])?;
+        wait_for("the failover", TIMEOUT, || {
+            cluster.operate("standby promote base")
+        })?;
+        let file = fs::File::options().write(true).open(&path)?;
+        let last = BYTES as u64 - 4096;
+        file.write_all_at(&[2; 4096], last)?;
+
+        ensure_created(command)?;
+        let copy = Connection::open(&cluster.node("birch").follow_uri("db"))?;
+        ensure!(
+            copy.read(last, 4096)?[..] == [1; 4096],
+            "it has the other program's bytes"
+        );
+        Ok(())
     })
 }
 
