@@ -104,6 +104,24 @@ These runs prove less than the long ones above.
 - No run used `--second-drives` or `--upgrade-from`, and only the usual mix and the mix of rollbacks used TLS.
 - The fixes that came after 444d56b2 were not in these builds.
 
+## The runs of the mix of VMs after it failed in CI
+
+Each run had the test's settings and targets, with its failed seed 2345058757 or a random one. Each was confined to one core, or shared one with another run, on a machine whose 32 cores had a load of 100 to 400.
+About a quarter of the faults are jumps of a clock.
+
+| build | runs | faults | reports |
+| --- | --- | --- | --- |
+| 179d0f96, with failing reads only | 7 | 202 | `CommonPointLost` in three runs: [review 400](bug-review-400-passing-read-errors-cost-the-standby-its-points.md) |
+| with the fix of review 400, and only failing reads, failing syncs and kills | 11 | 352 | none |
+| with that fix, on one core | 14 | 1,858 | none |
+| with that fix, on half a core | 4 | 671 | `NoRecovery` in two runs: [review 403](bug-review-403-export-waits-for-the-common-point.md) |
+| with the fixes of review 401 and 402 too | 16 | 1,696 | `NoRecovery` in one run, while it had a third of a core: review 403 |
+| a8c60325, four of them on half a core | 20 | 2,762 | none, but one recovery took 29.5 s |
+| the code of a02d93b7, with the fix of review 403 | 12 | 1,336 | `NoRecovery` in one run, on half a core |
+
+No run with the fix of review 400 lost a common point, and no run showed a wrong image. In the last report nothing was stuck, but every step was slow: a `disk delete` took up to 4 s, and the move that brought the VM together ended 11 s after the faults.
+The test's limit of 30 s is in real time, so a machine that is starved enough will still fail it. These runs are too few to show that it fails less than once in 100.
+
 ## Whether the checks find the worst bugs without a script aimed at them
 
 | flaw that was put back | mutant | caught by |
