@@ -20,4 +20,4 @@ The mark now includes the disk's id (`vhost/outstanding.rs`).
 
 ## Cost
 
-The marks have other values, within the unreleased version 9. A ring has room for only 8,191 of them, so another disk's guest still passes with a chance of 1 in 8,191 for each attachment that it could have come from. That is open as [review 434](bug-review-434-two-disks-share-a-mark.md).
+The marks have other values, within the unreleased version 9. A ring has room for only 8,191 of them, so another disk's guest still passed with a chance of 1 in 8,191 for each attachment that it could have come from. That was [review 434](bug-review-434-two-disks-share-a-mark.md).

@@ -17,7 +17,7 @@ A former data directory may return to the registered machine, as when its drive 
 An agent reports a hash of `/etc/machine-id`, and the host's entry stores it. A former directory gets the name back only if that is the same too.
 
 Two machines that share their address and their machine id, or that have none, still look like one whose drive was mounted again. That needs an image that was cloned with its id,
-and is open as [review 435](bug-review-435-cloned-machine-takes-its-name-back.md).
+and was [review 435](bug-review-435-cloned-machine-takes-its-name-back.md).
 
 ## Test
 

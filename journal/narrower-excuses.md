@@ -37,5 +37,6 @@ Review 380 has a story, and its sibling on a promoted standby is fixed as [revie
 
 ## Mutants
 
-All of them apply. Those of the simulation and of the model of ownership were run, and three survive with the usual seeds: `early-change-log`, `early-loss-hidden` and `unsynced-change-log`. They have not been mended.
+All of them apply. Those of the simulation and of the model of ownership were run, and three survive with the usual seeds: `early-change-log`, `early-loss-hidden` and `unsynced-change-log`. The code that each removes is still needed, and the random histories do not reach it with those seeds.
+Each now names a directed test that catches it. The one for `early-loss-hidden` existed already, and the other two are new, in the simulation's `backups.rs`.
 The mutants of the acceptance tests and of torture were not run.

@@ -5,6 +5,7 @@
 //! retried.
 
 mod buffer;
+pub mod marks;
 mod polling;
 
 use std::ops::Range;

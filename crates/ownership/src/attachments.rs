@@ -119,6 +119,11 @@ impl Attachments {
         self.issued == AttachmentNumber::NONE
     }
 
+    /// The highest number that any attachment of the disk has had.
+    pub fn issued(&self) -> AttachmentNumber {
+        self.issued
+    }
+
     /// The attachments that have not been fenced, oldest first.
     pub fn live(&self) -> &[Attachment] {
         &self.live

@@ -16,7 +16,7 @@ use crate::record::DiskRecord;
 pub struct WriteSession {
     /// The epoch in which the session began.
     pub since: Epoch,
-    /// 32 random bits of the disk's id, which distinguish it from a later disk of the same name.
+    /// The last 32 bits of the disk's id, which distinguish it from a later disk of the same name.
     pub disk: u64,
 }
 

@@ -24,6 +24,8 @@
 
 use std::collections::VecDeque;
 
+use tidewater_device::marks;
+
 use crate::disk::Provenance;
 use crate::error::GuestError;
 use crate::inflight::SessionState;
@@ -66,11 +68,6 @@ impl WriteSessionCode {
     /// The codes from here on combine a disk with an attachment. Such a guest has flushed all
     /// its writes and stopped, so it depends on no write session.
     const STOPPED: u16 = 0x6000;
-    /// The number of codes of either kind, which is a prime.
-    const MODULUS: u16 = 8191;
-    /// This is about the square root of [`Self::MODULUS`]. Two guests of a disk thus have different codes if
-    /// their attachments are less than 90 apart, and so are their sessions.
-    const STRIDE: u64 = 90;
 
     /// The code for a ring that is in use.
     pub(crate) fn of(session_state: SessionState, provenance: &Provenance) -> Self {
@@ -96,10 +93,7 @@ impl WriteSessionCode {
     }
 
     fn combine(kind: u16, disk: u64, word: u64, attachment: u32) -> Self {
-        let modulus = u64::from(Self::MODULUS);
-        let sum =
-            (disk % modulus + word % modulus + u64::from(attachment) * Self::STRIDE) % modulus;
-        Self(kind + u16::try_from(sum).expect("it is below the modulus"))
+        Self(kind + marks::mark(disk, word, attachment))
     }
 
     pub(crate) fn is_stopped(self) -> bool {

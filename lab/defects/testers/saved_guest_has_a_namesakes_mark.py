@@ -5,7 +5,7 @@ from clients_rig import *
 begin('ash')
 def mark(guest): return struct.unpack_from('<H', guest.ram, guest.layout(0)[2] + 4 + 8 * guest.size)[0] >> 1
 def save(guest):
-    guest.stop(); guest.close(); guest.inflight = None
+    guest.stop(); guest.close(); os.close(guest.inflight[1][0]); guest.inflight = None
     # The saved guests must not use up this process's descriptors.
     for descriptor in guest.kicks + guest.calls: os.close(descriptor)
 saved, old = {}, None

@@ -1,7 +1,11 @@
 //! The change record of a backup stays exact through the faults and handoffs that it must survive.
 
-use tidewater_simulation::{Fault, Peer, World, seeds};
+use std::sync::Arc;
+
+use tidewater_ownership::{BackupId, CopyId, Epoch, Position, Sequence};
+use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
 use tidewater_volume::storage::Limits;
+use tidewater_volume::{BlockRange, RecoveryPoint, Volume, WriteOp};
 
 const SECTORS: u64 = 160;
 
@@ -50,5 +54,66 @@ fn a_standby_that_takes_the_disk_alone_knows_the_changes() {
         world.write(17..18);
         world.converge(Peer::Standby);
         assert_eq!(world.changes_after_failover(), Some(vec![1, 2, 10]));
+    });
+}
+
+fn point(sequence: u64) -> RecoveryPoint {
+    let position = Position {
+        epoch: Epoch(1),
+        sequence: Sequence(sequence),
+    };
+    RecoveryPoint {
+        position,
+        taken_at: 0,
+    }
+}
+
+fn standby_at_first_point() -> (Disk, Volume) {
+    let disk = Disk::new(Limits::default());
+    let identity = new_identity(CopyId(2));
+    let volume = Volume::create(Arc::new(disk.clone()), &identity, 1 << 20).unwrap();
+    volume.replica().seal_point(point(1), true).unwrap();
+    (disk, volume)
+}
+
+/// A standby that took the disk from an earlier point would differ from the backup in blocks that no record lists.
+#[test]
+fn a_standby_begins_no_change_record_before_it_durably_has_the_backups_writes() {
+    let (_disk, volume) = standby_at_first_point();
+    let replica = volume.replica();
+    let begin = || replica.begin_change_record(BackupId(1), point(2).position);
+    assert!(begin().is_err(), "a standby that is behind keeps no record");
+    replica.seal_point(point(2), false).unwrap();
+    assert!(begin().is_err(), "a standby that is behind keeps no record");
+    replica.seal_point(point(2), true).unwrap();
+    assert!(begin().unwrap().is_some());
+}
+
+/// The journal is emptied after the fold, so that no replay can list the block again.
+#[test]
+fn a_folded_block_stays_in_a_standbys_change_record_after_a_power_cut() {
+    seeds(0..40, || {
+        let (disk, volume) = standby_at_first_point();
+        let (replica, id) = (volume.replica(), BackupId(1));
+        let record = replica.begin_change_record(id, point(1).position);
+        replica
+            .confirm_change_record(&record.unwrap().unwrap())
+            .unwrap();
+        let data = vec![1; 4096].into();
+        replica.apply(WriteOp::Data { offset: 0, data }).unwrap();
+        replica.seal_point(point(2), true).unwrap();
+        replica.reset_to_last_point().unwrap();
+
+        disk.crash(Fault::PowerCut);
+        disk.restart();
+        let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
+        volume.track_only(&[]).unwrap();
+        volume.become_owner().unwrap();
+        let parts = volume.changes_since(id).unwrap();
+        let listed = Vec::from_iter(parts.iter().flat_map(|part| part.runs()));
+        assert!(
+            listed == [BlockRange::single(0)],
+            "a folded block stays listed"
+        );
     });
 }

@@ -193,6 +193,8 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         registration: new.clone(),
         directory,
         machine: cluster.catalog.machine_to_store(report),
+        boot: directory.and(known_boot(report)),
+        has_owned: known.is_some_and(|it| it.has_owned && it.directory == directory),
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
@@ -215,6 +217,10 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         host,
         report,
     ))
+}
+
+fn known_boot(report: &Report) -> Option<u64> {
+    report.agent.map(|it| it.boot).filter(|boot| *boot != 0)
 }
 
 /// Whether `host` was removed in this generation. Nobody can then have had its name since.
@@ -259,7 +265,10 @@ fn expect_succession(
     // A machine that replaces another often gets its address too, so only its id tells the two apart.
     let machine = report.agent.and_then(|agent| agent.machine);
     let is_other_machine = (entry.machine.zip(machine)).is_some_and(|(one, other)| one != other);
-    let is_registered_machine = is_same_place(old, new) && !is_other_machine;
+    // Clones share that id too. So once the successor has data to lose, only the id of a boot is proof enough.
+    let is_same_boot = entry.boot.is_some() && entry.boot == known_boot(report);
+    let is_registered_machine =
+        is_same_place(old, new) && !is_other_machine && (is_same_boot || !entry.has_owned);
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
     if is_same_directory == Some(true) && is_other_machine {
         Err(ApiError::superseded(format!(

@@ -159,7 +159,22 @@ async fn swap_each(
         }
         let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
             Some(update) => {
-                let update = update.expect(host, entry.as_ref());
+                let mut update = update.expect(host, entry.as_ref());
+                let wins_epoch = (requests.iter().zip(&decisions)).any(|(request, decision)| {
+                    request.change.target_epoch().is_some()
+                        && matches!(decision, Ok(Decision::Won(_)))
+                });
+                if let Some(entry) = &entry
+                    && wins_epoch
+                    && entry.directory.is_some()
+                    && !entry.has_owned
+                {
+                    let noted = HostEntry {
+                        has_owned: true,
+                        ..entry.value.clone()
+                    };
+                    update = update.put(host, &noted);
+                }
                 store.commit(update, &format!("host {host}")).await?
             }
             None => Some(head),

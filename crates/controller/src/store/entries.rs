@@ -16,6 +16,7 @@ use tidewater_api::agent::{CopyReport, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
 use tidewater_api::{EvacuationState, Problem, Revocation};
+use tidewater_device::marks;
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, Move, MoveId,
     MoveStats, Position,
@@ -92,11 +93,24 @@ pub(crate) struct NameEntry(pub DiskId);
 
 /// Takes the place of a deleted disk's record. A host that is rolled back can bring back a copy of
 /// the disk, which would otherwise be taken for a disk that was made after the last backup.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub at: Timestamp,
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
+    /// The disk's name and its [`next_mark`], if it had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub next_mark: Option<(DiskName, u16)>,
+}
+
+/// Where the marks of the next disk of this name must begin, so that this disk's saved guests do not pass for
+/// its own. It is `None` for a disk without a lineage, whose guests' marks name no disk. That includes
+/// every disk before version 9.
+pub(super) fn next_mark(record: &DiskRecord) -> Option<u16> {
+    let (session, attachment) = (record.write_session(), record.attachments.issued());
+    (record.lineage.as_ref())
+        .map(|_| marks::mark_after(session.disk, session.since.0, attachment.0))
 }
 
 impl Tombstone {
@@ -105,6 +119,7 @@ impl Tombstone {
         Self {
             at: Timestamp::now(),
             last_owner,
+            next_mark: next_mark(record).map(|mark| (record.name.clone(), mark)),
         }
     }
 
@@ -289,6 +304,14 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub machine: Option<u64>,
+    /// The [`tidewater_api::agent::AgentId::boot`] in which this entry was last registered, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub boot: Option<u64>,
+    /// Whether the registered directory has won an epoch of any disk, and so may hold the only copy of a write.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub has_owned: bool,
     /// The ids of the directories that had the name before it, the latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use reqwest::{Method, StatusCode};
 use tidewater_api::agent::CopyState;
+use tidewater_device::marks::mark;
 use tidewater_ownership::AttachmentNumber;
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, name, until};
 
 on_both_registries! {
+    the_marks_of_a_disks_guests_follow_those_of_a_deleted_namesake,
     an_attach_that_is_fenced_before_its_response_is_not_refused,
     an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
@@ -204,4 +206,26 @@ async fn a_restored_registry_gives_an_async_standby_time_to_report_its_fences(
         async || (cluster.stored_record("db").await.generation > generation).then_some(());
     crate::cluster::until(is_settled).await;
     assert!(started.elapsed() >= Duration::from_secs(5));
+}
+
+async fn the_marks_of_a_disks_guests_follow_those_of_a_deleted_namesake(mut cluster: Cluster) {
+    let mut next = None;
+    for (host, leaves_tombstone) in [("ash", true), ("birch", false), ("ash", true)] {
+        cluster.create("db", host).await;
+        let record = cluster.record("db").await;
+        let disk = record.write_session().disk;
+        assert!(next.is_none_or(|next| mark(disk, 0, 1) == next));
+        attach(&cluster, host, 1).await.abort();
+        next = Some(mark(disk, 0, 2));
+
+        // The record stays for as long as its owner has not released its copy.
+        if !leaves_tombstone {
+            cluster.stop_until_down(host).await;
+        }
+        cluster.client.force_delete_disk(&name("db")).await.unwrap();
+        if leaves_tombstone {
+            let key = format!("deleted/{}", record.id);
+            until(async || cluster.registry.get(&key).await.ok()?).await;
+        }
+    }
 }

@@ -13,6 +13,8 @@ on_both_registries!(
     a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away,
     a_directory_gets_the_name_back_on_the_registered_machine,
     only_the_registered_machine_gets_a_former_directory_in_at_the_registered_address,
+    a_clone_does_not_take_the_name_back_from_a_successor_that_has_owned_a_disk,
+    a_directory_gets_the_name_back_in_the_boot_in_which_it_lost_it,
     a_host_keeps_its_name_at_a_new_address,
     a_copy_of_the_registered_directory_on_another_machine_is_turned_away,
     a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_be_heard,
@@ -181,6 +183,38 @@ async fn a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_
     until(async || successor.orders(&name("elm"), None).await.ok()).await;
 
     expect_superseded(&start_on(&cluster, Some(1), 1, "elm:7001")).await;
+}
+
+/// Gives the name to the directory 1 and then to the directory 2, which gets a disk and goes down. Both have
+/// the same address and machine id.
+async fn replace_by_clone(cluster: &mut Cluster) {
+    install_on(cluster, Some(1), 1).await;
+    cluster.agent("elm").stop().await;
+    install_on(cluster, Some(1), 2).await;
+    cluster.create("db", "elm").await;
+    cluster.stop_until_down("elm").await;
+}
+
+async fn a_clone_does_not_take_the_name_back_from_a_successor_that_has_owned_a_disk(
+    mut cluster: Cluster,
+) {
+    replace_by_clone(&mut cluster).await;
+    expect_superseded(&start_on(&cluster, Some(1), 1, "elm:7001")).await;
+}
+
+/// The drive that holds the data directory was mounted late.
+async fn a_directory_gets_the_name_back_in_the_boot_in_which_it_lost_it(mut cluster: Cluster) {
+    replace_by_clone(&mut cluster).await;
+    let mut agent = prepare_on(&cluster, Some(1), 1, "elm:7001");
+    agent.script(|report| {
+        report.agent = Some(AgentId {
+            directory: 1,
+            boot: 2,
+            machine: Some(1),
+        });
+    });
+    agent.start();
+    until(async || agent.client.orders(&name("elm"), None).await.ok()).await;
 }
 
 async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut cluster: Cluster) {
