@@ -18,13 +18,16 @@ Two things can have taken the time, and neither was recorded at that moment.
 
 ## Fix
 
-Torture now starts first, and the model of roll calls last, so they never run together. The tests' limits, timing, workloads and seeds are unchanged. Nothing in the project can keep a host from withholding its processors, and a machine that is slow enough will still fail these tests.
+Torture now starts first, and the model of roll calls last, so they never run together. The build's files are synced before the tests begin. The tests' limits, timing, workloads and seeds are unchanged. Nothing in the project can keep a host from withholding its processors, and a machine that is slow enough will still fail these tests.
 
 `scripts/test` now ends a failed run with the first line of each failure, and with the processor time that the host withheld.
 
 ## Test
 
 None shows it. About 35 runs of the usual mix at a load of 150 to 450 on 32 cores had no such report. Two runs that were also confined to one or two cores did report a stall or a late recovery.
+So did one whose etcd took most of a second for each commit, because several builds were using the same drive: it recovered 3 s late, with seed 2313449315.
+
+[Review 445](bug-review-445-slow-standby-is-never-marked.md), in which a slow sync standby is never marked as in sync, may have had a part in CI's two reports. It is fixed.
 
 ## Cost
 
