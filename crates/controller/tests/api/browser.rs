@@ -115,23 +115,47 @@ impl Browser {
         count.as_u64().unwrap()
     }
 
-    /// Does `action`, such as `click`, as a person would.
-    pub(crate) async fn act(&self, selector: &str, action: &str, details: Value) {
-        let found = self
-            .call(
-                "/element",
-                json!({ "using": "css selector", "value": selector }),
-            )
-            .await;
-        let id = found
-            .as_object()
-            .unwrap()
-            .values()
-            .next()
-            .unwrap()
-            .as_str()
-            .unwrap();
-        self.call(&format!("/element/{id}/{action}"), details).await;
+    /// Clicks the first match of `selector` with the mouse.
+    ///
+    /// An update can move it while the pointer is on its way, and the driver does not always notice. So a
+    /// click that lands elsewhere is kept from the page, and made again.
+    pub(crate) async fn click(&self, selector: &str) {
+        println!("clicking {selector}");
+        let guard = format!(
+            "void (window.hasHit = false, addEventListener('click', function guard(event) {{
+                window.hasHit = document.querySelector({selector:?})?.contains(event.target);
+                if (window.hasHit) return removeEventListener('click', guard, true);
+                event.preventDefault();
+                event.stopPropagation();
+            }}, true))"
+        );
+        self.evaluate(&guard).await;
+        until(async || {
+            if let Err(error) = self.try_to_act(selector, "click", json!({})).await {
+                println!("{error}");
+            }
+            (self.evaluate("window.hasHit").await == true).then_some(())
+        })
+        .await
+    }
+
+    /// Types `text` into the first match of `selector`.
+    pub(crate) async fn type_into(&self, selector: &str, text: &str) {
+        let typed = self.try_to_act(selector, "value", json!({ "text": text }));
+        typed.await.unwrap();
+    }
+
+    async fn try_to_act(
+        &self,
+        selector: &str,
+        action: &str,
+        details: Value,
+    ) -> Result<Value, String> {
+        let query = json!({ "using": "css selector", "value": selector });
+        let found = self.try_to_call("/element", query).await?;
+        let id = found.as_object().unwrap().values().next().unwrap();
+        let path = format!("/element/{}/{action}", id.as_str().unwrap());
+        self.try_to_call(&path, details).await
     }
 
     /// Exceptions, failed requests and breaches of the page's policy, since the last call.
@@ -161,6 +185,10 @@ impl Browser {
     }
 
     async fn call(&self, path: &str, body: Value) -> Value {
+        self.try_to_call(path, body).await.unwrap()
+    }
+
+    async fn try_to_call(&self, path: &str, body: Value) -> Result<Value, String> {
         let answer = self
             .http
             .post(format!("{}{path}", self.url))
@@ -170,8 +198,10 @@ impl Browser {
             .unwrap();
         let status = answer.status();
         let mut answer = answer.json::<Value>().await.unwrap();
-        assert!(status.is_success(), "{path} {body}: {answer}");
-        answer["value"].take()
+        match status.is_success() {
+            true => Ok(answer["value"].take()),
+            false => Err(format!("{path} {body}: {answer}")),
+        }
     }
 }
 

@@ -73,7 +73,8 @@ async fn an_evacuation_is_followed_live_and_no_message_becomes_markup() {
             .await;
         browser.see("#evacuations", " s left").await;
         browser.see("#moves h2", "guests dirty 20 MB/s").await;
-        browser.act("#moves tbody a", "click", json!({})).await;
+        browser.click("#moves tbody a").await;
+        browser.see("#move h2 a", "×").await;
         assert!(
             browser
                 .see("#move", "holding the guest back 25%")
@@ -150,9 +151,7 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
         }
         let browser = watch(&cluster).await;
         browser.see("#hosts a[href$=birch]", "2 VMs, 0 disks").await;
-        browser
-            .act("#hosts a[href$=birch]", "click", json!({}))
-            .await;
+        browser.click("#hosts a[href$=birch]").await;
         browser.see("#host h2", "birch").await;
         browser.see("#vms", "web-vm").await;
         assert_eq!(
@@ -164,9 +163,7 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
 
         attach("db", "aspen", "force").await;
         attach("db", "beech", "migrating").await;
-        browser
-            .act("#vms a[href$='open=db']", "click", json!({}))
-            .await;
+        browser.click("#vms a[href$='open=db']").await;
         for (host, right) in [
             ("aspen", "may write"),
             ("beech", "migrating in"),
@@ -184,9 +181,7 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
             ("events", "web"),
             ("vms", "db-vm"),
         ] {
-            browser
-                .act(&format!("nav a[href$={page}]"), "click", json!({}))
-                .await;
+            browser.click(&format!("nav a[href$={page}]")).await;
             browser.see(&format!("#{page}"), wanted).await;
             browser.screenshot(page).await;
         }
@@ -255,15 +250,13 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
         assert!(browser.count("*").await < 3 * HOSTS);
         browser.screenshot("large").await;
 
-        browser
-            .act("#search", "value", json!({ "text": "disk-3999" }))
-            .await;
+        browser.type_into("#search", "disk-3999").await;
         browser.see("#disks", "disk-39999").await;
-        browser.act("a[href$=host-1995]", "click", json!({})).await;
+        browser.click("a[href$=host-1995]").await;
         browser
             .see("#disks tbody tr:only-child", "disk-39995")
             .await;
-        browser.act("#disks tbody a", "click", json!({})).await;
+        browser.click("#disks tbody a").await;
         browser.see("#disk", "host-1995").await;
 
         for (page, wanted) in [
@@ -272,14 +265,12 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
             ("events", "Events"),
             ("disks", "disk-00000"),
         ] {
-            browser
-                .act(&format!("nav a[href$={page}]"), "click", json!({}))
-                .await;
+            browser.click(&format!("nav a[href$={page}]")).await;
             browser.see(&format!("#{page}"), wanted).await;
             assert!(browser.count(&format!("#{page} *")).await < HOSTS);
             browser.screenshot(&format!("large-{page}")).await;
         }
-        browser.act("#disks h2 a", "click", json!({})).await;
+        browser.click("#disks h2 a").await;
         browser.see("#disks", "disk-00050").await;
     })
     .await;

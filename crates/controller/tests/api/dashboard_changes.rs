@@ -66,7 +66,7 @@ impl Site {
         assert!(shell.status().unwrap().success());
         browser.open(&self.cluster).await;
         browser.see("#hosts", "ash").await;
-        click(&browser, "#hosts a[href$=ash]").await;
+        browser.click("#hosts a[href$=ash]").await;
         browser.see("#host h2", "ash").await;
         browser
     }
@@ -75,11 +75,6 @@ impl Site {
         let all = self.cluster.client.evacuations().await.unwrap();
         all.iter().map(|evacuation| evacuation.state).collect()
     }
-}
-
-async fn click(browser: &Browser, selector: &str) {
-    until(async || (browser.count(selector).await > 0).then_some(())).await;
-    browser.act(selector, "click", json!({})).await;
 }
 
 /// The status of a change that the page's own script asks for.
@@ -94,22 +89,22 @@ async fn an_operator_starts_pauses_and_cancels_an_evacuation_and_can_change_noth
     patiently(async {
         let site = Site::start().await;
         let browser = site.browse_as(Role::Operator).await;
-        click(&browser, "[data-action=evacuate-host]").await;
+        browser.click("[data-action=evacuate-host]").await;
         browser.see("dialog[open]", "1 disk and 0 standbys").await;
         browser.screenshot("plan").await;
         assert_eq!(site.states().await, []);
-        click(&browser, "[data-choice=Evacuate]").await;
+        browser.click("[data-choice=Evacuate]").await;
         browser.see("#evacuations", "running").await;
 
-        click(&browser, "[data-action=pause]").await;
+        browser.click("[data-action=pause]").await;
         browser.see("#evacuations", "paused").await;
         assert_eq!(site.states().await, [EvacuationState::Paused]);
         browser.screenshot("paused").await;
-        click(&browser, "[data-action=resume]").await;
+        browser.click("[data-action=resume]").await;
         browser.see("#evacuations", "running").await;
 
-        click(&browser, "[data-action=cancel]").await;
-        click(&browser, "dialog[open] button.accent").await;
+        browser.click("[data-action=cancel]").await;
+        browser.click("dialog[open] button.accent").await;
         browser.see("#evacuations", "cancelled").await;
         assert_eq!(site.states().await, [EvacuationState::Cancelled]);
         assert_eq!(browser.complaints().await, json!([]));
