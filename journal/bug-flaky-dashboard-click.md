@@ -10,7 +10,7 @@ Date: 2027-01-06. Status: fixed. Found by a developer who ran the controller's A
 
 The test clicks a move in order to follow it past its end. At that time the alerts and the move's details appear, and each shifts the link. The driver reports success even if the link has moved from under the pointer. The page shows the only active move anyway, so the next steps passed, and the details vanished when the move ended.
 
-The failed run kept no picture of its page. Shifting the page by force during the click gave the same output, and no other cause was found.
+The failed run kept no picture of its page. Shifting the page by force during the click gave the same output in two of five runs. In the others the details showed the end just before they vanished.
 
 ## Fix
 

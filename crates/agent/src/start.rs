@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use tidewater_api::agent::{AgentId, AgentKey, Registration, this_boot, this_machine};
+use tidewater_api::agent::{AgentId, AgentKey, Registration};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
@@ -341,11 +341,7 @@ fn identify(data: &Path, reserve: &Reserve) -> AgentId {
         }
         id
     });
-    AgentId {
-        directory,
-        boot: this_boot(),
-        machine: this_machine(),
-    }
+    AgentId::read(Path::new("/"), directory)
 }
 
 /// Describes this host to the controller. A wildcard address is replaced by the machine's name.

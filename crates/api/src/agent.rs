@@ -8,6 +8,7 @@
 //! straight to the registry, so a handoff never waits for an election.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -53,24 +54,55 @@ pub struct AgentId {
     pub directory: u64,
     /// A hash of the kernel's id of this boot, or zero if that is unknown.
     pub boot: u64,
-    /// A hash of the id that the operating system got when it was installed, if it has one.
+    /// A hash of the id that the operating system got when it was installed, and of the addresses of the
+    /// machine's network cards, if it has either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<u64>,
+    /// Whether `machine` covers a network card. Otherwise a clone of the machine's drives has the same value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_network_card: bool,
+}
+
+impl AgentId {
+    /// Describes an agent with this `directory` on the machine whose root file system is at `root`.
+    pub fn read(root: &Path, directory: u64) -> Self {
+        let cards = network_cards(&root.join("sys/class/net"));
+        let mut machine = fs::read(root.join("etc/machine-id")).unwrap_or_default();
+        machine.extend(cards.iter().flatten());
+        Self {
+            directory,
+            boot: this_boot(),
+            machine: hash_of_id(&machine),
+            has_network_card: !cards.is_empty(),
+        }
+    }
 }
 
 /// The [`AgentId::boot`] of the machine that this process runs on.
 pub fn this_boot() -> u64 {
-    hash_of_id("/proc/sys/kernel/random/boot_id").unwrap_or(0)
+    let id = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    hash_of_id(&id).unwrap_or(0)
 }
 
-/// The [`AgentId::machine`] of the machine that this process runs on.
-pub fn this_machine() -> Option<u64> {
-    hash_of_id("/etc/machine-id")
+/// The permanent addresses of the network cards among `interfaces`. Bridges, taps and the virtual functions
+/// of a card are left out, because they come and go.
+fn network_cards(interfaces: &Path) -> BTreeSet<Vec<u8>> {
+    let address = |interface: PathBuf| {
+        let read = |name| fs::read(interface.join(name)).ok();
+        let is_card =
+            interface.join("device").exists() && !interface.join("device/physfn").exists();
+        let is_permanent = read("addr_assign_type").is_some_and(|kind| kind == b"0\n");
+        // A bond gives its members another address.
+        (read("bonding_slave/perm_hwaddr"))
+            .or_else(|| read("address").filter(|_| is_permanent))
+            .filter(|address| is_card && !address.trim_ascii().is_empty())
+    };
+    let entries = fs::read_dir(interfaces).into_iter().flatten().flatten();
+    entries.filter_map(|entry| address(entry.path())).collect()
 }
 
-fn hash_of_id(path: &str) -> Option<u64> {
-    let id = std::fs::read(path).ok().filter(|id| !id.is_empty())?;
-    let hash = blake3::hash(&id);
+fn hash_of_id(id: &[u8]) -> Option<u64> {
+    let hash = (!id.is_empty()).then(|| blake3::hash(id))?;
     hash.as_bytes()
         .first_chunk()
         .copied()

@@ -2,11 +2,13 @@
 
 ash reboots, and has another address afterwards. Its data directory and its machine id are the same, and no other machine has ever had
 its name. Its agent exits with 2, which systemd does not retry, and says that the name has been given to the agent at its own old address.
-With `control`, ash keeps its address."""
+With `cardless`, ash has no network card of its own. With `control`, ash keeps its address."""
 import os, sys
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from sites import *
 
+sh('mount -t tmpfs none /sys/class/net')
+if 'cardless' not in sys.argv: sh('cd /sys/class/net; mkdir -p eth0/device; echo 52:54:00:00:00:01 > eth0/address; echo 0 > eth0/addr_assign_type')
 ctl, ash, birch = Machine('ctl', 'controller'), Machine('ash', 'agent'), Machine('birch', 'agent')
 start_all(); create(ash); time.sleep(3)
 ash.kill(); assert until(lambda: not next(host for host in tw('host list') if host['name'] == 'ash')['up'])

@@ -270,10 +270,13 @@ fn expect_succession(
     let is_registered_machine =
         is_same_place(old, new) && !is_other_machine && (is_same_boot || !entry.has_owned);
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
-    if is_same_directory == Some(true) && is_other_machine {
+    // The original of a clone may be cut off and still serve. Only the hardware tells a clone from a reboot.
+    let is_same_hardware = (report.agent)
+        .is_some_and(|agent| agent.has_network_card && agent.machine == entry.machine);
+    if is_same_directory == Some(true) && !is_same_hardware {
         Err(ApiError::superseded(format!(
-            "{host} is registered with this data directory on another machine, at {at}, so this may be \
-             a copy of it. If that machine is gone for good, delete the file `id` in this one's --data"
+            "{host} is registered with this data directory at {at}, and this may be a copy of it on \
+             another machine. If no agent runs there or ever will, delete the file `id` in this one's --data"
         )))
     } else if (is_former && !is_registered_machine) || (is_rival && was_accepted) {
         Err(ApiError::superseded(format!(

@@ -17,6 +17,7 @@ on_both_registries! {
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
     a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby,
     a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
+    a_recovery_goes_on_after_its_drive_has_stalled,
     a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in,
 }
 
@@ -265,4 +266,36 @@ async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut clu
     };
     until(async || is_gone("new-web-log").await.then_some(())).await;
     assert!(is_gone("new-web-data").await);
+}
+
+async fn a_recovery_goes_on_after_its_drive_has_stalled(cluster: Cluster) {
+    protected_vm(&cluster).await;
+    hold_points_on_birch(&cluster).await;
+    cluster.decline_handoffs(true);
+    let request = cluster.request(reqwest::Method::POST, "/v1/vms/web/recover");
+    let request = request.json(&RecoverVm {
+        new_name: name("new"),
+        partial: false,
+    });
+    let request = tokio::spawn(request.send());
+    cluster.record("new-web-log").await;
+
+    cluster.agents["birch"].script(|report| {
+        report.drives = vec![drives::DriveReport {
+            path: "/data".into(),
+            id: None,
+            capacity_bytes: 0,
+            free_bytes: 0,
+            problem: Some(drives::HUNG.into()),
+        }];
+    });
+    let status = request.await.unwrap().unwrap().status();
+    assert_eq!(status, reqwest::StatusCode::SERVICE_UNAVAILABLE);
+    hold_points_on_birch(&cluster).await;
+    cluster.decline_handoffs(false);
+
+    for disk in ["new-web-data", "new-web-log"] {
+        cluster.client.disk(&name(disk)).await.unwrap();
+        cluster.until_served_by(disk, "birch").await;
+    }
 }

@@ -18,11 +18,15 @@ on_both_registries!(
     a_host_keeps_its_name_at_a_new_address,
     a_copy_of_the_registered_directory_on_another_machine_is_turned_away,
     a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_be_heard,
+    a_machine_that_cannot_be_told_from_its_clone_is_turned_away_at_a_new_address,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
     the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard,
 );
+
+/// The one machine with an id that has no network card.
+const CARDLESS: u64 = 99;
 
 /// Starts an agent `elm` at `address`, with the directory and the boot of this `number`.
 fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
@@ -47,6 +51,7 @@ fn prepare_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &st
             directory: number,
             boot: number,
             machine,
+            has_network_card: machine.is_some_and(|it| it != CARDLESS),
         });
     });
     agent
@@ -211,6 +216,7 @@ async fn a_directory_gets_the_name_back_in_the_boot_in_which_it_lost_it(mut clus
             directory: 1,
             boot: 2,
             machine: Some(1),
+            has_network_card: true,
         });
     });
     agent.start();
@@ -227,6 +233,7 @@ async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut clu
             directory: 1,
             boot: this_boot(),
             machine: None,
+            has_network_card: false,
         });
     });
     old.start();
@@ -251,10 +258,10 @@ async fn former_machine(cluster: &Cluster) -> Agent {
     old
 }
 
-/// Registers the directory 1 on the machine 1. Once that is down, starts the same directory on `machine`, at
-/// another address.
-async fn restart_elsewhere(cluster: &Cluster, machine: u64) -> Agent {
-    let mut first = start_on(cluster, Some(1), 1, "elm:7001");
+/// Registers the directory 1 on the machine `original`. Once that is down, starts the same directory on
+/// `machine`, at another address.
+async fn restart_elsewhere(cluster: &Cluster, original: u64, machine: u64) -> Agent {
+    let mut first = start_on(cluster, Some(original), 1, "elm:7001");
     let standing = until(async || first.state.lock().standing).await;
     first.stop().await;
     until(async || (!cluster.host("elm").await.up).then_some(())).await;
@@ -265,7 +272,7 @@ async fn restart_elsewhere(cluster: &Cluster, machine: u64) -> Agent {
 }
 
 async fn a_host_keeps_its_name_at_a_new_address(cluster: Cluster) {
-    let agent = restart_elsewhere(&cluster, 1).await;
+    let agent = restart_elsewhere(&cluster, 1, 1).await;
 
     until(async || {
         let state = agent.state.lock();
@@ -276,7 +283,13 @@ async fn a_host_keeps_its_name_at_a_new_address(cluster: Cluster) {
 }
 
 async fn a_copy_of_the_registered_directory_on_another_machine_is_turned_away(cluster: Cluster) {
-    expect_superseded(&restart_elsewhere(&cluster, 2).await).await;
+    expect_superseded(&restart_elsewhere(&cluster, 1, 2).await).await;
+}
+
+async fn a_machine_that_cannot_be_told_from_its_clone_is_turned_away_at_a_new_address(
+    cluster: Cluster,
+) {
+    expect_superseded(&restart_elsewhere(&cluster, CARDLESS, CARDLESS).await).await;
 }
 
 async fn a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced(

@@ -212,6 +212,7 @@ async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_a
             directory,
             boot: 1,
             machine: None,
+            has_network_card: false,
         })
     };
     cluster.agents["ash"].script(move |report| report.agent = agent(1));
@@ -243,6 +244,7 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
         directory: 1,
         boot: 1,
         machine: None,
+        has_network_card: false,
     };
     cluster.agents["ash"].script(move |report| {
         (report.agent, report.free_bytes) = (Some(agent), 1);

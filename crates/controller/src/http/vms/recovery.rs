@@ -98,7 +98,10 @@ pub(super) async fn recover_vm(
     let (disks, from) = decision.await?;
     for (id, name) in &disks {
         if let Err(error) = await_created(&controller, *id, name).await {
-            delete_all(&controller, &caller, &disks).await?;
+            // After any other error the recovery goes on, and a retry waits for it again.
+            if error.is_refusal() {
+                delete_all(&controller, &caller, &disks).await?;
+            }
             return Err(error);
         }
     }
