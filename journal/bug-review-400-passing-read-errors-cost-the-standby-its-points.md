@@ -28,4 +28,4 @@ failed without the fix. `a_standby_is_opened_once_a_block_has_stayed_unreadable`
 ## Cost
 
 A real bad sector in those files stops the standby for 25 s before it starts over, and a restart of its agent begins that time again. `disk verify --repair` can fail during that time. Reads that fail for longer still cost the point, as they did before.
-A promoted copy still gives up its pins at the first error, because its guest's write must not wait for them.
+A promoted copy still gives up its pins at the first error, because its guest's write must not wait for them. When it is opened, however, it waits like a standby: with a bad sector in an undo file, its disk was served 26 s after its agent's start, and not 0.2 s. A `standby promote` that met a bad sector under a pin took 26 s too.

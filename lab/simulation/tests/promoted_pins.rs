@@ -349,3 +349,18 @@ fn a_reader_does_not_wait_while_the_common_point_is_being_moved_on() {
     interleaved(read_meanwhile, || group.advance()).unwrap();
     assert_eq!(standbys[0].replica().pinned_cuts().len(), 2);
 }
+
+#[test]
+fn a_standby_keeps_its_points_if_reads_fail_twice_with_a_long_pause() {
+    with_each_file_unreadable(|disk, volume| {
+        let time = Duration::from_millis(20);
+        disk.set_unreadable_time(time);
+        let open = kill(&disk, volume);
+        assert!(open().is_err());
+        // Nothing is read meanwhile, so the drive may have been sound.
+        std::thread::sleep(2 * time);
+        assert!(open().is_err(), "the block was taken for a bad sector");
+        disk.make_readable();
+        expect_both_points(&open().unwrap());
+    });
+}

@@ -29,7 +29,7 @@ mod standby;
 pub use change_log::StandbyChanges;
 pub use early::EarlyWrites;
 pub use group::{CommonPoint, StandbyGroup};
-pub(crate) use patience::UnreadableSince;
+pub(crate) use patience::UnreadableTimes;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_ownership::CopyId;
@@ -15,9 +15,13 @@ use tidewater_ownership::CopyId;
 use crate::error::{Corruption, VolumeError};
 use crate::storage::Directory;
 
-/// Since when each copy on a file system has been held up by an unreadable block. It is kept outside the copies,
-/// because such a block can also keep one from being opened.
-pub(crate) type UnreadableSince = Mutex<HashMap<CopyId, Instant>>;
+/// The drive may have been sound between two tries, so each pause counts for at most one of this many shares of
+/// the time that makes a bad sector. The agent's own retries are more frequent than that.
+const PAUSES_MIN: u32 = 5;
+
+/// How long each copy on a file system has been held up by an unreadable block, and when it last tried. It is
+/// kept outside the copies, because such a block can also keep one from being opened.
+pub(crate) type UnreadableTimes = Mutex<HashMap<CopyId, (Duration, Instant)>>;
 
 /// Decides whether one copy's unreadable blocks are damage.
 #[derive(Clone, Debug)]
@@ -34,9 +38,11 @@ impl Patience {
             return error;
         };
         let reserve = self.directory.reserve();
-        let since =
-            *(reserve.unreadable_since.lock().entry(self.copy)).or_insert_with(Instant::now);
-        match since.elapsed() < self.directory.limits().unreadable_time {
+        let (limit, now) = (self.directory.limits().unreadable_time, Instant::now());
+        let mut times = reserve.unreadable_times.lock();
+        let (lasted, tried_at) = times.entry(self.copy).or_insert((Duration::ZERO, now));
+        *lasted += (now - std::mem::replace(tried_at, now)).min(limit / PAUSES_MIN);
+        match *lasted < limit {
             true => VolumeError::UnreadableForNow { offset }.into(),
             false => error,
         }
@@ -44,6 +50,6 @@ impl Patience {
 
     /// Records that the copy has read all that it needs.
     pub(super) fn reset(&self) {
-        (self.directory.reserve().unreadable_since.lock()).remove(&self.copy);
+        (self.directory.reserve().unreadable_times.lock()).remove(&self.copy);
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, ReentrantMutex};
 use super::catch_ups::CrowdedCatchUps;
 use super::local::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
-use crate::replica::UnreadableSince;
+use crate::replica::UnreadableTimes;
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
@@ -58,7 +58,7 @@ pub struct Reserve {
     /// This is here because a file system has one reserve, which all of its copies know.
     pub(crate) crowded_catch_ups: CrowdedCatchUps,
     /// This is here for the same reason.
-    pub(crate) unreadable_since: UnreadableSince,
+    pub(crate) unreadable_times: UnreadableTimes,
 }
 
 /// Something that may use free space only until the guests need it, as a snapshot does.
