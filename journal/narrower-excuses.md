@@ -40,3 +40,6 @@ Review 380 has a story, and its sibling on a promoted standby is fixed as [revie
 All of them apply. Those of the simulation and of the model of ownership were run, and three survive with the usual seeds: `early-change-log`, `early-loss-hidden` and `unsynced-change-log`. The code that each removes is still needed, and the random histories do not reach it with those seeds.
 Each now names a directed test that catches it. The one for `early-loss-hidden` existed already, and the other two are new, in the simulation's `backups.rs`.
 The mutants of the acceptance tests and of torture were not run.
+
+`a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner` at first read the old image after its host had started, when the return could be under way. It then counted too few changed blocks, and failed
+once. It now reads the image before that start, as its neighbour does. The limit is the same.

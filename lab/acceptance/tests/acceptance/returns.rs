@@ -878,8 +878,12 @@ fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() 
         cluster.operate(&format!("evacuation return {id}"))?;
         cluster.cli().evacuate(&["--host", &away, "--wait"])?;
 
-        cluster.node("ash").start()?;
-        return_with_only_changes(cluster, &id)?;
+        // The return begins as soon as ash is up, so its old image must be read before that.
+        ensure_only_changes_are_sent(cluster, || {
+            cluster.node("ash").start()?;
+            let job = return_and_wait(cluster, &id)?.moves.pop();
+            Ok(job.context("the return has no move")?.bytes_sent)
+        })?;
         ensure_returned(cluster, &guest)
     })
 }
