@@ -154,6 +154,12 @@ fn migration_task(
         stage @ (Stage::Watching | Stage::Confirming) if is_source => {
             (stage, Task::AwaitIdle { vm })
         }
+        // A source that was silent is still asked, because the destination may be unable to answer before it has.
+        Stage::Receiving
+            if is_source && migration.evacuation.is_none() && !migration.is_confirmed() =>
+        {
+            (Stage::Watching, Task::AwaitIdle { vm })
+        }
         Stage::Receiving | Stage::Confirming if !is_source => {
             // An operator who migrates a domain by hand also decides whether it starts by itself.
             let autostart = entry.autostart && migration.evacuation.is_some();

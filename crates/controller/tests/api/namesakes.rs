@@ -14,6 +14,7 @@ on_both_registries!(
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
     a_running_namesake_does_not_claim_the_machine,
     a_disk_that_its_last_host_knows_to_be_bypassed_boots_nowhere_else,
+    a_machine_that_is_shut_off_does_not_take_a_disk_from_another_guest,
 );
 
 fn uuid(number: u8) -> Option<String> {
@@ -242,6 +243,29 @@ async fn a_disk_that_its_last_host_knows_to_be_bypassed_boots_nowhere_else(clust
     });
     tokio::select! {
         () = reporting => panic!("the disk has been attached to birch"),
+        () = refusal => {}
+    }
+}
+
+async fn a_machine_that_is_shut_off_does_not_take_a_disk_from_another_guest(cluster: Cluster) {
+    let web = make_vm(&cluster).await;
+    attach(&cluster, "root", "ash").await;
+    cluster.agents["ash"].script(|report| {
+        report.guests.insert(name("root"), 1);
+        report.free_bytes = 42;
+    });
+    until(async || (cluster.host("ash").await.free_bytes == 42).then_some(())).await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let migration = admission(&web, true);
+    let refusal = until(async || {
+        report(&cluster, "ash", &web).await;
+        let error = client.admit_domain(&birch, &migration).await.err()?;
+        let is_refused = error.to_string().contains("a guest on ash is using root");
+        is_refused.then_some(())
+    });
+    let admitted = until(async || client.vm("web").await.ok()?.machine?.migrating_to);
+    tokio::select! {
+        _ = admitted => panic!("the migration has been admitted"),
         () = refusal => {}
     }
 }

@@ -48,6 +48,9 @@ pub(crate) fn hosts_to_ask(
     for record in records.iter().filter(|_| request.is_restore) {
         saved_memory::expect_unchanged(cluster, host, &request.vm, record)?;
     }
+    if let Some(entry) = entry.filter(|it| request.is_migration && it.host != *host) {
+        expect_no_other_guest(cluster, &entry.host, request)?;
+    }
     if is_arriving(entry, request) {
         return Ok(BTreeSet::new());
     }
@@ -290,6 +293,24 @@ fn check_entry(
     }
 }
 
+/// Refuses to move a domain that is shut off on `source` while a guest there uses one of its disks. That is
+/// another VM's guest, and the move would fence it. The reports may be a moment old, so the refusal is not final.
+fn expect_no_other_guest(
+    cluster: &Cluster,
+    source: &HostName,
+    request: &Admission,
+) -> ApiResult<()> {
+    let vm = &request.vm;
+    let status = (cluster.host_status(source))
+        .filter(|_| cluster.domain_state(source, vm) == Some(DomainState::ShutOff));
+    let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(*disk));
+    request.disks.iter().find(has_guest).map_or(Ok(()), |disk| {
+        Err(ApiError::unavailable(format!(
+            "{vm} is shut off, but a guest on {source} is using {disk}. Stop that guest first"
+        )))
+    })
+}
+
 /// The hosts other than `host` that any of the disks is attached to.
 fn other_hosts(records: &Records, host: &HostName) -> BTreeSet<HostName> {
     let live = records.iter().flat_map(|record| record.attachments.live());
@@ -312,14 +333,19 @@ fn expect_unused(
     let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(disk));
     let used = records.iter().map(|record| &record.name).find(has_guest);
     let domain = cluster.domain(other, vm);
-    let was_there = (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.host == *other);
-    if was_there && used.is_none() && cluster.libvirt(other).is_none() {
+    // A transient domain takes the machine's entry with it as it stops, and only the attachments remain.
+    let may_have_been_there = match cluster.catalog.machines.get(vm) {
+        Some(entry) => entry.host == *other,
+        None => (cluster.catalog.hosts.get(other)).is_some_and(|it| it.has_libvirt),
+    };
+    if may_have_been_there && used.is_none() && cluster.libvirt(other).is_none() {
         return Err(ApiError::unavailable(format!(
-            "the libvirt service on {other} does not report, so {vm} may have saved its memory there. \
-             To start it regardless, run `tidewater disk attach DISK --host {host} --force` for each disk"
+            "the libvirt service on {other} does not report, so {vm} may have saved its memory there, or \
+             have written to other storage. To start it regardless, run `tidewater disk attach DISK --host \
+             {host} --force` for each disk"
         )));
     }
-    // A transient domain takes the machine's entry with it as it stops, and then only its host knows this.
+    // Without an entry, only that host knows this.
     let is_bypassed = |disk: &&DiskName| {
         cluster
             .libvirt(other)

@@ -83,6 +83,10 @@ pub(super) fn advance(
     let source = &entry.host;
     let result = |host| stage_result(cluster, host, migration, migration.stage);
     match migration.stage {
+        // The new guest's first write must not wait for its own host, whose libvirt may be waiting for that write.
+        _ if !migration.is_confirmed() && has_been_seen_to_succeed(cluster, source, migration) => {
+            next.result = Some(Ok(()));
+        }
         Stage::Receiving | Stage::Confirming
             if migration.result.is_none()
                 && cluster.is_known_down(source)
@@ -110,15 +114,7 @@ pub(super) fn advance(
                 (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(Stage::Sending)));
             next.is_held &= !matches!(said, Some(Ok(said)) if said == RESUMED);
         }
-        Stage::Watching => {
-            next.stage = result(source).map(|_| Stage::Receiving)?;
-            // The new guest's first write must not wait for its own host, whose libvirt may be waiting for that write.
-            let task = migration.task(Stage::Watching);
-            let said = (cluster.libvirt(source)).and_then(|it| it.outcome(task));
-            if matches!(said, Some(Ok(said)) if said == MIGRATED) && migration.is_announced() {
-                next.result = Some(Ok(()));
-            }
-        }
+        Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
         Stage::Receiving => next.stage = result(&migration.to).map(|_| Stage::Confirming)?,
         Stage::Confirming => return conclude(cluster, vm, entry, migration),
     }
@@ -127,6 +123,18 @@ pub(super) fn advance(
         ..entry.clone()
     };
     Some(store(cluster, vm, &advanced))
+}
+
+/// Whether `source` says that libvirt has ended its guest for the migration. An ordered migration that has failed
+/// may have left its definition there, so only its first answer counts.
+fn has_been_seen_to_succeed(cluster: &Cluster, source: &HostName, migration: &Migration) -> bool {
+    let has_said = |stage| {
+        let said = (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(stage)));
+        matches!(said, Some(Ok(said)) if said == MIGRATED)
+    };
+    migration.is_announced()
+        && (has_said(Stage::Watching)
+            || (migration.evacuation.is_none() && has_said(Stage::Confirming)))
 }
 
 /// The update that corrects the machine's mark for autostart, or whether its guest runs, if the source waits for

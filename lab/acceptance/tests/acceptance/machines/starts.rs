@@ -88,6 +88,31 @@ fn saved_memory_is_never_resumed_after_the_vm_has_run_elsewhere() -> Result<()> 
 }
 
 #[test]
+fn a_vm_whose_domain_has_vanished_does_not_boot_while_its_last_host_cannot_be_asked() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host cedar")?;
+        libvirt.define_on_vhost("web", "ash")?;
+        libvirt.define_on_vhost("web", "birch")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_shown("web", |shown| shown["machine"]["has_definition"] == true)?;
+        libvirt.virsh("ash", "undefine --domain web")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.await_shown("web", |shown| shown["machine"]["state"] == "undefined")?;
+        // Another VM shows when the service is missed.
+        libvirt.boot("db", "ash", &["db"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.await_shown("db", |shown| shown["machine"]["state"] == "unknown")?;
+
+        let refusal = libvirt.refused_start("web", "birch")?;
+
+        ensure!(refusal.contains("does not report"), refusal);
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.virsh("birch", "start --domain web")
+    })
+}
+
+#[test]
 fn of_two_starts_at_the_same_moment_at_most_one_succeeds() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         for vm in ["a", "b", "c", "d"] {
