@@ -32,3 +32,23 @@ the checker would have reported, though no run has shown one. The two tests that
 ## Cost
 
 None in the product.
+
+## A reading of 4efe526d and f2a4b5da together
+
+A tester who wrote neither commit held them against [guests.md](../docs/guests.md#a-second-boot), and tried four made-up histories on the checker. **With two attachments they excuse only the documented fences,
+as far as a client can tell. With three they excuse more.** No limit, timing, workload or seed has changed, and no other breach is excused directly.
+
+| the source stays connected and writes, and a newcomer that has read only the first 4 KiB is refused | the checker | guests.md |
+| --- | --- | --- |
+| There is no third attachment, and 16 s pass. | `WronglyFenced` | no such fence |
+| An abandoned destination has had no guest for 14 s. | `WronglyFenced` | no such fence |
+| It has had none for 16 s. | **excused** | no such fence |
+| A new guest follows a goodbye on that abandoned destination. | **excused** | no such fence |
+
+- **A vacancy of any older attachment counts.** The document speaks only of the old host, and of a write by the VM that is booted there. The leader also demands that the vacant host is the writer's, and that there is one newcomer.
+  So the third row is a blind spot: the system is not known to fence there, and torture would not notice if it did. The write should have to come through the attachment that was vacant.
+- **A new boot on any older attachment counts.** The agent does fence in the fourth row, but no document allows it. So that fence is not legal, although it is called so above. It is [review 600](bug-review-600-stray-start-fences-a-sound-migration.md),
+  and `a_new_boot_on_a_third_attachment_lets_a_write_that_was_in_flight_bar_the_newcomer` expects the checker to excuse it.
+- After a vacancy, the newcomer need not have been connected. That follows the leader, which takes any guest on the newcomer's host for it. The document speaks only of a VM that has migrated, so this is slightly wider too.
+
+So the new checker is not yet as strict as the document, and this reading has not changed it. Closing the fourth row before review 600 is fixed would let torture fail at random.

@@ -179,3 +179,20 @@ Stories that are no part of the check broke further promises at the same commit:
 | P10, P78 | One controller's clock is wrong, so healthy hosts seem silent and are failed over. |
 | P10, P84 | The clock jumps under a running command, which exits 1 although its change is carried out. |
 | P86 | Five commands never end while a drive hangs. |
+
+## 0f5ec379, on 2027-01-06 at 10:36
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 7741 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P68, P76.
+- **Held,** with the number of tests: P1 (150640), P2 (104394), P3 (150642), P4 (69253), P5 (104448), P6 (104394), P7 (2), P8 (1), P9 (1), P10 (1929), P11 (11462), P12 (35226), P13 (1657), P14 (17657), P15 (91), P16 (69181), P17 (69207), P18 (38), P19 (250), P20 (49), P21 (1), P22 (575), P23 (12), P24 (1), P25 (40), P26 (248424), P27 (247646), P28 (16), P29 (12), P30 (11), P31 (2), P32 (3), P33 (13854), P34 (3), P35 (2), P36 (616), P37 (104), P38 (9399), P39 (589), P40 (491), P41 (1), P42 (67), P43 (4), P44 (247646), P45 (21), P46 (8), P47 (5), P48 (8), P49 (5), P50 (1), P51 (1), P52 (1), P53 (2472), P54 (26), P55 (2), P56 (150), P57 (3), P58 (98), P59 (7), P60 (8), P61 (610), P62 (531), P63 (41), P64 (41), P65 (39), P66 (3), P67 (13952), P69 (2), P70 (141), P71 (112), P72 (36), P73 (2), P74 (173), P75 (13), P77 (1), P78 (175), P79 (12), P80 (1), P81 (5), P82 (129), P83 (16517), P84 (716), P85 (569), P86 (1170), P87 (14), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (297), P94 (4), P95 (8), P96 (4), P97 (7), P98 (45), P99 (5), P100 (1), P101 (2), P102 (15), P103 (6), P104 (78), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (4), P115 (1), P116 (4), P117 (3), P118 (2), P119 (30), P120 (1), P121 (2), P122 (8), P123 (4), P124 (2), P125 (11), P126 (6).
+
+The machine's load was about 50 to 150 on 32 cores. Only the storms test the two promises that were not checked, and only if they happen to draw the case.
+
+| promise | why it was not checked |
+| --- | --- |
+| P76 | Neither storm drew the loss of a drive among its 25 faults. |
+| P68 | 22 `disk limit` commands exited 0, but none gave a window to judge. That takes a real limit on a guest's disk, given with no fault within 3 s, and left unchanged for over 6 s. The histories of storms that hold are not kept, so it is not known which condition each one missed. |
+
+A story that is no part of the check broke P59 at the same commit. It is [review 600](bug-review-600-stray-start-fences-a-sound-migration.md), which is open.
