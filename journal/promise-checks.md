@@ -196,3 +196,22 @@ The machine's load was about 50 to 150 on 32 cores. Only the storms test the two
 | P68 | 22 `disk limit` commands exited 0, but none gave a window to judge. That takes a real limit on a guest's disk, given with no fault within 3 s, and left unchanged for over 6 s. The histories of storms that hold are not kept, so it is not known which condition each one missed. |
 
 A story that is no part of the check broke P59 at the same commit. It is [review 600](bug-review-600-stray-start-fences-a-sound-migration.md), which is open.
+
+## 0f5ec379, on 2027-01-06 at 10:41
+
+The parts were storm, with the seed 7743 and the scale 1.5. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P8, P9, P10, P12, P24, P30, P31, P32, P34, P35, P41, P43, P47, P49, P51, P54, P55, P57, P59, P60, P61, P62, P66, P69, P73, P76, P77, P80, P81, P83, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (88704), P2 (88704), P3 (88704), P4 (88704), P5 (88704), P6 (88704), P7 (1), P11 (1714), P13 (1714), P14 (11244), P15 (117), P16 (88704), P17 (88704), P18 (51), P19 (304), P20 (12), P21 (1), P22 (838), P23 (21), P25 (46), P26 (315125), P27 (315119), P28 (15), P29 (21), P33 (11244), P36 (422), P37 (94), P38 (7970), P39 (422), P40 (184), P42 (21), P44 (315119), P45 (23), P46 (1), P48 (8), P50 (1), P52 (1), P53 (1989), P56 (175), P58 (16), P63 (28), P64 (36), P65 (35), P67 (11401), P68 (55), P70 (80), P71 (19), P72 (34), P74 (71), P75 (21), P78 (21), P79 (21), P82 (1), P84 (821), P85 (656), P86 (804), P87 (24).
+
+## 0f5ec379, on 2027-01-06 at 10:41
+
+The parts were storm, with the seed 7745 and the scale 1.5. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P8, P9, P10, P12, P24, P30, P31, P32, P34, P35, P41, P43, P46, P47, P49, P50, P51, P54, P55, P57, P59, P60, P61, P62, P66, P69, P73, P74, P77, P80, P81, P82, P83, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (99978), P2 (99978), P3 (99978), P4 (99978), P5 (99978), P6 (99978), P7 (2), P11 (2316), P13 (2316), P14 (10626), P15 (130), P16 (99978), P17 (99978), P18 (45), P19 (316), P20 (14), P21 (1), P22 (562), P23 (20), P25 (45), P26 (354634), P27 (354633), P28 (17), P29 (20), P33 (10626), P36 (553), P37 (116), P38 (10171), P39 (553), P40 (144), P42 (20), P44 (354633), P45 (32), P48 (3), P52 (2), P53 (1781), P56 (237), P58 (21), P63 (37), P64 (41), P65 (24), P67 (10807), P68 (16), P70 (95), P71 (28), P72 (44), P75 (20), P76 (1), P78 (20), P79 (20), P84 (875), P85 (703), P86 (823), P87 (22).
+
+These two runs were made side by side, only to reach P68 and P76, and there were no others. With the full run before them they checked every promise, though P76 only once. Whatever else they left unchecked had held in the full run.
+Changes after 0f5ec379, such as the fixes of review 560 to 562, 580 to 582 and 590, were in none of the three runs.
