@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use tidewater_registry::{Changes, Revision, Watch};
+use tidewater_registry::{Change, Changes, Revision, Watch};
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::failure::ApiError;
-use crate::store::{Catalog, CatalogChange, Incompatible, RETRY_DELAY};
+use crate::store::{Catalog, CatalogChange, Entry, Generation, Incompatible, RETRY_DELAY};
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
 /// value is a judgement, and was not measured.
@@ -48,6 +48,10 @@ async fn load_and_follow(controller: &Controller) -> Result<(), Interruption> {
     let follow = async {
         loop {
             match watch.next().await {
+                Ok(changes) if changes.iter().any(|it| begins_another_run(controller, it)) => {
+                    controller.cached_revision.send_replace(None);
+                    return Ok(());
+                }
                 Ok(changes) => apply(controller, changes)?,
                 Err(error) => {
                     tracing::debug!(%error, "the registry watch ended");
@@ -60,6 +64,18 @@ async fn load_and_follow(controller: &Controller) -> Result<(), Interruption> {
         result = follow => result,
         () = until_restarted(controller) => Ok(()),
     }
+}
+
+/// Whether `change` stores a generation of another run than the catalog's. A watch can outlast a run, and the
+/// catalog may then hold commits that the store has lost. Applying this change would hide that for good.
+fn begins_another_run(controller: &Controller, change: &Change) -> bool {
+    let json = (change.value.as_ref()).filter(|_| change.key == Generation::key(Generation::ID));
+    let next = json.and_then(|json| serde_json::from_slice::<Generation>(json).ok());
+    next.is_some_and(|next| {
+        controller.read_briefly(|cluster| {
+            (cluster.catalog.generation.as_ref()).is_some_and(|it| it.identity != next.identity)
+        })
+    })
 }
 
 /// Replaces the catalog with the registry's contents, and returns a watch that continues from

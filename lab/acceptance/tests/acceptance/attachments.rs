@@ -649,11 +649,12 @@ fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
         birch.restart()?;
         wait_until("the guest to be awaited alone", 2 * TIMEOUT, || {
             let shown = shown()?;
-            Ok(shown.contains("may be idle") && !shown.contains("are connected"))
+            let has_other_reason = shown.contains("are connected") || shown.contains("yet to say");
+            Ok(shown.contains("may be idle") && !has_other_reason)
         })?;
         ensure!(shown()?.contains(r#""safe_to_power_off":false"#));
 
-        Connection::open(&uri)?.write(0, &NEW)?;
+        wait_for("the agent", TIMEOUT, || Connection::open(&uri))?.write(0, &NEW)?;
         wait_until("the host to be safe", TIMEOUT, || {
             Ok(shown()?.contains(r#""safe_to_power_off":true"#))
         })
