@@ -4,7 +4,7 @@ Date: 2027-01-06. Finding: review 477. Status: fixed. Found by torture, on a bus
 
 ## How it showed
 
-The usual mix reported `NoRecovery` with seed 698500084. An owner's copy with 4 MB of data had taken 29 s to be rebuilt from its standby.
+The mix of rollbacks reported `NoRecovery` with seed 698500084. An owner's copy with 4 MB of data had taken 29 s to be rebuilt from its standby.
 
 ## Cause
 

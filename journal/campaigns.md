@@ -148,3 +148,26 @@ each build timed out and gave no figures.
 | d43cadd | 10.7 and 10.4 ms | 28 and 27 ms | 5.1 and 4.6 ms |
 
 These two pairs show no difference beyond their own spread. The measurement was not repeated after the later fixes.
+
+## The suite's own runs, repeated in session 3
+
+Each run had the settings of the suite's test of its mix, with a new seed, and no crash points. They ran on 32 cores at a load of 140 to 470. About a third of the faults are jumps of a clock.
+
+| commit | mix | runs | faults | reports |
+| --- | --- | --- | --- | --- |
+| 179d0f96 | usual | 35 | 3,494 | none |
+| 179d0f96 | rollbacks | 15 | 880 | none |
+| 179d0f96 | failovers | 8 | 457 | none |
+| a2462435 | usual | 4 | 371 | none |
+| a2462435 | rollbacks | 10 | 393 | none |
+| a2462435 | failovers | 8 | 583 | none |
+| a2462435 | VMs | 10 | 793 | none |
+
+Other runs of that session did give reports, and none of them was of a lost write or a wrong read.
+
+- Eight more runs of the usual mix at 179d0f96, most of them confined to one or two busy cores, gave [a fence that the checker did not know of](bug-torture-checker-lacked-new-boots.md), a late recovery and a stalled guest.
+  The second had requests of half a second throughout. The third was on one core, and was not looked into.
+- A run of the mix of rollbacks found [review 477](bug-review-477-rebuild-asks-span-by-span.md).
+- One run of the usual mix recovered late while its reads took 60 to 250 ms, and [another](bug-torture-starved-in-ci.md) while its etcd was slow.
+
+No mix reached 1,000 faults on the session's last code.
