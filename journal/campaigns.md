@@ -165,7 +165,7 @@ Each run had the settings of the suite's test of its mix, with a new seed, and n
 
 Other runs of that session did give reports, and none of them was of a lost write or a wrong read.
 
-- Eight more runs of the usual mix at 179d0f96, most of them confined to one or two busy cores, gave [a fence that the checker did not know of](bug-torture-checker-lacked-new-boots.md), a late recovery and a stalled guest.
+- Another 11 runs of the usual mix at 179d0f96, 7 of them confined to one or two busy cores, gave [a fence that the checker did not know of](bug-torture-checker-lacked-new-boots.md), a late recovery and a stalled guest.
   The second had requests of half a second throughout. The third was on one core, and was not looked into.
 - A run of the mix of rollbacks found [review 477](bug-review-477-rebuild-asks-span-by-span.md).
 - One run of the usual mix recovered late while its reads took 60 to 250 ms, and [another](bug-torture-starved-in-ci.md) while its etcd was slow.
