@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_rig::{Role, StandbyState, TIMEOUT, wait_until};
+use tidewater_rig::{Role, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use super::{Libvirt, run_with_libvirt, with_libvirt};
 use crate::harness::{ClusterExt, three_hosts};
@@ -108,7 +108,10 @@ fn a_vm_whose_domain_has_vanished_does_not_boot_while_its_last_host_cannot_be_as
 
         ensure!(refusal.contains("does not report"), refusal);
         libvirt.start_service("ash", "--memory 4G")?;
-        libvirt.virsh("birch", "start --domain web")
+        // The hook waits only a second after a start that it has put off, and says to try again.
+        wait_for("the start", TIMEOUT, || {
+            libvirt.virsh("birch", "start --domain web")
+        })
     })
 }
 
