@@ -215,3 +215,18 @@ The parts were storm, with the seed 7745 and the scale 1.5. Clusters that did no
 
 These two runs were made side by side, only to reach P68 and P76, and there were no others. With the full run before them they checked every promise, though P76 only once. Whatever else they left unchecked had held in the full run.
 Changes after 0f5ec379, such as the fixes of review 560 to 562, 580 to 582 and 590, were in none of the three runs.
+
+## eca2d40a, on 2027-01-06 at 11:07
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 62817 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** none.
+- **Held,** with the number of tests: P1 (218232), P2 (176668), P3 (218223), P4 (76740), P5 (176720), P6 (176668), P7 (1), P8 (1), P9 (2), P10 (2078), P11 (12166), P12 (100002), P13 (1589), P14 (10819), P15 (91), P16 (76678), P17 (76708), P18 (39), P19 (240), P20 (59), P21 (3), P22 (400), P23 (16), P24 (1), P25 (40), P26 (275533), P27 (272623), P28 (20), P29 (16), P30 (18), P31 (1), P32 (5), P33 (6420), P34 (3), P35 (2), P36 (755), P37 (118), P38 (11472), P39 (730), P40 (124), P41 (1), P42 (78), P43 (4), P44 (272623), P45 (22), P46 (6), P47 (8), P48 (10), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1485), P54 (26), P55 (2), P56 (189), P57 (5), P58 (73), P59 (8), P60 (7), P61 (224), P62 (669), P63 (53), P64 (35), P65 (29), P66 (3), P67 (6577), P68 (24), P69 (2), P70 (132), P71 (73), P72 (40), P73 (2), P74 (3), P75 (17), P76 (1), P77 (1), P78 (184), P79 (16), P80 (1), P81 (5), P82 (121), P83 (13787), P84 (763), P85 (625), P86 (1197), P87 (18), P88 (2), P89 (20), P90 (11), P91 (36), P92 (14), P93 (297), P94 (4), P95 (4), P96 (8), P97 (7), P98 (52), P99 (10), P100 (1), P101 (2), P102 (7), P103 (3), P104 (49), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (3), P116 (5), P117 (2), P118 (2), P119 (30), P120 (2), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6).
+
+This was the only run with this seed, and it reached every promise. The binaries were built at 59131404, which differs from eca2d40a only in the journal.
+The machine's load was about 20 to 60 on 32 cores, whenever it was read.
+
+Twenty-one promises were tested only once: P7, P8, P24, P31, P41, P50, P51, P52, P76, P77, P80, P100, P105 to P108, P110 to P113, and P121.
+The drill `failovers` had time for one round, whose failover met two kills, exited 1 and moved no disk. Failovers that exited 0 were judged in the storms, in `libvirt-migrations` and in `trial-operations`.
+The stories of the README's known issues are no part of this check, so a promise that held here may still be broken in the cases that they describe.
