@@ -16,7 +16,7 @@ A generation of another run is never applied from the watch. The controller load
 
 ## Test
 
-`a_controller_forgets_a_lost_commit_although_another_has_begun_the_next_generation` in the controller's API tests. It failed without the fix.
+`a_controller_forgets_a_lost_commit_although_another_has_begun_the_next_generation` in the controller's API tests. It failed without the fix. The story `controller_keeps_lost_commits.py` showed the defect in five of six runs before the fix, and in none of six after it.
 
 ## Cost
 

@@ -449,7 +449,7 @@ fn a_vm_with_a_format_on_its_export_migrates_only_while_it_is_shut_off() -> Resu
         libvirt.put_definition("web", "ash", &disk)?;
         libvirt.await_vm("web", "ash", "shut_off")?;
         libvirt.virsh("ash", "start --domain web")?;
-        // Until this report, only its connection shows that a guest runs, and this one makes none.
+        // Unlike libvirt, the stand-in answers surveys during a start, so the VM may still be reported as shut off.
         libvirt.await_vm("web", "ash", "running")?;
         let refusal = libvirt.migrate("web", "ash", "birch").err();
         ensure!(refusal.is_some_and(|it| it.to_string().contains("Shut the VM down")));
