@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{Alert, Evacuation, MoveState, wait_for};
+use tidewater_rig::{Alert, Disk, Evacuation, MoveState, wait_for};
 
 use crate::{
     harness::{Harness, Phase, may_fail, sleep_ms},
@@ -42,17 +42,20 @@ fn ensure_ended(harness: &Harness) -> Result<()> {
     let (prepared, running): (Vec<_>, Vec<_>) =
         (open.into_iter()).partition(|evacuation| evacuation.other["is_preparing"] == true);
     let alerts = harness.ask(|cli| cli.alerts()).value?;
+    let disks = harness.ask(|cli| cli.disks()).value?;
     for Evacuation { id, .. } in &running {
         let shown = harness.ask(|cli| cli.json::<Evacuation>(&["evacuation", "show", id]));
         let shown = shown.value?;
         let mut blocked = shown.other["blocked"].as_array().into_iter().flatten();
         ensure!(
-            blocked.any(|it| has_alert(&alerts, it["disk"].as_str().unwrap_or_default())),
+            blocked
+                .any(|it| (disks.iter())
+                    .any(|disk| it["disk"] == disk.name && has_alert(&alerts, disk))),
             "an evacuation neither ends nor is blocked with an alert: {:?}, while the alerts are {alerts:?}",
             shown.other
         );
     }
-    for disk in harness.ask(|cli| cli.disks()).value? {
+    for disk in &disks {
         let Some(standby) = &disk.standby else {
             continue;
         };
@@ -61,7 +64,7 @@ fn ensure_ended(harness: &Harness) -> Result<()> {
         ensure!(
             standby.other["moving_to"].is_null()
                 || hosts.any(|hosts| hosts.contains(&standby.host.as_str().into()))
-                || has_alert(&alerts, &disk.name),
+                || has_alert(&alerts, disk),
             "a standby's replacement neither ends nor has an alert: {disk:?}"
         );
     }
@@ -80,13 +83,19 @@ fn complete_held_moves(harness: &Harness) -> Result<()> {
     Ok(())
 }
 
-/// The disks of one host may share an alert, whose message then lists them.
-fn has_alert(alerts: &[Alert], disk: &str) -> bool {
+/// The disks of one host share an alert, whose message names the first and counts the others.
+fn has_alert(alerts: &[Alert], disk: &Disk) -> bool {
+    let shared = format!(
+        " on {} has been blocked for over a minute, like ",
+        disk.owner
+    );
     alerts.iter().any(|alert| {
         let mut words = alert
             .message
             .split(|c: char| !c.is_alphanumeric() && c != '-');
         alert.kind == "move_stuck"
-            && (alert.disk.as_deref() == Some(disk) || words.any(|word| word == disk))
+            && (alert.disk.as_ref() == Some(&disk.name)
+                || words.any(|word| word == disk.name)
+                || alert.message.contains(&shared))
     })
 }

@@ -63,6 +63,7 @@ pub(super) fn check(
             // Exit 1 also means that there was nothing to compare, or nobody to ask.
             (Order::Verify, Outcome::Refused(why))
                 if why.contains("differ")
+                    && !is_owner_unreadable(command.span, why, faults, owners)
                     && unreadable_replicas(command.span, faults, owners).is_empty() =>
             {
                 Breach::VerifyFailed
@@ -77,6 +78,19 @@ pub(super) fn check(
         };
         findings.add(breach, command.span.end, || format!("{command:?}"));
     }
+}
+
+/// Whether `why` says that the owner could not read some blocks and that no other differs, and its reads were made to fail.
+fn is_owner_unreadable(span: Span, why: &str, faults: &[Fault], owners: &Owners) -> bool {
+    why.contains("the owner's drive cannot read")
+        && why.contains("no other block differs")
+        && faults.iter().any(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::FailingReads | FaultKind::FailingDevice
+            ) && fault.span.overlaps(span)
+                && (fault.node.as_ref()).is_some_and(|node| owners.may_be(node, span))
+        })
 }
 
 /// Returns the hosts that had one of the disk's replicas, and whose reads were made to fail during

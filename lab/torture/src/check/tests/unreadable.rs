@@ -60,6 +60,17 @@ fn a_verification_may_differ_only_while_reads_fail_on_the_host_of_a_replica() {
 }
 
 #[test]
+fn a_verification_may_leave_blocks_out_only_while_the_owners_reads_fail() {
+    let why = "the owner's drive cannot read 4096 bytes of it; no other block differs";
+    let verify = |kind, host| {
+        breaches(|scenario| verify_during(scenario, kind, host, Outcome::Refused(why.into())))
+    };
+    assert_eq!(verify(FailingReads, "ash"), []);
+    assert_eq!(verify(FailingReads, "birch"), [VerifyFailed]);
+    assert_eq!(verify(SlowReads, "ash"), [VerifyFailed]);
+}
+
+#[test]
 fn a_promotion_may_be_refused_only_for_a_difference_that_the_standbys_failing_reads_explain() {
     let refuse = |host, outcome, why| {
         breaches(|scenario| {

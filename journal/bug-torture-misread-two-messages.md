@@ -1,0 +1,11 @@
+# Torture misread two true messages
+
+Date: 2027-01-06. Status: fixed, in the test. Found by a run of the whole suite, in session 3.
+
+**`VerifyFailed`, with seed 190518540.** The owner's reads had been made to fail, and `disk verify` said that it could not read some blocks and that "no other block differs". The checker took any refusal with the word "differ" for a
+difference. It now accepts that one message, and only while reads fail on a host that may own the disk. `a_verification_may_leave_blocks_out_only_while_the_owners_reads_fail` covers this, and the history passes.
+
+**`NoEnding`, with seed 3194816864.** Three disks of one host were blocked, and `move_stuck` fired for that host. Its message names the first disk and counts the others, while the check expected it to list them all. The check now also accepts the
+shared alert of the disk's own owner, as its description always said. It does not compare that count with the disks that are blocked. This change has no test of its own.
+
+The limits, the timing and the workload are unchanged.
