@@ -7,5 +7,6 @@ difference. It now accepts that one message, and only while reads fail on a host
 
 **`NoEnding`, with seed 3194816864.** Three disks of one host were blocked, and `move_stuck` fired for that host. Its message names the first disk and counts the others, while the check expected it to list them all. The check now also accepts the
 shared alert of the disk's own owner, as its description always said. It does not compare that count with the disks that are blocked. This change has no test of its own.
+A second reader found the first change as strict, and this one not: a replacement that hangs without being listed passes if two other disks of its owner are blocked. The count should have to cover all of them.
 
 The limits, the timing and the workload are unchanged.

@@ -63,7 +63,11 @@ fn a_verification_may_differ_only_while_reads_fail_on_the_host_of_a_replica() {
 fn a_verification_may_leave_blocks_out_only_while_the_owners_reads_fail() {
     let why = "the owner's drive cannot read 4096 bytes of it; no other block differs";
     let verify = |kind, host| {
-        breaches(|scenario| verify_during(scenario, kind, host, Outcome::Refused(why.into())))
+        breaches(|scenario| {
+            verify_during(scenario, kind, host, Outcome::Refused(why.into()));
+            // Without a later view, any host may have become the owner.
+            scenario.show(1, "ash", 0.0);
+        })
     };
     assert_eq!(verify(FailingReads, "ash"), []);
     assert_eq!(verify(FailingReads, "birch"), [VerifyFailed]);
