@@ -230,3 +230,29 @@ The machine's load was about 20 to 60 on 32 cores, whenever it was read.
 Twenty-one promises were tested only once: P7, P8, P24, P31, P41, P50, P51, P52, P76, P77, P80, P100, P105 to P108, P110 to P113, and P121.
 The drill `failovers` had time for one round, whose failover met two kills, exited 1 and moved no disk. Failovers that exited 0 were judged in the storms, in `libvirt-migrations` and in `trial-operations`.
 The stories of the README's known issues are no part of this check, so a promise that held here may still be broken in the cases that they describe.
+
+## 7a68dece, on 2027-01-06 at 12:33
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 40913 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** none.
+- **Held,** with the number of tests: P1 (131075), P2 (98760), P3 (131109), P4 (50900), P5 (98814), P6 (98760), P7 (2), P8 (1), P9 (2), P10 (2128), P11 (11164), P12 (47983), P13 (998), P14 (10619), P15 (56), P16 (50785), P17 (50808), P18 (34), P19 (146), P20 (46), P21 (4), P22 (410), P23 (11), P24 (1), P25 (24), P26 (176808), P27 (175708), P28 (10), P29 (11), P30 (11), P31 (1), P32 (3), P33 (7218), P34 (3), P35 (2), P36 (487), P37 (60), P38 (6752), P39 (455), P40 (516), P41 (1), P42 (60), P43 (4), P44 (175708), P45 (14), P46 (6), P47 (7), P48 (6), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1234), P54 (26), P55 (2), P56 (93), P57 (5), P58 (64), P59 (8), P60 (6), P61 (335), P62 (166), P63 (25), P64 (13), P65 (12), P66 (3), P67 (7320), P68 (67), P69 (2), P70 (101), P71 (81), P72 (21), P73 (2), P74 (14), P75 (12), P76 (1), P77 (1), P78 (161), P79 (11), P80 (1), P81 (5), P82 (71), P83 (10285), P84 (415), P85 (334), P86 (862), P87 (12), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (297), P94 (4), P95 (4), P96 (4), P97 (7), P98 (40), P99 (5), P100 (1), P101 (2), P102 (15), P103 (6), P104 (68), P105 (1), P106 (1), P107 (1), P108 (1), P109 (7), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (1), P116 (1), P117 (2), P118 (2), P119 (30), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6).
+
+This was the only run with this seed, at the start of session 4. The machine's load was about 60 to 130 on 32 cores, whenever it was read.
+Twenty-three promises were tested only once: P8, P24, P31, P41, P50 to P52, P76, P77, P80, P100, P105 to P108, P110 to P113, P115, P116, P120 and P121.
+The two storms drew 22 faults, and no restore, old device or power cut of the site among them. The trials and the drills had those.
+
+The check does not cover every kind of request and fault behind the known defects. It has no frozen file system, no cloned or readdressed host, and never two evacuations that share a VM.
+So eight more storms, of 130 to 230 s each, were judged by a checker that was written apart from this one. They had frozen file systems, `SIGTERM`, one-way partitions, reset, lossy and slow links, three members of etcd,
+disks of up to 2 TiB, overlapping writes on two connections, and evacuations that were held, paused, cancelled and returned at random. No read, standby or recovered VM was wrong.
+One round did not recover by itself, because an evacuation waited for the `vm protect` that it advised, as the runbook says it does.
+
+Stories that are no part of the check broke these promises at the same commit:
+
+| promises | story |
+| --- | --- |
+| P20, P29, P31, P34 | Two evacuations share a VM. One that is prepared, held or paused hands its disk over, or a plain one never ends. |
+| P38, P111 | A protected VM of one disk gains a second, and has no point for `vm recover --partial` until that is seeded. |
+| P84 | `evacuation cancel` drops the new standbys of a `vm protect --to` that has exited 0. |
+| P21, P86 | A move whose source's drive hangs under an idle guest does not end, and raises no alert. |
