@@ -10,3 +10,7 @@ shared alert of the disk's own owner, as its description always said. It does no
 A second reader found the first change as strict, and this one not: a replacement that hangs without being listed passes if two other disks of its owner are blocked. The count should have to cover all of them.
 
 The limits, the timing and the workload are unchanged.
+
+## The check of endings, made strict again
+
+The mended check let a host's shared alert stand for all of that host's disks. It now does so only if the alert counts as many disks as are blocked there. `a_shared_alert_stands_only_for_as_many_disks_as_it_counts` tests that.

@@ -207,6 +207,10 @@ pub struct Report {
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     /// The vhost-user-blk socket of each attached disk, or why there is none.
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
+    /// The length of the longest name of a disk whose socket's path would be short enough for the kernel.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub longest_socket_name: Option<usize>,
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,

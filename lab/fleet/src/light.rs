@@ -226,6 +226,7 @@ impl Agent {
             lost_revocation: None,
             forwarders: Default::default(),
             sockets: Default::default(),
+            longest_socket_name: None,
             attachments: Default::default(),
             fillings: BTreeMap::new(),
             forwarded_bytes_per_second: 0,

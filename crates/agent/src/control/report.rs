@@ -21,6 +21,7 @@ use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
 use crate::control::remembered::Remembered;
 use crate::copy::Meters;
+use crate::export::longest_socket_name;
 use crate::host::Host;
 use crate::host::copy_store::StoreError;
 use crate::host::disk::Disk;
@@ -286,6 +287,7 @@ impl Reporter {
             used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
+            longest_socket_name: Some(longest_socket_name(host)),
             attachments: host.attachment_numbers(),
             fillings: BTreeMap::new(),
             forwarded_bytes_per_second: self

@@ -21,4 +21,4 @@ pub(crate) use connections::Connections;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;
 pub(crate) use unix::listen_unix;
-pub(crate) use vhost::keep_sockets;
+pub(crate) use vhost::{keep_sockets, longest_socket_name};

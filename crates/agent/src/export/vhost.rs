@@ -74,6 +74,15 @@ enum Predecessor {
     CutOff,
 }
 
+/// The length of the longest name of a disk that can have a socket on this host.
+pub(crate) fn longest_socket_name(host: &Host) -> usize {
+    /// What a Unix socket's address holds, besides its final zero.
+    const LONGEST_PATH: usize = 107;
+    let directory = host.context.config.vhost_dir.clone().unwrap_or_default();
+    let nameless = directory.join(format!(".{EXTENSION}"));
+    LONGEST_PATH.saturating_sub(nameless.as_os_str().len())
+}
+
 /// Keeps one socket open for each disk that the orders attach to this host.
 pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let config = &host.context.config;

@@ -169,9 +169,11 @@ async fn promote_standby(
         if Some(record.owner.copy) == standby_copy {
             return Ok((cluster.new_update(), None));
         }
-        promotion(cluster, record, is_alive(cluster, record)).map(|(edit, id)| (edit, Some(id)))
+        let (edit, id) = promotion(cluster, record, is_alive(cluster, record))?;
+        let other_move = record.foreground_move().map(|job| job.id);
+        Ok((edit, Some((id, other_move.filter(|other| *other != id)))))
     });
-    let Some(id) = decision.await? else {
+    let Some((id, aborted)) = decision.await? else {
         return once_serving(&controller, &disk).await.map(Json);
     };
     // The leader's reconciliation aborts a promotion that cannot succeed, so this wait ends.
@@ -184,9 +186,11 @@ async fn promote_standby(
         })
         .await?;
     if ending.state != MoveState::Completed {
+        let why = ending.error.as_deref().unwrap_or("it was aborted");
+        let loss = aborted.map(|id| format!(". Its move {id} was aborted to make way"));
         return Err(refusal(
             &disk,
-            ending.error.as_deref().unwrap_or("it was aborted"),
+            &format!("{why}{}", loss.unwrap_or_default()),
         ));
     }
     once_serving(&controller, &disk).await.map(Json)

@@ -1,6 +1,6 @@
 //! Evacuations and their dry runs, as operators see them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
 use tidewater_ownership::{DiskRecord, HostName};
@@ -206,6 +206,8 @@ pub(crate) fn stranded(
             }
         }
     }
+    let jobs = (forecast.plan.disks.iter()).filter_map(|it| Some((it.id, &it.job.as_ref()?.to)));
+    let destinations = BTreeMap::from_iter(jobs);
     let needs_reunion = |record: &Versioned<DiskRecord>| {
         let (vm, standby) = (record.vm.as_ref()?, record.standby.as_ref()?);
         let stays = |member: &Versioned<DiskRecord>| {
@@ -213,13 +215,21 @@ pub(crate) fn stranded(
         };
         let needs_point = record.needs_common_point()
             && !assess::has_no_point_to_lose(cluster, record, &standby.location);
-        if !needs_point || !assess::unit(cluster, record).all(stays) {
+        // A disk that has nowhere to go is listed for that reason.
+        let owners = assess::unit(cluster, record).map(|member| match stays(member) {
+            true => Some(&member.owner.host),
+            false => destinations.get(&member.id).copied(),
+        });
+        let owners = owners.collect::<Option<BTreeSet<_>>>()?;
+        if !needs_point || !remaining.standbys.contains_key(&record.id) {
             return None;
-        } else if assess::is_unit_apart(cluster, record) {
+        } else if owners.len() > 1 {
             return Some(format!(
                 "a new standby gets no common point while the disks of {vm} are on several hosts. \
                  Run `tidewater vm move {vm}`"
             ));
+        } else if !assess::unit(cluster, record).all(stays) {
+            return None;
         }
         let begun = standby.replacement.as_ref().map(|at| &at.host);
         let host = replacements.get(&record.id).copied().or(begun)?;

@@ -445,6 +445,7 @@ impl State {
             lag_bounds: lag_bounds.collect(),
             attachments: Default::default(),
             sockets: Default::default(),
+            longest_socket_name: None,
             protocol_version: tidewater_version::Version::CURRENT,
             agent: None,
             changed_since: None,

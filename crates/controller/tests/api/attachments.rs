@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, name, until};
 
 on_both_registries! {
     the_marks_of_a_disks_guests_follow_those_of_a_deleted_namesake,
+    a_disk_whose_name_fits_no_socket_is_not_attached,
     an_attach_that_is_fenced_before_its_response_is_not_refused,
     an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
@@ -43,6 +44,19 @@ async fn fence_a_guest(cluster: &Cluster) -> JoinHandle<StatusCode> {
     cluster.create("db", "ash").await;
     attach(cluster, "ash", 1).await;
     attach(cluster, "birch?mode=force", 2).await
+}
+
+async fn a_disk_whose_name_fits_no_socket_is_not_attached(cluster: Cluster) {
+    cluster.agents["ash"].script(|report| report.longest_socket_name = Some(2));
+    cluster.agents["birch"].script(|report| report.longest_socket_name = Some(1));
+    // Both hosts have reported by the time that their disks are served.
+    cluster.create("db", "ash").await;
+    cluster.create("other", "birch").await;
+    attach(&cluster, "ash", 1).await;
+    let request = cluster.request(Method::PUT, "/v1/disks/db/attachments/birch?mode=force");
+    assert_eq!(request.send().await.unwrap().status(), StatusCode::CONFLICT);
+    let attachments = cluster.record("db").await.attachments;
+    assert_eq!(attachments.writer(), Some(AttachmentNumber(1)));
 }
 
 async fn an_attach_that_is_fenced_before_its_response_is_not_refused(cluster: Cluster) {

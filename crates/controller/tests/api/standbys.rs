@@ -25,6 +25,7 @@ on_both_registries! {
     a_standby_that_could_not_grow_is_recovered_at_its_own_size,
     a_disk_that_is_recovered_from_a_replaced_standby_is_dated_by_its_point,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
+    a_promotion_that_fails_names_the_move_that_it_has_aborted,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
     the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back,
     lag_is_unknown_when_no_host_has_measured_it_whatever_the_point_is_dated,
@@ -374,6 +375,24 @@ async fn a_sync_standby_is_promoted_over_a_dead_owner_and_its_move(mut cluster: 
         cluster.client.show_move(held.id).await.unwrap().state,
         MoveState::Aborted
     );
+}
+
+async fn a_promotion_that_fails_names_the_move_that_it_has_aborted(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let request = StartMove {
+        hold: true,
+        ..move_to("db", "beech")
+    };
+    let held = cluster.client.start_move(&request).await.unwrap();
+    cluster.decline_handoffs(true);
+    cluster.agent("ash").stop().await;
+    let client = cluster.client.clone();
+    let promotion = tokio::spawn(async move { client.promote_standby(&name("db")).await });
+    cluster.move_until(held.id, MoveState::Aborted).await;
+    cluster.agent("birch").stop().await;
+    let advice = format!("move {} was aborted", held.id);
+    assert_refused(promotion.await.unwrap(), &advice);
 }
 
 async fn a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits(mut cluster: Cluster) {

@@ -27,6 +27,7 @@ on_both_registries! {
     a_dry_run_adds_up_the_standbys_that_leave_after_their_disks,
     a_dry_run_lists_a_standby_whose_owner_is_down,
     a_dry_run_lists_the_standbys_of_a_vm_on_two_hosts,
+    a_dry_run_lists_the_standby_of_a_vm_whose_disks_stay_apart_after_one_has_left,
     a_vm_on_two_hosts_is_not_moved_to_the_new_standbys_that_wait_for_that_move,
     a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_join_it,
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
@@ -337,6 +338,19 @@ async fn a_dry_run_lists_the_standbys_of_a_vm_on_two_hosts(cluster: Cluster) {
     assert!(blocked_in_dry_run(&cluster, "birch").await.is_empty());
     cluster.relocate(DISKS[0], "aspen").await;
     let blocked = blocked_in_dry_run(&cluster, "birch").await;
+    assert!(blocked[0].reason.contains("vm move web"), "{blocked:?}");
+}
+
+async fn a_dry_run_lists_the_standby_of_a_vm_whose_disks_stay_apart_after_one_has_left(
+    cluster: Cluster,
+) {
+    protected_vm(&cluster).await;
+    cluster.relocate(DISKS[0], "birch").await;
+    // The first disk cannot rejoin the second, whose standby must leave birch too.
+    cluster.client.cordon_host(&name("ash")).await.unwrap();
+    let blocked = blocked_in_dry_run(&cluster, "birch").await;
+    assert_eq!(blocked.len(), 1, "{blocked:?}");
+    assert_eq!(blocked[0].disk.as_str(), DISKS[1]);
     assert!(blocked[0].reason.contains("vm move web"), "{blocked:?}");
 }
 

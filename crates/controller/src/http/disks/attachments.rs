@@ -55,6 +55,7 @@ async fn attach_disk(
         let entry = cluster.host_entry(&host)?;
         decide::expect_up(cluster, &host)?;
         let record = cluster.record(&disk)?;
+        expect_socket_fits(cluster, &disk, &host)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
         let mut attach = match mode {
             AttachMode::Force => fence_unused(cluster, record, &host),
@@ -93,6 +94,18 @@ async fn attach_disk(
         .wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())
         .await;
     controller.read(ready).map(Json)
+}
+
+/// Refuses an attachment whose socket could never be made, before it has fenced anybody.
+fn expect_socket_fits(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiResult<()> {
+    let status = cluster.host_status(host);
+    match status.and_then(|status| status.longest_socket_name) {
+        Some(longest) if disk.as_str().len() > longest => Err(ApiError::conflict(format!(
+            "cannot attach {disk} to {host}, because the path of its socket would be too long. That \
+             agent's --vhost-dir leaves room for names of {longest} characters, so give it a shorter one"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Whether a plain request to attach the disk to `host` would only bar the memory of earlier guests, although no guest

@@ -48,6 +48,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         failing_guests: Default::default(),
         mute_guests: Default::default(),
         hypervisors: Default::default(),
+        longest_socket_name: None,
         absent_guests: Default::default(),
         foreign_disks: Default::default(),
         used_attachments: Default::default(),
