@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 use std::rc::Rc;
@@ -338,6 +338,24 @@ async fn an_operators_own_authority_works() {
         let error = cluster.issue_by_hand(directory, subject).unwrap_err();
         assert!(error.to_string().contains("one OU"), "{error}");
     }
+}
+
+#[test]
+fn a_renewed_key_can_be_read_by_whoever_could_read_the_old_one() {
+    let cluster = Cluster::new();
+    cluster.member(Role::Guest, "db");
+    let key = cluster.path("db").join(KEY_FILE);
+    std::fs::set_permissions(&key, PermissionsExt::from_mode(0o640)).unwrap();
+    // Only root may give a file away. For others, the test covers just the mode.
+    std::os::unix::fs::chown(&key, Some(65534), Some(65534)).ok();
+    let old = key.metadata().unwrap();
+    cluster.member(Role::Guest, "db");
+    let new = key.metadata().unwrap();
+    assert_ne!(new.ino(), old.ino());
+    assert_eq!(
+        (new.uid(), new.gid(), new.mode()),
+        (old.uid(), old.gid(), old.mode())
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Describes a copy, its outgoing move and its standbys for the host's report.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
+use super::verify;
 use crate::meter::Meter;
 
 /// How long a completed move's statistics stay in the reports. It is a judgement, meant to outlast
@@ -121,12 +122,17 @@ impl LocalCopy {
         });
 
         let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);
+        let mut differing = BTreeSet::from_iter(differing.map(|(replica, _)| *replica));
+        if let Some(record) = self.record_cache.record() {
+            let stored = volume.differences().get().into_iter();
+            differing.extend(stored.filter(|replica| verify::is_forgotten(&record, *replica)));
+        }
         report
             .differing
-            .extend(differing.map(|(replica, _)| DifferingReplica {
+            .extend(differing.into_iter().map(|replica| DifferingReplica {
                 disk: identity.disk,
                 owner: identity.copy,
-                replica: *replica,
+                replica,
             }));
 
         let held_micros =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
 use tidewater_mirror::{CommandError, SCRUB_PART_BYTES, VerifyMode};
-use tidewater_ownership::{CopyId, CopyLocation, HostName};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
 use tidewater_volume::{block_count, unblock};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -164,7 +164,8 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
             Some(mirror) => mirror.findings() > 0,
             None => stored.contains(id),
         });
-        Vec::from_iter(differing.map(|(id, _)| *id))
+        let forgotten = stored.iter().filter(|id| is_forgotten(&record, **id));
+        Vec::from_iter(differing.map(|(id, _)| id).chain(forgotten).copied())
     };
     let stored = copy.volume.differences().get();
     // Nearly every call changes nothing, and those need no thread.
@@ -174,6 +175,13 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
             tracing::warn!(%error, "cannot store which replicas differ");
         }
     }
+}
+
+/// Whether a copy that is known to differ has lost its role without being kept, as it does when a restored
+/// registry has never heard of it.
+pub(super) fn is_forgotten(record: &DiskRecord, replica: CopyId) -> bool {
+    let retired = record.retired_copy(replica);
+    record.replicas().all(|at| at.copy != replica) && retired.is_none_or(Retired::is_expendable)
 }
 
 /// Waits until `replica` durably has every block that it lacks now, for as long as it makes progress.

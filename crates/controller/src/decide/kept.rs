@@ -238,6 +238,23 @@ pub(crate) fn kept_copy<'a>(
         })
 }
 
+/// Whether a recovery should use `other` and not `kept`, because the disk's owner does not serve and `other`
+/// is from a later epoch. While the owner serves, a recovery is a way to look at what was kept.
+pub(crate) fn is_superseded(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    kept: &Retired,
+    other: &CopyLocation,
+) -> bool {
+    let epoch = |at: &CopyLocation| {
+        let owned = record.retired_copy(at.copy).and_then(|old| old.owned);
+        owned.max(cluster.copy_report(at).map(|copy| copy.durable.epoch))
+    };
+    !record.deleted
+        && !cluster.is_serving(record)
+        && epoch(&kept.location).is_some_and(|kept| epoch(other) > Some(kept))
+}
+
 /// Whether the copy has never owned the disk and has no recovery point, so that its image may be
 /// incomplete.
 pub(crate) fn is_unfinished(cluster: &Cluster, location: &CopyLocation) -> bool {

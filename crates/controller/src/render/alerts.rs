@@ -111,6 +111,16 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
     let kept = record
         .kept_copies()
         .max_by_key(|(retired, _)| retired.owned);
+    let stale = (record.retired.iter())
+        .filter(|it| it.is_expendable() && it.owned.is_some() && !cluster.is_missing(&it.location));
+    if let Some(((kept, _), stale)) = kept.zip(stale.max_by_key(|it| it.owned))
+        && decide::is_superseded(cluster, record, kept, &stale.location)
+    {
+        let host = &stale.location.host;
+        ways.push(format!(
+            "from the stale copy on {host}, which is newer than any that is kept, with {recover} --from {host}`"
+        ));
+    }
     ways.push(match (kept, state) {
         (Some((kept, _)), _) => {
             let host = &kept.location.host;

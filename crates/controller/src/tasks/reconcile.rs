@@ -132,9 +132,12 @@ fn reported_differences(cluster: &Cluster) -> impl Iterator<Item = RegistryUpdat
     reported.filter_map(|(host, found)| {
         let record = cluster.catalog.disks.get(&found.disk)?;
         let is_owner = record.owner.copy == found.owner && record.owner.host == *host;
+        // A roll call retires a replica that the registry has forgotten. Its difference makes it a kept copy.
+        let forgotten = record.retired.iter().filter(|it| it.is_expendable());
         let replica = record
             .standby_locations()
-            .chain(record.moving.iter().map(|job| &job.to));
+            .chain(record.moving.iter().map(|job| &job.to))
+            .chain(forgotten.map(|it| &it.location));
         let mut replica = replica.filter(|_| is_owner && !record.differs(found.replica));
         let change = Change::Verified {
             equal: Vec::new(),

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::net::IpAddr;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -285,17 +285,27 @@ fn unissuable(name: &str, reason: impl ToString) -> Error {
 }
 
 /// Writes a file durably, through a rename. A process that reads the directory meanwhile sees the
-/// whole old file or the whole new one.
+/// whole old file or the whole new one. A daemon that could read the old file can read the new one,
+/// because that gets the same owner and group if the caller may give it away.
 pub fn write_atomically(
     directory: &Path,
     name: &str,
     contents: &str,
     mode: u32,
 ) -> Result<(), Error> {
+    const GROUP_MAY_READ: u32 = 0o040;
     let path = directory.join(name);
     let write = || -> io::Result<()> {
         fs::create_dir_all(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
+        let mut mode = mode;
+        if let Ok(old) = path.metadata() {
+            match fchown(file.as_file(), Some(old.uid()), Some(old.gid())) {
+                Ok(()) => mode |= old.mode() & GROUP_MAY_READ,
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                Err(error) => return Err(error),
+            }
+        }
         file.as_file()
             .set_permissions(Permissions::from_mode(mode))?;
         file.write_all(contents.as_bytes())?;

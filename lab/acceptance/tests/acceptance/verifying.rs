@@ -176,6 +176,47 @@ fn a_difference_outlasts_a_restore_during_which_the_owner_is_down() -> Result<()
 }
 
 #[test]
+fn a_standby_that_differs_is_kept_by_a_registry_that_has_never_heard_of_it() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        let backup = cluster.sandbox().path("registry.json");
+        cluster.back_up_registry(&backup)?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "ash")?;
+        cluster.refusal("disk verify db")?;
+        cluster.replace_registry(Some(&backup))?;
+        await_alert(cluster, "copy_kept", "birch")
+    })
+}
+
+#[test]
+fn a_lost_owner_is_recovered_from_a_stale_copy_beside_an_older_kept_one() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        cluster.operate("standby remove db")?;
+        await_alert(cluster, "copy_kept", "birch")?;
+        cluster.operate("move start db --to birch --wait")?;
+        write_mark(cluster, "db", "birch", 2)?;
+        cluster.operate("move start db --to cedar --wait")?;
+        cluster.operate("disk recover db --as kept --from birch")?;
+        ensure!(read_mark(cluster, "kept", "birch")? == 1);
+
+        let image = cluster.image("db", "cedar")?;
+        cluster.node("cedar").kill();
+        std::fs::remove_dir_all(image.parent().context("it has no directory")?)?;
+        cluster.node("cedar").start()?;
+        await_alert(cluster, "copy_missing", "stale copy on birch")?;
+        cluster.operate("disk recover db --as newest --from birch")?;
+        ensure!(read_mark(cluster, "newest", "birch")? == 2);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_repair_replaces_no_block_before_its_difference_is_stored() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;

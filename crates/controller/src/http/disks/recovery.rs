@@ -171,7 +171,7 @@ fn choose_discard<'a>(
 type Source<'a> = (&'a CopyLocation, RecoveredFrom);
 
 /// Chooses the copy to recover from, and the record that it belongs to. A copy that is kept on
-/// `from` comes first, unless it is unfinished and that host has a whole copy too.
+/// `from` comes first, unless that host has a whole copy too, and the kept one is unfinished or superseded.
 fn choose_copy<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
@@ -185,7 +185,8 @@ fn choose_copy<'a>(
     let whole = choose_unkept(cluster, record, from)
         .ok()
         .filter(|(other, _)| {
-            decide::is_unfinished(cluster, &kept.location)
+            (decide::is_unfinished(cluster, &kept.location)
+                || decide::is_superseded(cluster, record, kept, other))
                 && expect_not_overtaken(cluster, record, other).is_ok()
         });
     let kept = described(&kept.location, CopyRole::Stale, None);
