@@ -1,7 +1,8 @@
-"""The story of review 580, in other cases. Only `silent` shows the defect. The second disk of `giver` is to go to `taker` at their next boots. `taker` is shut off and moved
+"""The story of review 580, in other cases. `silent` and `unseen` showed the defect. The second disk of `giver` is to go to `taker` at their next boots. `taker` is shut off and moved
 with `virsh migrate --offline`, while `giver` still runs on that disk. `giver` must go on writing both disks.
 
     silent    the libvirt service on their host is down during the move
+    unseen    that service is already down when `taker` is shut off
     new       nothing fails, but `taker` has never been started, and the disk gets its label from `disk set`, as the hook advises
     control   neither"""
 from machines_rig import *
@@ -19,6 +20,7 @@ else: await_('the label', lambda: must(f'disk show {DATA}')['vm'] == TAKER)
 say('the label is', must(f'disk show {DATA}')['vm'])
 stop = '' if 'new' in sys.argv else f'virsh destroy {TAKER}; sleep 3; '
 if 'silent' in sys.argv: stop += 'systemctl stop tidewater-libvirt; sleep 15; '
+if 'unseen' in sys.argv: stop = 'systemctl stop tidewater-libvirt; sleep 15; ' + stop
 has_moved = attempt('ash', f'{stop}virsh migrate --offline --persistent --undefinesource {TAKER} qemu+ssh://birch/system')
 shell('ash', 'systemctl start tidewater-libvirt'); time.sleep(8); synced = last_synced(giver, 'vdb'); time.sleep(5)
 errors = re.findall(r'^.*(?:FAILED|I/O error).*', giver.console(), re.M)

@@ -15,6 +15,8 @@ on_both_registries!(
     a_running_namesake_does_not_claim_the_machine,
     a_disk_that_its_last_host_knows_to_be_bypassed_boots_nowhere_else,
     a_machine_that_is_shut_off_does_not_take_a_disk_from_another_guest,
+    a_machine_that_was_shut_off_when_its_host_fell_silent_takes_no_disk_from_another_guest,
+    a_machine_that_was_shut_off_unseen_leaves_a_disk_with_another_guest,
 );
 
 fn uuid(number: u8) -> Option<String> {
@@ -268,4 +270,63 @@ async fn a_machine_that_is_shut_off_does_not_take_a_disk_from_another_guest(clus
         _ = admitted => panic!("the migration has been admitted"),
         () = refusal => {}
     }
+}
+
+/// Makes the VM `web` in this `state`, while a guest on ash uses its disk and libvirt there cannot be asked.
+async fn make_unwatched_vm(cluster: &Cluster, state: DomainState) -> Domain {
+    let web = make_vm(cluster).await;
+    attach(cluster, "root", "ash").await;
+    cluster.agents["ash"].script(|report| {
+        report.guests.insert(name("root"), 1);
+        report.free_bytes = 42;
+    });
+    until(async || (cluster.host("ash").await.free_bytes == 42).then_some(())).await;
+    report(cluster, "ash", &domain(1, state, &["root"])).await;
+    let blind = Report {
+        problem: Some("libvirt is down".to_owned()),
+        ..Report::default()
+    };
+    let ash = name("ash");
+    until(async || cluster.client.report_domains(&ash, &blind).await.ok()).await;
+    web
+}
+
+async fn a_machine_that_was_shut_off_when_its_host_fell_silent_takes_no_disk_from_another_guest(
+    cluster: Cluster,
+) {
+    let web = make_unwatched_vm(&cluster, DomainState::ShutOff).await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let migration = admission(&web, true);
+    let refusal = until(async || {
+        let error = client.admit_domain(&birch, &migration).await.err()?;
+        let is_refused = error.to_string().contains("a guest on ash is using root");
+        is_refused.then_some(())
+    });
+    let admitted = until(async || client.vm("web").await.ok()?.machine?.migrating_to);
+    tokio::select! {
+        _ = admitted => panic!("the migration has been admitted"),
+        () = refusal => {}
+    }
+}
+
+async fn a_machine_that_was_shut_off_unseen_leaves_a_disk_with_another_guest(cluster: Cluster) {
+    let web = make_unwatched_vm(&cluster, DomainState::Running).await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let migration = admission(&web, true);
+    tokio::select! {
+        _ = until(async || client.admit_domain(&birch, &migration).await.ok()) => {}
+        _ = until(async || client.vm("web").await.ok()?.machine?.migrating_to) => {}
+    }
+
+    until(async || {
+        report_all(&cluster, "ash", &[]).await;
+        report(&cluster, "birch", &web).await;
+        let host = client.vm("web").await.ok()?.host;
+        host.filter(|host| *host == birch)
+    })
+    .await;
+
+    let attachments = cluster.record("root").await.attachments;
+    assert!(attachments.on(&name("ash")).is_some());
+    assert!(attachments.on(&birch).is_none());
 }

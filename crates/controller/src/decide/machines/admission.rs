@@ -49,7 +49,7 @@ pub(crate) fn hosts_to_ask(
         saved_memory::expect_unchanged(cluster, host, &request.vm, record)?;
     }
     if let Some(entry) = entry.filter(|it| request.is_migration && it.host != *host) {
-        expect_no_other_guest(cluster, &entry.host, request)?;
+        expect_no_other_guest(cluster, entry, request)?;
     }
     if is_arriving(entry, request) {
         return Ok(BTreeSet::new());
@@ -293,16 +293,20 @@ fn check_entry(
     }
 }
 
-/// Refuses to move a domain that is shut off on `source` while a guest there uses one of its disks. That is
-/// another VM's guest, and the move would fence it. The reports may be a moment old, so the refusal is not final.
-fn expect_no_other_guest(
-    cluster: &Cluster,
-    source: &HostName,
-    request: &Admission,
-) -> ApiResult<()> {
-    let vm = &request.vm;
+/// The state of the machine's domain. While its host's libvirt service is silent, that is the last one known.
+fn last_state(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<DomainState> {
+    match cluster.libvirt(&entry.host) {
+        Some(_) => cluster.domain_state(&entry.host, vm),
+        None => (!entry.is_running).then_some(DomainState::ShutOff),
+    }
+}
+
+/// Refuses to move a domain that is shut off while a guest on its host uses one of its disks. That is another
+/// VM's guest, which needs the disk. The reports may be a moment old, so the refusal is not final.
+fn expect_no_other_guest(cluster: &Cluster, entry: &VmEntry, request: &Admission) -> ApiResult<()> {
+    let (vm, source) = (&request.vm, &entry.host);
     let status = (cluster.host_status(source))
-        .filter(|_| cluster.domain_state(source, vm) == Some(DomainState::ShutOff));
+        .filter(|_| last_state(cluster, vm, entry) == Some(DomainState::ShutOff));
     let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(*disk));
     request.disks.iter().find(has_guest).map_or(Ok(()), |disk| {
         Err(ApiError::unavailable(format!(

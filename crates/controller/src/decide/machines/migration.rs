@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::libvirt::{
     DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
 };
-use tidewater_ownership::{HostName, NewcomerStage};
+use tidewater_ownership::{DiskRecord, HostName, NewcomerStage};
 use tidewater_version::Version;
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
@@ -318,7 +318,20 @@ fn conclude(
         ended.leftovers.insert(loser.clone(), random_id());
     }
     let note = format!("the migration of {vm} from {from} to {to} ends: {verdict:?}, {evidence:?}");
-    detach(cluster, store(cluster, vm, &ended).note(note), vm, loser).ok()
+    let update = store(cluster, vm, &ended).note(note);
+    // If neither host has a hypervisor of this VM, a guest on the source is another VM's, and keeps its disk.
+    let has_moved_shut_off = verdict == Verdict::Arrived
+        && !evidence.source.may_be_active()
+        && !evidence.destination.may_be_active();
+    let source = cluster.host_status(from).filter(|_| has_moved_shut_off);
+    let loser_of = |record: &DiskRecord| {
+        let is_used = source.is_some_and(|it| it.guests.contains_key(&record.name));
+        match is_used && record.attachments.on(from).is_some() {
+            true => to,
+            false => loser,
+        }
+    };
+    detach(cluster, update, vm, loser_of).ok()
 }
 
 /// What the attachments of the migration's disks say about the guest at its destination.

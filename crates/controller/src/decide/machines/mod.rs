@@ -35,7 +35,7 @@ pub(crate) use migration::start_migration;
 pub(crate) use observation::{forget_machine, note_service, observe};
 pub(crate) use restart::order_restart;
 pub(super) use restart::{has_usable_definition, restart_machine};
-use tidewater_ownership::{Change, HostName};
+use tidewater_ownership::{Change, DiskRecord, HostName};
 pub(crate) use vm_move::{choose_host, order_vm_move};
 
 use super::revise::revise_within;
@@ -69,17 +69,20 @@ fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
     cluster.new_update().replace(vm, present, &new)
 }
 
-/// Adds to `update` the end of every attachment that the disks of `vm` have to `host`. The update then
+/// Adds to `update` the end of the attachment that each disk of `vm` has to the host `host_of` it. The update then
 /// also fails if any of those disks has changed, as it does when a guest takes one over. A disk that
 /// another guest uses there is left alone.
-fn detach(
+fn detach<'a>(
     cluster: &Cluster,
     mut update: RegistryUpdate,
     vm: &str,
-    host: &HostName,
+    host_of: impl Fn(&DiskRecord) -> &'a HostName,
 ) -> ApiResult<RegistryUpdate> {
-    let attached = (cluster.catalog.of_vm(vm)).filter(|record| record.attached.contains(host));
-    for record in attached.filter(|record| !assess::is_lent(cluster, vm, record, host)) {
+    for record in cluster.catalog.of_vm(vm) {
+        let host = host_of(record);
+        if !record.attached.contains(host) || assess::is_lent(cluster, vm, record, host) {
+            continue;
+        }
         update = revise_within(
             cluster,
             update,
