@@ -72,6 +72,9 @@ async fn handle<E: ToString>(
         return Ok(None);
     }
     let xml = DomainXml::parse(xml, &config.host.vhost_dir).map_err(refused)?;
+    if operation == "prepare" {
+        bypass::forget_earlier_renaming(&config.host, vm, &xml.text).map_err(refused)?;
+    }
     if xml.disks.is_empty() {
         return Ok(None);
     }
@@ -105,6 +108,9 @@ async fn handle<E: ToString>(
             deferred.add(vm).map_err(unnoted)?;
         }
         _ => deferred.remove(vm),
+    }
+    if let Ok(Some(edited)) = &outcome {
+        bypass::note_renaming(&config.host, vm, edited).map_err(refused)?;
     }
     outcome
 }

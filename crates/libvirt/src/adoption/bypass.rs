@@ -10,6 +10,8 @@
 //! does so as the domain stops. Both set a mark for a bypassed disk, and clear it once the guest is back on
 //! that disk, as it is after `blockcommit --pivot`. The hook refuses a domain that names a marked disk.
 //! A power cut may come before either has looked, and `watermark` covers that.
+//!
+//! A domain that is defined on NBD is in the same position just after a migration, and `renamed` lists its disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -20,9 +22,9 @@ use tidewater_ownership::DiskName;
 use tokio::time::{Instant, sleep};
 
 use super::definition::{ADOPTED_NAMESPACE, Definition};
-use super::running_xml;
 use super::switch::stored_xml;
 use super::watermark::{self, Watermark};
+use super::{renamed, running_xml};
 use crate::config::Host;
 use crate::marks::Mark;
 use crate::service::Service;
@@ -77,8 +79,8 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
     ))
 }
 
-/// Brings the marks up to date with a `domain` that is running, or has just stopped. Returns its adopted disks.
-fn note_bypasses(host: &Host, domain: &Definition) -> Outcome<Vec<DiskName>> {
+/// Brings the marks up to date with a `domain` that is running, or has just stopped. Returns its watched disks.
+fn note_bypasses(host: &Host, vm: &str, domain: &Definition) -> Outcome<Vec<DiskName>> {
     let note = |(disk, bypass)| {
         let mark = mark(host, &disk);
         match bypass {
@@ -87,7 +89,8 @@ fn note_bypasses(host: &Host, domain: &Definition) -> Outcome<Vec<DiskName>> {
         }
         Ok(disk)
     };
-    domain.bypasses().into_iter().map(note).collect()
+    let bypasses = domain.bypasses(&renamed::read(host, vm)?);
+    bypasses.into_iter().map(note).collect()
 }
 
 /// Marks the adopted disks of `vm`, which is not running, if it had changed unseen before it stopped.
@@ -114,27 +117,62 @@ pub(crate) fn note_unseen_changes(host: &Host) {
     }
 }
 
+/// Handles a domain that is about to migrate here or to be restored, and whose `xml` the hook has given new exports.
+pub(crate) fn note_renaming(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
+    renamed::write(host, vm, &Definition::parse(xml)?.nbd_disks())
+}
+
+/// Forgets the renamed disks that a domain which is about to start does not have. They are those of an earlier guest.
+pub(crate) fn forget_earlier_renaming(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
+    let disks = Definition::parse(xml)?.nbd_disks();
+    renamed::retain(host, vm, |target, disk| disks.get(target) == Some(disk)).map(drop)
+}
+
+/// Stops watching the renamed disks that the stored definition has caught up with. `xml` is the running domain, as
+/// the marks have it. Returns whether the domain has to be looked at again.
+pub(super) async fn end_renaming(host: &Host, virsh: &Virsh, vm: &str, xml: &str) -> Outcome<bool> {
+    if renamed::read(host, vm)?.is_empty() {
+        return Ok(false);
+    }
+    // libvirt shows a transient domain's running XML in place of the stored one.
+    let stored = match virsh.names("--persistent").await?.contains(vm) {
+        true => stored_xml(virsh, vm).await?,
+        false => "<domain/>".to_owned(),
+    };
+    // A snapshot may have come just before the definition was given its new exports.
+    if running_xml(virsh, vm).await? != xml {
+        return Ok(true);
+    }
+    let (running, stored) = (Definition::parse(xml)?, Definition::parse(&stored)?);
+    renamed::retain(host, vm, |target, _| !running.agrees_with(&stored, target))
+}
+
 /// Handles a domain that is about to start. It has adopted disks if it migrates here, or is restored.
 pub(crate) fn note_start(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
     note_unseen_change(host, vm)?;
-    let adopted = Definition::parse(xml)?.bypasses().into_iter();
-    let disks = adopted.map(|(disk, _)| disk).collect();
+    let watched = Definition::parse(xml)?.bypasses(&renamed::read(host, vm)?);
+    let disks = watched.into_iter().map(|(disk, _)| disk).collect();
     let stored_at = watermark::stored_at(vm);
     Watermark { stored_at, disks }.write(host, vm)
 }
 
 /// Handles a domain that has just stopped, or whose start has failed.
 pub(crate) fn note_stop(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
-    match note_bypasses(host, &Definition::parse(xml)?)?.is_empty() {
-        true => note_unseen_change(host, vm),
-        false => Watermark::remove(host, vm),
+    match note_bypasses(host, vm, &Definition::parse(xml)?)?.is_empty() {
+        true => note_unseen_change(host, vm)?,
+        false => Watermark::remove(host, vm)?,
     }
+    renamed::retain(host, vm, |_, _| false).map(drop)
 }
 
 /// Looks at a domain that a switch is about to resume. The caller holds the service's `editing`.
 pub(super) async fn note_switch(host: &Host, virsh: &Virsh, vm: &str) -> Outcome<()> {
     let stored_at = watermark::stored_at(vm);
-    let disks = note_bypasses(host, &Definition::parse(&running_xml(virsh, vm).await?)?)?;
+    let disks = note_bypasses(
+        host,
+        vm,
+        &Definition::parse(&running_xml(virsh, vm).await?)?,
+    )?;
     Watermark { stored_at, disks }.write(host, vm)
 }
 
@@ -220,7 +258,7 @@ async fn look(
         if last_change(vm) != changed_at {
             return Ok(false);
         }
-        let disks = note_bypasses(host, &running)?;
+        let disks = note_bypasses(host, vm, &running)?;
         // A switch has the definition stored more than once, and keeps the watermark itself.
         let (Ok(_editing), None) = (service.editing.try_lock(), running.pause_note()) else {
             return Ok(false);
@@ -231,7 +269,10 @@ async fn look(
         Watermark { stored_at, disks }.write(host, vm)?;
         Outcome::Ok(is_complete)
     };
-    let noted = note();
+    let noted = match note() {
+        Ok(true) => (end_renaming(host, virsh, vm, &xml).await).map(|is_due| !is_due),
+        other => other,
+    };
     (noted.inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")))
         == Ok(true)
 }

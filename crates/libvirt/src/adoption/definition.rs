@@ -2,12 +2,14 @@
 //!
 //! Edits replace ranges of the text, so everything else in a definition stays exactly as it was.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
 use tidewater_ownership::{DiskId, DiskName};
 
+use super::renamed::Renamed;
 use crate::virsh::Outcome;
 use crate::xml::is_local_disk;
 
@@ -224,8 +226,28 @@ impl<'a> Definition<'a> {
         Vec::from_iter(targets.filter(|it| self.adopted_note_with(it).is_some()))
     }
 
-    /// Each adopted disk whose target is still there, with the storage that has taken its place, if any has.
-    pub(super) fn bypasses(&self) -> Vec<(DiskName, Option<String>)> {
+    /// The Tidewater disk at each target that QEMU has on NBD.
+    pub(super) fn nbd_disks(&self) -> Renamed {
+        let named = |disk| {
+            Some((
+                target_of(disk)?.to_owned(),
+                nbd_disk_of(disk)?.parse().ok()?,
+            ))
+        };
+        self.disks().filter_map(named).collect()
+    }
+
+    /// Whether `target` has been unplugged from this running domain, or is on the same export as in `stored`.
+    pub(super) fn agrees_with(&self, stored: &Self, target: &str) -> bool {
+        let Some(disk) = self.disk(target) else {
+            return true;
+        };
+        nbd_disk_of(disk).is_some() && export_of(disk) == stored.disk(target).and_then(export_of)
+    }
+
+    /// Each disk that is adopted or `renamed` and whose target is still there, with the storage that has taken its
+    /// place, if any has.
+    pub(super) fn bypasses(&self, renamed: &Renamed) -> Vec<(DiskName, Option<String>)> {
         let bypass = |(target, name): (&str, &str)| {
             let disk = self.disk(target);
             // The note may have been copied into a stored definition, where it means nothing.
@@ -237,7 +259,9 @@ impl<'a> Definition<'a> {
             });
             Some((name.parse().ok()?, storage))
         };
-        self.adopted().filter_map(bypass).collect()
+        let renamed = (renamed.iter()).map(|(target, disk)| (target.as_str(), disk.as_str()));
+        let watched = BTreeMap::from_iter(renamed.chain(self.adopted()));
+        watched.into_iter().filter_map(bypass).collect()
     }
 
     /// Whether QEMU waits for the agent when the connection of `target` breaks. libvirt before
@@ -338,8 +362,11 @@ fn vhost_socket_of(storage: Node) -> Option<PathBuf> {
 
 /// The name of the Tidewater disk that a `<disk>` writes to over NBD.
 fn nbd_disk_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
-    let export = child(disk, "source")?.attribute("name")?;
-    Some(export.strip_prefix("follow/")?.split_once('@')?.0)
+    Some(export_of(disk)?.strip_prefix("follow/")?.split_once('@')?.0)
+}
+
+fn export_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
+    child(disk, "source")?.attribute("name")
 }
 
 fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {

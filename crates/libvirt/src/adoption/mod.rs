@@ -10,6 +10,7 @@
 
 pub(crate) mod bypass;
 mod definition;
+mod renamed;
 mod switch;
 #[cfg(test)]
 mod tests;

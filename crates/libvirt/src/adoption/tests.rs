@@ -212,3 +212,27 @@ async fn a_disk_that_an_earlier_version_has_adopted_gets_its_note() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_renamed_export_is_watched_until_the_stored_definition_has_it() {
+    let before = SWITCHED.replace("aa/1", "aa/0");
+    for (running, stored, is_watched) in [
+        (SWITCHED, before.as_str(), true),
+        (ORIGINAL, SWITCHED, true),
+        (SWITCHED, SWITCHED, false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let service = service(&directory);
+        let (host, virsh) = (&service.config.host, &service.virsh);
+        let show = async |running| {
+            set_domain(&directory, running, stored);
+            running_xml(virsh, "web").await.unwrap()
+        };
+        bypass::note_renaming(host, "web", &show(SWITCHED).await).unwrap();
+        let xml = show(running).await;
+        (bypass::end_renaming(host, virsh, "web", &xml).await).unwrap();
+
+        bypass::note_stop(host, "web", &show(ORIGINAL).await).unwrap();
+        assert_eq!(bypass::marked_disks(host).len(), usize::from(is_watched));
+    }
+}

@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::DiskName;
 
@@ -22,18 +23,13 @@ use crate::virsh::Outcome;
 pub(super) struct Watermark {
     /// When libvirt had last stored the domain's definition.
     pub stored_at: Option<SystemTime>,
-    /// The domain's adopted disks.
+    /// The domain's disks that are adopted, or whose exports have been renamed.
     pub disks: Vec<DiskName>,
 }
 
 impl Watermark {
     pub(super) fn read(host: &Host, vm: &str) -> Outcome<Option<Self>> {
-        let path = directory(host).join(vm);
-        let read = match fs::read(&path) {
-            Err(why) if why.kind() == io::ErrorKind::NotFound => return Ok(None),
-            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-        };
-        read.map_err(|why| format!("cannot read {}: {why}", path.display()))
+        read_json(&directory(host).join(vm))
     }
 
     /// Makes this the watermark of `vm`, atomically and durably. A domain without adopted disks has none.
@@ -43,22 +39,42 @@ impl Watermark {
         } else if Self::read(host, vm).is_ok_and(|known| known.as_ref() == Some(&self)) {
             return Ok(());
         }
-        let directory = directory(host);
-        let write = || {
-            fs::create_dir_all(&directory)?;
-            let new = host.state_dir.join(format!("{vm}.new"));
-            let mut file = File::create(&new)?;
-            file.write_all(&serde_json::to_vec(&self)?)?;
-            file.sync_all()?;
-            fs::rename(new, directory.join(vm))?;
-            (directory.ancestors().take(3)).try_for_each(|it| File::open(it)?.sync_all())
-        };
-        write().map_err(|why| format!("cannot write in {}: {why}", directory.display()))
+        write_json(host, &directory(host), vm, &self)
     }
 
     pub(super) fn remove(host: &Host, vm: &str) -> Outcome<()> {
         Mark(directory(host).join(vm)).clear()
     }
+}
+
+/// Reads the file at `path`, if there is one.
+pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
+    let read = match fs::read(path) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    };
+    read.map_err(|why| format!("cannot read {}: {why}", path.display()))
+}
+
+/// Writes the file of `vm` in `directory`, atomically and durably.
+pub(super) fn write_json(
+    host: &Host,
+    directory: &Path,
+    vm: &str,
+    value: &impl Serialize,
+) -> Outcome<()> {
+    let write = || {
+        fs::create_dir_all(directory)?;
+        let new = host
+            .state_dir
+            .join(format!("{vm}.{}.new", std::process::id()));
+        let mut file = File::create(&new)?;
+        file.write_all(&serde_json::to_vec(value)?)?;
+        file.sync_all()?;
+        fs::rename(new, directory.join(vm))?;
+        (directory.ancestors().take(3)).try_for_each(|it| File::open(it)?.sync_all())
+    };
+    write().map_err(|why| format!("cannot write in {}: {why}", directory.display()))
 }
 
 /// The domains that have a watermark.

@@ -464,3 +464,37 @@ fn a_vm_with_a_format_on_its_export_migrates_only_while_it_is_shut_off() -> Resu
         })
     })
 }
+
+#[test]
+fn a_guest_that_was_put_on_an_overlay_as_it_arrived_does_not_boot_without_that() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        let target = "<target dev='vda'/></disk>";
+        let disk = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+        libvirt.put_definition("web", "ash", &disk.replace("</disk>", target))?;
+        libvirt.await_vm("web", "ash", "shut_off")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_vm("web", "ash", "running")?;
+        // The stored definition keeps the old host's export for as long as this service is down.
+        libvirt.kill_service("birch");
+        libvirt.migrate("web", "ash", "birch")?;
+
+        // A snapshot then changes only the running domain, which libvirt shows the hook as the guest stops.
+        let live = libvirt.path("birch", "web/live");
+        let overlay = format!("<disk type='file'><source file='/overlay'/>{target}");
+        std::fs::write(
+            &live,
+            format!("<domain><name>web</name><devices>{overlay}</devices></domain>"),
+        )?;
+        let mut hook = std::process::Command::new("sh");
+        (hook.arg(libvirt.path("birch", "hook")))
+            .args(["web", "stopped", "end", "-"])
+            .stdin(std::fs::File::open(&live)?);
+        ensure!(hook.status()?.success());
+        libvirt.virsh("birch", "destroy --domain web")?;
+
+        let refusal = libvirt.virsh("birch", "start --domain web").err();
+        let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
+        ensure!(refusal.contains("web lacks the guest's"), "{refusal}");
+        Ok(())
+    })
+}

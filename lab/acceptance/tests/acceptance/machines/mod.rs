@@ -68,9 +68,10 @@ impl Libvirt<'_> {
         };
         let directory = self.path(host, "");
         let shared = format!(
-            "--name {host} --controller {} {security} --run-dir {} --vhost-dir {}",
+            "--name {host} --controller {} {security} --run-dir {} --state-dir {} --vhost-dir {}",
             controllers.join(","),
             directory.join("run").display(),
+            directory.join("state").display(),
             self.cluster.node(host).data_dir().join("vhost").display(),
         );
         let binary = built_binary()?;
