@@ -17,7 +17,7 @@ A wait for work on a copy also ends when its host reports that the copy's drive 
 
 A copy that is not open yet names no drive, so only its host's `--data` is considered. A creation still waits if another drive begins to hang after the copy was placed on it, and before that is open.
 
-`move start --wait` was suspected too. It ends after its `--give-up` time whichever host's drive hangs, as `move_never_ends_at_a_hung_drive.py` shows.
+`move start --wait` was suspected too. If either host's drive hangs before the move begins, it ends after its `--give-up` time, as `move_never_ends_at_a_hung_drive.py` shows.
 
 ## Test
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
@@ -10,6 +11,7 @@ use tidewater_api::agent::{
 use tidewater_api::suspension;
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
+use tidewater_volume::Volume;
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use super::verify;
@@ -29,6 +31,38 @@ pub(crate) struct Meters {
     flushes: Meter,
     held: Meter,
     sent: HashMap<CopyId, Meter>,
+    deletion: DeletionWatch,
+}
+
+/// Notices that an image has been deleted while it is open. No report waits for the storage to answer.
+#[derive(Debug, Default)]
+struct DeletionWatch {
+    next_look: Option<Instant>,
+    /// A look that is under way has a clone of this.
+    is_deleted: Arc<AtomicBool>,
+}
+
+impl DeletionWatch {
+    /// The time between two looks. It is a judgement.
+    const INTERVAL: Duration = Duration::from_secs(5);
+
+    /// Starts a look if one is due, and returns the error that the last one has found.
+    fn error(&mut self, volume: &Arc<Volume>, now: Instant) -> Option<String> {
+        let next_look = self.next_look.get_or_insert(now + Self::INTERVAL);
+        if now >= *next_look && Arc::strong_count(&self.is_deleted) == 1 {
+            *next_look = now + Self::INTERVAL;
+            let (volume, is_deleted) = (Arc::downgrade(volume), Arc::clone(&self.is_deleted));
+            tokio::task::spawn_blocking(move || {
+                let found = volume.upgrade().is_some_and(|it| it.is_image_deleted());
+                is_deleted.store(found, Ordering::Relaxed);
+            });
+        }
+        self.is_deleted.load(Ordering::Relaxed).then(|| {
+            "its image has been deleted or replaced, and lasts only as long as this agent runs. Move the \
+             disk to another host now"
+                .to_owned()
+        })
+    }
 }
 
 impl LocalCopy {
@@ -117,6 +151,7 @@ impl LocalCopy {
                 .or_else(|| self.stale_role_error(epochs.validity))
                 .or_else(|| {
                     self.bad_sector_error()
+                        .or_else(|| meters.deletion.error(volume, now))
                         .filter(|_| state == CopyState::Serving)
                 }),
         });

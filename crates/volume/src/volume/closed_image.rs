@@ -44,6 +44,20 @@ fn describe(directory: &dyn Directory, identity: &Identity, state: &State) -> Op
     })
 }
 
+/// The time of the open image's last write, if it has been deleted or another file has replaced it. It blocks.
+pub(super) fn last_write_if_deleted(
+    directory: &dyn Directory,
+    identity: &Identity,
+    image: &Image,
+) -> Option<FileTime> {
+    let open = rustix::fs::fstat(image.file().descriptor()?).ok()?;
+    // Some file systems count no links at all.
+    let is_at_its_path =
+        || (directory.metadata(&identity.image)).is_some_and(|named| named.inode == open.st_ino);
+    let modified = (open.st_mtime, open.st_mtime_nsec.try_into().ok()?);
+    (open.st_nlink == 0 && !is_at_its_path()).then_some(modified)
+}
+
 /// Describes the image of a copy that has been closed. Nothing may write to it any more.
 pub(super) fn store(
     directory: &dyn Directory,
@@ -51,9 +65,11 @@ pub(super) fn store(
     state: &State,
     image: &Image,
 ) -> io::Result<()> {
-    let Some(closed) = describe(directory, identity, state) else {
+    let Some(mut closed) = describe(directory, identity, state) else {
         return Ok(());
     };
+    // A file that has taken the image's name lacks what was written since.
+    closed.modified = last_write_if_deleted(directory, identity, image).unwrap_or(closed.modified);
     // An ordinary sync may leave out the time of the last write.
     image.sync_attributes()?;
     Slot::create(directory, Path::new(CLOSED_FILE), &closed).map(drop)

@@ -594,6 +594,11 @@ impl Volume {
         result
     }
 
+    /// Whether the image has been deleted or replaced while it was open, so that a close will lose it. It blocks.
+    pub fn is_image_deleted(&self) -> bool {
+        closed_image::last_write_if_deleted(&*self.directory, &self.identity, &self.image).is_some()
+    }
+
     fn flush_and_record_losses(&self) -> io::Result<()> {
         self.replica.disconnect_readers();
         let flushed = self

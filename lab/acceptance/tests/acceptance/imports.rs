@@ -9,6 +9,7 @@ use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, Process, Run, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, MIB, with_cluster, words};
+use crate::kept_copies::{await_alert, read_mark, write_mark};
 
 fn empty_image(cluster: &Cluster) -> Result<PathBuf> {
     let path = cluster.node("ash").import_dir().join("db.raw");
@@ -39,6 +40,37 @@ fn write_with_qemu(image: &Path) -> Result<String> {
         .args(["-f", "raw", "-c", "write -P 5 0 512"])
         .arg(image)
         .run()
+}
+
+#[test]
+fn an_image_that_is_deleted_or_replaced_under_its_agent_is_not_lost_in_silence() -> Result<()> {
+    with_cluster(|cluster| {
+        let path = empty_image(cluster)?;
+        let replacement = path.with_extension("new");
+        cluster.operate(&import("deleted", &path, "ash"))?;
+        fs::remove_file(&path)?;
+        write_mark(cluster, "deleted", "ash", 1)?;
+        await_alert(cluster, "copy_error", "deleted or replaced")?;
+        cluster.operate("move start deleted --to birch --wait")?;
+        ensure!(read_mark(cluster, "deleted", "birch")? == 1);
+
+        let path = path.with_extension("second");
+        File::create(&path)?.set_len(1 << 20)?;
+        cluster.operate(&import("replaced", &path, "ash"))?;
+        let mut copy = Command::new("cp");
+        ensure!(
+            copy.arg("-a")
+                .args([&path, &replacement])
+                .status()?
+                .success()
+        );
+        fs::rename(&replacement, &path)?;
+        await_alert(cluster, "copy_error", "of replaced on ash")?;
+        write_mark(cluster, "replaced", "ash", 2)?;
+        cluster.node("ash").stop()?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_quarantined", "of replaced on ash")
+    })
 }
 
 #[test]
