@@ -2,10 +2,12 @@
 //! and its common name (`CN`) is the holder's name.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::GeneralName;
 use x509_parser::prelude::{ASN1Time, AttributeTypeAndValue, X509Certificate};
 
 /// The subject's `description` attribute, in which Tidewater's authority records the exact time of
@@ -180,6 +182,21 @@ impl fmt::Display for Identity {
 /// Returns the end of a DER certificate's validity, or `None` if it cannot be parsed.
 pub(crate) fn expiry(der: &[u8]) -> Option<Timestamp> {
     timestamp(parse(der)?.validity().not_after)
+}
+
+/// Returns the IP addresses and DNS names in a DER certificate.
+pub(crate) fn addresses(der: &[u8]) -> Option<Vec<String>> {
+    let certificate = parse(der)?;
+    let names = certificate.subject_alternative_name().ok()??;
+    let address = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+            .or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from))
+            .ok()
+            .map(|address| address.to_string()),
+        _ => None,
+    };
+    Some((names.value.general_names.iter().filter_map(address)).collect())
 }
 
 fn parse(der: &[u8]) -> Option<X509Certificate<'_>> {

@@ -359,6 +359,31 @@ fn a_renewed_key_can_be_read_by_whoever_could_read_the_old_one() {
 }
 
 #[test]
+fn a_renewed_certificate_keeps_its_addresses() {
+    let cluster = Cluster::new();
+    let addresses = ["10.1.2.3", "fd00::7", "ash.example"].map(String::from);
+    let (authority, out) = (cluster.path("authority"), cluster.path("ash"));
+    authority::issue(
+        &authority,
+        Role::Host,
+        "ash",
+        &addresses,
+        DEFAULT_VALIDITY,
+        &out,
+    )
+    .unwrap();
+    cluster.member(Role::Host, "ash");
+    let mut openssl = Command::new("openssl");
+    openssl.args(["x509", "-noout", "-ext", "subjectAltName", "-in"]);
+    let names = openssl
+        .arg(out.join(tidewater_transport::CERTIFICATE_FILE))
+        .output();
+    let names = String::from_utf8(names.unwrap().stdout).unwrap();
+    let expected = "IP Address:10.1.2.3, IP Address:FD00:0:0:0:0:0:0:7, DNS:ash.example";
+    assert!(names.contains(expected), "{names}");
+}
+
+#[test]
 fn keys_are_private_and_an_authority_is_never_overwritten() {
     let cluster = Cluster::new();
     cluster.member(Role::Guest, "db");

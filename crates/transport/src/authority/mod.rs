@@ -80,8 +80,9 @@ pub fn init(directory: &Path) -> Result<(), Error> {
 /// and the authority's certificate. That directory suits `--tls`, QEMU and libnbd. Issuing into the
 /// same directory again renews the certificate.
 ///
-/// `addresses` are the IP addresses and DNS names of a host or a controller, and default to
-/// loopback. Only other software checks them. Tidewater checks the role and the name.
+/// `addresses` are the IP addresses and DNS names of a host or a controller. They default to those of
+/// the certificate that is renewed, or else to loopback. Only other software checks them.
+/// Tidewater checks the role and the name.
 pub fn issue(
     authority: &Path,
     role: Role,
@@ -90,11 +91,23 @@ pub fn issue(
     validity: Duration,
     out: &Path,
 ) -> Result<(), Error> {
-    let request = request(role, name, addresses, validity)?;
+    let addresses = match addresses {
+        [] => renewed_addresses(role, name, out).unwrap_or_default(),
+        given => given.to_vec(),
+    };
+    let request = request(role, name, &addresses, validity)?;
     let key = generate_key().map_err(|error| unissuable(name, error))?;
     let (trusted, certificate) = sign(authority, name, &request, &key)?;
     record(authority, &certificate)?;
     install(out, &trusted, &key.serialize_pem(), &certificate)
+}
+
+/// The addresses in the certificate that `directory` has for this holder, if it has one.
+fn renewed_addresses(role: Role, name: &str, directory: &Path) -> Option<Vec<String>> {
+    let chain = read_certificates(&directory.join(CERTIFICATE_FILE)).ok()?;
+    let der = chain.first()?;
+    Identity::from_certificate(der).filter(|holder| holder.is(role, name))?;
+    crate::identity::addresses(der)
 }
 
 /// Writes a directory for `--tls` from the authority's certificate, a key and the key's certificate,

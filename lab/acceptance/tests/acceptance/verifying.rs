@@ -217,6 +217,25 @@ fn a_lost_owner_is_recovered_from_a_stale_copy_beside_an_older_kept_one() -> Res
 }
 
 #[test]
+fn a_lost_owner_is_removed_although_its_sync_standby_differs() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        cluster.node("ash").kill();
+        await_alert(cluster, "host_down", "ash")?;
+        cluster.operate("host remove ash")?;
+        cluster.refusal("standby promote db")?;
+        cluster.operate("disk recover db --as new")?;
+        ensure!(read_mark(cluster, "new", "birch")? == 1);
+        ensure!(cluster.operate("disk show db")?["serving"] == false);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_repair_replaces_no_block_before_its_difference_is_stored() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;

@@ -7,7 +7,7 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Host;
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskRecord, HostName};
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
@@ -91,7 +91,10 @@ fn remaining_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<Registry
         .catalog
         .on_host(host)
         .filter(|record| record.owner.host == *host);
-    if let Some(record) = owned.find(|record| record.in_sync().is_some()) {
+    // A standby that differs cannot be promoted. It stays, so that a disk can be recovered from it.
+    let has_heir =
+        |record: &DiskRecord| record.in_sync().is_some_and(|at| !record.differs(at.copy));
+    if let Some(record) = owned.find(|record| has_heir(record)) {
         return Err(ApiError::conflict(format!(
             "{host} still owns disks whose standbys have every write, such as {0}. Promote each \
              first, with `tidewater standby promote {0}`",
