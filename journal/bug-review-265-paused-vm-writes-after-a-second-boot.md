@@ -19,7 +19,7 @@ The story `late` checks that. After a broken connection or a restart of the agen
 
 ## Test
 
-`a_second_boot_on_the_old_host_bars_a_vm_that_has_arrived_paused` in the acceptance tests. The restart of the old host's agent has only its story, `paused restart`.
+`a_second_boot_on_the_old_host_bars_a_vm_that_has_arrived_paused` in the acceptance tests. The restart of the old host's agent has the story `paused restart`, and the tests of [review 541](bug-review-541-old-host-without-sockets.md).
 
 ## Cost
 

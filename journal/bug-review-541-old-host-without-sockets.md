@@ -16,7 +16,9 @@ Every disk that is attached when the agent starts counts as having had a hypervi
 
 ## Test
 
-`a_second_boot_on_an_old_host_that_has_lost_its_sockets_bars_a_paused_vm` in `lab/guests`. It failed without the fix.
+`a_second_boot_on_an_old_host_that_has_lost_its_sockets_bars_a_paused_vm` in `lab/guests`. It failed without the fix, but it accepts any failure of the paused VM's write.
+`a_second_boot_after_a_restart_of_the_old_host_bars_a_vm_that_has_arrived_paused` in the acceptance tests was added for that reason. It demands the fence's own error and the second boot's data, with the owner on the old host and on another.
+It was seen to fail without the fix too.
 
 ## Cost
 

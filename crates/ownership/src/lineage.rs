@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage};
+use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage, NewcomerStep};
 
 /// A lineage keeps this many of the latest sources. A VM needs more than one only if it is migrated again
 /// before it has run.
@@ -29,6 +29,10 @@ pub struct Lineage {
     /// There is none if a guest that had been fenced by then may still exist, because its memory would look the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     founder: Option<AttachmentNumber>,
+    /// Pairs of an attachment on which a guest has been booted, and a later newcomer that had a guest then and has
+    /// not read. The VM may have migrated to that newcomer, so the boot's first write would outdate its cache.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    boots: Vec<(AttachmentNumber, AttachmentNumber)>,
 }
 
 /// What a change of the attachments says of the guests of those that it ends.
@@ -78,6 +82,37 @@ impl Lineage {
     /// takeover that leaves a later attachment.
     pub(crate) fn forget_replaced(&mut self) {
         self.replaced.clear();
+    }
+
+    /// Notes that a write through `boot` would outdate each of `newcomers`.
+    pub(crate) fn expose(&mut self, boot: AttachmentNumber, newcomers: Vec<AttachmentNumber>) {
+        (self.boots).extend(newcomers.into_iter().map(|newcomer| (boot, newcomer)));
+        self.boots.sort_unstable();
+        self.boots.dedup();
+    }
+
+    /// Whether some boot's write would outdate `newcomer`, which has not read.
+    pub(crate) fn is_exposed(&self, newcomer: AttachmentNumber) -> bool {
+        self.boots.iter().any(|(_, it)| *it == newcomer)
+    }
+
+    /// Counts an exposed newcomer as having read, once the boot could otherwise write without the registry hearing of
+    /// it. That is put off for as long as possible, because any older guest's write then bars the newcomer.
+    pub(crate) fn watch_boots(&mut self, attachments: &mut Attachments) {
+        let stage = |list: &Attachments, number| list.get(number).map(|it| it.stage);
+        let is_unread = |list: &Attachments, it| stage(list, it) == Some(NewcomerStage::Unread);
+        let due = self.boots.iter().find(|(boot, newcomer)| {
+            stage(attachments, *boot) == Some(NewcomerStage::Writer)
+                && attachments.reading_newcomer().is_none()
+                && is_unread(attachments, *newcomer)
+        });
+        if let Some((_, newcomer)) = due {
+            let marked = attachments.advance(*newcomer, NewcomerStep::MarkReading);
+            marked.expect("the newcomer is live");
+        }
+        self.boots.retain(|(boot, newcomer)| {
+            attachments.get(*boot).is_some() && is_unread(attachments, *newcomer)
+        });
     }
 
     /// Follows a change of the attachments from `before` to `after`.

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tidewater_ownership::{Attachment, Attachments, CopyLocation};
+use tidewater_ownership::{
+    Attachment, AttachmentNumber, Attachments, Change, CopyLocation, Requester,
+};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
@@ -160,6 +162,36 @@ async fn record_newcomer_steps(copy: &LocalCopy) {
             backoff.pause().await;
         }
     }
+}
+
+/// Has the registry record a new boot through `attachment`, `beside` newcomers that have guests and have not read.
+/// Returns false if the copy is not the owner.
+pub(crate) async fn record_boot(
+    copy: &LocalCopy,
+    attachment: AttachmentNumber,
+    beside: Vec<AttachmentNumber>,
+) -> bool {
+    let gate = copy.volume.gate();
+    // A record has a lineage only in a cluster whose controllers all understand the change.
+    if (copy.record_cache.record()).is_none_or(|it| it.lineage.is_none()) {
+        let marks = (beside.into_iter()).map(|it| gate.count_as_read(Requester::Attached(it)));
+        return !join_all(marks).await.contains(&false);
+    }
+    let change = Change::Boot {
+        copy: copy.id(),
+        attachment,
+        beside,
+    };
+    let (disk, position) = (copy.volume.identity().disk, copy.volume.durable_position());
+    let swap = copy.context.compare_and_swap(disk, change, position, true);
+    let Some(outcome) = swap.await else {
+        return false;
+    };
+    let attachments = &outcome.cached_record.record.attachments;
+    gate.learn_attachments(attachments);
+    let is_settled = outcome.won || attachments.is_fenced(attachment);
+    copy.record_cache.learn(outcome.cached_record);
+    is_settled
 }
 
 /// Whether the attachment's host says that its guest is running.

@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::copy::{LocalCopy, may_have_hypervisor};
+use crate::copy::{LocalCopy, may_have_hypervisor, record_boot};
 use crate::peer::handshake::Standing;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
@@ -130,36 +130,48 @@ impl Connections {
         (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
     }
 
-    /// Prepares the owner `copy` for a new boot through the attachment `boot`. A VM that has migrated from there
-    /// has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer that is
-    /// connected counts as having read. Returns false if the copy is not the owner.
+    /// The newcomers after `boot` that have a guest, as the owner `copy` sees them. The VM may have migrated to those.
     ///
     /// A guest on vhost-user has no connection to the owner until it runs. So for such a boot the newcomers' hosts
     /// are asked too, and one that is silent is taken to have a hypervisor.
-    pub(crate) async fn note_boot(
+    pub(crate) async fn later_guests(
         &self,
         copy: &LocalCopy,
         boot: AttachmentNumber,
         is_vhost_user: bool,
-    ) -> bool {
-        let gate = copy.volume.gate();
-        let attachments = gate.enforced_attachments();
+    ) -> Vec<Attachment> {
+        let attachments = copy.volume.gate().enforced_attachments();
         let boot = attachments.get(boot);
         let Some(boot) = boot.filter(|it| it.stage != NewcomerStage::SecondBoot) else {
-            return true;
+            return Vec::new();
         };
-        let note = async |newcomer: &Attachment| {
+        let with_guest = async |newcomer: &Attachment| {
             // The socket on the boot's own host is taken by that boot.
             let must_ask = is_vhost_user
                 && newcomer.stage == NewcomerStage::Unread
                 && newcomer.host != boot.host;
             let is_connected = self.is_used(copy.volume.identity().disk, newcomer.number)
                 || (must_ask && may_have_hypervisor(copy, newcomer).await);
-            !is_connected || (gate.count_as_read(Requester::Attached(newcomer.number))).await
+            is_connected.then(|| newcomer.clone())
         };
         let later = (attachments.newcomers().iter()).filter(|it| it.number > boot.number);
-        let noted = Vec::from_iter(later.map(note));
-        !join_all(noted).await.contains(&false)
+        let asked = Vec::from_iter(later.map(with_guest));
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// Prepares the owner `copy` for a new boot through the attachment `boot`. A VM that has migrated from there
+    /// has a cache which that boot's first write outdates, even if it has read nothing. So the registry must know
+    /// of each later newcomer that has a guest. Returns false if the copy is not the owner.
+    pub(crate) async fn note_boot(
+        &self,
+        copy: &LocalCopy,
+        boot: AttachmentNumber,
+        is_vhost_user: bool,
+    ) -> bool {
+        let later = self.later_guests(copy, boot, is_vhost_user).await;
+        let unread = later.iter().filter(|it| it.stage == NewcomerStage::Unread);
+        let unread = Vec::from_iter(unread.map(|it| it.number));
+        unread.is_empty() || record_boot(copy, boot, unread).await
     }
 
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign

@@ -476,33 +476,62 @@ impl OwnerProxy {
             return true;
         }
         let is_vhost_user = self.group.is_vhost_user.load(Ordering::SeqCst);
-        let (context, connections) = (&self.host.context, &self.host.connections);
         let has_heard = match route {
             Route::Local(copy, _) => tokio::select! {
-                has_heard = connections.note_boot(copy, number, is_vhost_user) => has_heard,
+                has_heard = self.host.connections.note_boot(copy, number, is_vhost_user) => has_heard,
                 () = copy.await_closed() => false,
             },
             Route::Remote(remote, _) => {
-                let hello = PeerHello {
-                    disk: self.record().id,
-                    copy: owner.copy,
-                    request: PeerRequest::Boot {
-                        session: self.session(remote.session_number),
-                        cert_proof: self.cert_proof.clone(),
-                        is_vhost_user,
-                    },
-                };
-                let Some(address) = self.address_of(owner) else {
-                    return false;
-                };
-                let dialled = dial_at(context, &owner.host, address, &hello).await;
-                matches!(dialled, Ok((_, PeerResponse::Boot, _)))
+                let answer = self.send_boot(remote, owner, is_vhost_user, false).await;
+                matches!(answer, Some(PeerResponse::Boot))
             }
         };
         if has_heard {
             self.group.note_announced();
         }
         has_heard
+    }
+
+    /// Whether the owner says that no later attachment has a guest, on NBD or on vhost-user.
+    pub(super) async fn has_no_later_guest(mut self) -> bool {
+        // The guest relies on nothing yet, and an owner that is starting may be about to admit a loss of writes.
+        self.write_session.since = Epoch(u64::MAX);
+        let (Requester::Attached(number), Ok(route)) = (self.requester, self.search(None).await)
+        else {
+            return false;
+        };
+        match &*route {
+            Route::Local(copy, _) => {
+                let later = self.host.connections.later_guests(copy, number, true);
+                later.await.is_empty()
+            }
+            Route::Remote(remote, _) => {
+                let answer = self.send_boot(remote, &self.owner(), true, true).await;
+                matches!(answer, Some(PeerResponse::HasHypervisor(false)))
+            }
+        }
+    }
+
+    async fn send_boot(
+        &self,
+        remote: &Remote,
+        owner: &Redirect,
+        is_vhost_user: bool,
+        is_question: bool,
+    ) -> Option<PeerResponse> {
+        let hello = PeerHello {
+            disk: self.record().id,
+            copy: owner.copy,
+            request: PeerRequest::Boot {
+                session: self.session(remote.session_number),
+                cert_proof: self.cert_proof.clone(),
+                is_vhost_user,
+                is_question,
+            },
+        };
+        let address = self.address_of(owner)?;
+        let dialled = dial_at(&self.host.context, &owner.host, address, &hello).await;
+        Some(dialled.ok()?.1)
     }
 
     fn address_of(&self, owner: &Redirect) -> Option<String> {

@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -226,13 +227,20 @@ fn serve_hypervisor(
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
             stated_size_bytes: watch::Sender::new(0),
-            may_be_new: (predecessor == Predecessor::CutOff).into(),
+            may_be_second_boot: (predecessor == Predecessor::CutOff).into(),
             announcing: None.into(),
         };
         // The guest's first request may come much later, when a migration of its own has begun.
         hypervisor.announce(predecessor == Predecessor::Left);
-        let socket = await_first_message(socket, &hypervisor.guest, FIRST_MESSAGE_TIMEOUT).await?;
-        tidewater_vhost::serve(socket, &hypervisor).await
+        let mut serving = pin!(async {
+            let guest = &hypervisor.guest;
+            let socket = await_first_message(socket, guest, FIRST_MESSAGE_TIMEOUT).await?;
+            tidewater_vhost::serve(socket, &hypervisor).await
+        });
+        tokio::select! {
+            served = &mut serving => served,
+            () = Box::pin(hypervisor.rule_out_second_boot()) => serving.await,
+        }
     });
     async move { served.await? }
 }
@@ -307,8 +315,8 @@ struct Hypervisor {
     guest: GuestEntry,
     /// The size that the owner has stated. It exceeds the record's if this host has missed a resize.
     stated_size_bytes: watch::Sender<u64>,
-    /// Whether it is not known yet if the hypervisor has reconnected or is a new boot.
-    may_be_new: AtomicBool,
+    /// Whether the hypervisor may have reconnected, but may also be a new boot of a VM that has migrated from here.
+    may_be_second_boot: AtomicBool,
     announcing: Mutex<Option<DropGuard>>,
 }
 
@@ -317,6 +325,22 @@ impl Hypervisor {
     fn announce(&self, is_new: bool) {
         let proxy = (self.disk.attachment()).map(|it| Follower::new(self.disk.proxy(it.number)));
         *self.announcing.lock() = proxy.and_then(|it| it.announce_hypervisor(is_new));
+    }
+
+    /// A migration's destination has its hypervisor before the source's leaves this socket. So if no later attachment
+    /// has a guest now, the VM has not migrated from here, and a destination that is started later is this guest's own.
+    async fn rule_out_second_boot(&self) {
+        if self.may_be_second_boot.load(Ordering::SeqCst)
+            && let Some(attachment) = self.disk.attachment()
+            && self
+                .disk
+                .proxy(attachment.number)
+                .has_no_later_guest()
+                .await
+        {
+            self.may_be_second_boot.store(false, Ordering::SeqCst);
+            tracing::info!("a hypervisor has connected, and no VM has migrated from its socket");
+        }
     }
 }
 
@@ -362,7 +386,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
         // A hypervisor that reconnects brings a guest that is bound already, or has used its rings.
-        if self.may_be_new.swap(false, Ordering::SeqCst) && !has_arrived {
+        if self.may_be_second_boot.swap(false, Ordering::SeqCst) && !has_arrived {
             self.announce(true);
         }
         let stated = OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
@@ -421,7 +445,7 @@ impl tidewater_vhost::Disk for Hypervisor {
 
     fn guest_changed(&self, state: GuestState) {
         if matches!(state, GuestState::Running(Some(_))) {
-            self.may_be_new.store(false, Ordering::SeqCst);
+            self.may_be_second_boot.store(false, Ordering::SeqCst);
         }
         *self.guest.lock() = match state {
             GuestState::Stopped => GuestActivity::Unknown,

@@ -141,13 +141,19 @@ impl PeerAuthorizer {
                     .check_forwarder(&disk, peer, cert_proof.as_ref())
                     .await?;
                 self.check_attachment(&disk, &copy, session).await?;
-                if let (&PeerRequest::Boot { is_vhost_user, .. }, Requester::Attached(number)) =
-                    (&hello.request, session.requester)
+                if let PeerRequest::Boot {
+                    is_vhost_user,
+                    is_question,
+                    ..
+                } = hello.request
+                    && let Requester::Attached(number) = session.requester
                 {
-                    let noted = self
-                        .host
-                        .connections
-                        .note_boot(&copy, number, is_vhost_user);
+                    let connections = &self.host.connections;
+                    if is_question {
+                        let later = connections.later_guests(&copy, number, is_vhost_user);
+                        return Err(PeerResponse::HasHypervisor(!later.await.is_empty()));
+                    }
+                    let noted = connections.note_boot(&copy, number, is_vhost_user);
                     return Err(match timeout(COPY_TIMEOUT, noted).await {
                         Ok(true) => PeerResponse::Boot,
                         _ => {

@@ -142,6 +142,9 @@ pub enum PeerRequest {
         cert_proof: Option<ClientCertProof>,
         /// Whether the guest uses vhost-user.
         is_vhost_user: bool,
+        /// Whether the hypervisor may only have reconnected. The owner then records nothing, and says with
+        /// [`PeerResponse::HasHypervisor`] whether a later attachment may have a guest.
+        is_question: bool,
     },
     /// An owner asks whether a hypervisor is connected to the disk's vhost-user socket on the accepting host. The
     /// hello names the owner's own copy.

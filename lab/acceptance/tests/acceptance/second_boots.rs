@@ -3,10 +3,13 @@
 //! These guests are NBD connections. `lab/guests` takes the same routes with real QEMU.
 
 use std::io::{Read, Write};
+use std::mem::MaybeUninit;
 use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use blkio::{Blkio, Blkioq, ReqFlags};
 use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
@@ -92,19 +95,123 @@ fn a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read() -> Re
     for old_host in ["ash", "cedar"] {
         with_cluster(|cluster| {
             let (uri, source) = first_guest(cluster, old_host)?;
-            let await_guests = |count: u64| {
-                wait_for("the old host to count its guests", TIMEOUT, || {
-                    let hosts = cluster.operate("host list")?;
-                    let mut hosts = hosts.as_array().context("no list")?.iter();
-                    ensure!(hosts.any(|it| it["name"] == old_host && it["guests"] == count));
-                    Ok(())
-                })
-            };
             let migrated = start_hypervisor(&attach(cluster, "--host birch --migrating")?)?;
-            await_guests(1)?;
-            drop(source);
-            await_guests(0)?;
+            leave(cluster, old_host, source)?;
             ensure_keeps_disk(cluster, &boot(&uri)?, &migrated)
+        })?;
+    }
+    Ok(())
+}
+
+/// Ends the only guest on `host`, and waits until the agent there has seen its goodbye.
+fn leave<G>(cluster: &Cluster, host: &str, guest: G) -> Result<()> {
+    let await_guests = |count: u64| {
+        wait_for("the host to count its guests", TIMEOUT, || {
+            let hosts = cluster.operate("host list")?;
+            let mut hosts = hosts.as_array().context("no list")?.iter();
+            ensure!(hosts.any(|it| it["name"] == host && it["guests"] == count));
+            Ok(())
+        })
+    };
+    await_guests(1)?;
+    drop(guest);
+    await_guests(0)
+}
+
+#[test]
+fn a_boot_on_a_third_attachment_bars_a_migrated_guest_only_if_it_takes_the_disk() -> Result<()> {
+    for has_migrated in [false, true] {
+        with_cluster(|cluster| {
+            let (_, source) = first_guest(cluster, "ash")?;
+            let third = attach(cluster, "--host birch --migrating")?;
+            leave(cluster, "birch", start_hypervisor(&third)?)?;
+            let destination = start_hypervisor(&attach(cluster, "--host cedar --migrating")?)?;
+            let stray = boot(&third)?;
+            if has_migrated {
+                return ensure_keeps_disk(cluster, &stray, &destination);
+            }
+            ensure_keeps_disk(cluster, &source, &stray)?;
+            destination.write(0, &NEW)?;
+            ensure_cannot_write(&source)
+        })?;
+    }
+    Ok(())
+}
+
+fn socket_on(cluster: &Cluster, host: &str) -> PathBuf {
+    cluster.node(host).data_dir().join("vhost/db.sock")
+}
+
+/// Restarts the agent on `host` without its socket's file, as after a reboot with the sockets under `/run`.
+fn restart_without_socket(cluster: &Cluster, host: &str) -> Result<()> {
+    cluster.node(host).kill();
+    std::fs::remove_file(socket_on(cluster, host))?;
+    cluster.node(host).start()
+}
+
+/// Connects to the vhost-user socket on `host` as a hypervisor whose guest has yet to set its disk up.
+fn connect_unbooted(cluster: &Cluster, host: &str) -> Result<Blkio> {
+    wait_for("the socket", TIMEOUT, || {
+        let mut hypervisor = Blkio::new("virtio-blk-vhost-user")?;
+        hypervisor.set_str("path", &socket_on(cluster, host).to_string_lossy())?;
+        hypervisor.connect()?;
+        Ok(hypervisor)
+    })
+}
+
+/// Sets the disk up, and waits for the answer to the guest's first request.
+fn use_disk(hypervisor: &mut Blkio) -> Result<Blkioq> {
+    let mut queue = hypervisor.start()?.queues.remove(0);
+    queue.flush(0, ReqFlags::empty());
+    let mut patience = TIMEOUT;
+    queue.do_io(&mut [MaybeUninit::uninit()], 1, Some(&mut patience), None)?;
+    Ok(queue)
+}
+
+#[test]
+fn a_second_boot_after_a_restart_of_the_old_host_bars_a_vm_that_has_arrived_paused() -> Result<()> {
+    for old_host in ["ash", "cedar"] {
+        with_cluster(|cluster| {
+            let (uri, _) = first_guest(cluster, old_host)?;
+            let arrived = attach(cluster, "--host birch --migrating")?;
+            let _paused = connect_stopped(cluster, "birch")?;
+            restart_without_socket(cluster, old_host)?;
+            let mut second_boot = connect_unbooted(cluster, old_host)?;
+            let queue = use_disk(&mut second_boot)?;
+            // NBD makes the two guests' writes, which are easier to send that way.
+            boot(&uri)?.write(0, &OLD)?;
+            // A guest that still ran would bar the other by that alone.
+            leave(cluster, old_host, (queue, second_boot))?;
+            ensure_cannot_write(&Connection::open(&arrived)?)?;
+            ensure_holds(cluster, &OLD)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_vm_after_a_restart_may_begin_to_use_its_disk_while_it_migrates() -> Result<()> {
+    for old_host in ["ash", "cedar"] {
+        with_cluster(|cluster| {
+            let (uri, _) = first_guest(cluster, old_host)?;
+            let arriving = attach(cluster, "--host birch --migrating")?;
+            // On a busy machine birch may answer too late. It is then rightly taken to have a hypervisor.
+            let mut source = wait_for("a start that birch has answered", TIMEOUT, || {
+                restart_without_socket(cluster, old_host)?;
+                let source = connect_unbooted(cluster, old_host)?;
+                wait_for("the agent to look for a migrated VM", TIMEOUT / 4, || {
+                    let log = cluster.node(old_host).log()?;
+                    ensure!(log.contains("no VM has migrated from its socket"));
+                    Ok(())
+                })?;
+                Ok(source)
+            })?;
+            let _destination = connect_stopped(cluster, "birch")?;
+            let queue = use_disk(&mut source)?;
+            boot(&uri)?.write(0, &OLD)?;
+            leave(cluster, old_host, (queue, source))?;
+            Connection::open(&arriving)?.write(0, &NEW)?;
+            ensure_holds(cluster, &NEW)
         })?;
     }
     Ok(())
@@ -113,7 +220,7 @@ fn a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read() -> Re
 /// Connects to the vhost-user socket on `host` as a hypervisor whose guest is stopped, and waits to be served.
 fn connect_stopped(cluster: &Cluster, host: &str) -> Result<UnixStream> {
     const GET_FEATURES: [u32; 3] = [1, 1, 0];
-    let mut socket = UnixStream::connect(cluster.node(host).data_dir().join("vhost/db.sock"))?;
+    let mut socket = UnixStream::connect(socket_on(cluster, host))?;
     socket.write_all(GET_FEATURES.map(u32::to_ne_bytes).as_flattened())?;
     socket.read_exact(&mut [0; 20])?;
     Ok(socket)
