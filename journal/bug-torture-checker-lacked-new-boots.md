@@ -52,3 +52,16 @@ as far as a client can tell. With three they excuse more.** No limit, timing, wo
 - After a vacancy, the newcomer need not have been connected. That follows the leader, which takes any guest on the newcomer's host for it. The document speaks only of a VM that has migrated, so this is slightly wider too.
 
 So the new checker is not yet as strict as the document, and this reading has not changed it. Closing the fourth row before review 600 is fixed would let torture fail at random.
+
+## The checker was then tightened
+
+This was done with the fix of review 600, in session 4. No limit, timing, workload or seed has changed.
+
+- A vacancy excuses a fence only after a write through the attachment that was vacant.
+- A new boot excuses it after a write through that attachment. A write through another counts only if the boot's attachment may have been the writer, and the other is not older.
+- A write excuses nothing if its attachment was known to be fenced, or to be a second boot.
+- A forced start or a waiver excuses nothing if the attachment is printed again afterwards, or if the write session is the same just before and just after it. The attachment that replaces one is checked from when it is first printed with no flag. Before, it was never checked.
+
+Four tests in `check/tests/fences.rs` cover these, and replace the one that expected the fourth row to be excused.
+
+Two excuses stay wider than the documents, because a history does not show more. A waiver counts for every disk. And an overruling counts if no later command prints an export.

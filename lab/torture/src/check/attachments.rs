@@ -81,6 +81,19 @@ impl Attachment<'_> {
         })
     }
 
+    /// The first moment from `read` on at which one of its writes may have outdated another guest's cache. Only
+    /// those count that were `sent_after` a time, and were not sent while it was fenced or known to be a second boot.
+    fn first_outdating_write(&self, read: Time, sent_after: Time) -> Time {
+        let may_land = |write: &&Span| {
+            self.fence.is_none_or(|it| it.since > write.start.max(read))
+                && self.second_boot.is_none_or(|it| !it.contains(**write))
+        };
+        let writes = self.activity.writes.iter().filter(may_land);
+        let later = writes.filter(|write| write.start > sent_after && write.end >= read);
+        let starts = later.map(|write| write.start.max(read));
+        starts.min().unwrap_or(NEVER)
+    }
+
     /// Whether `command` is a `disk attach --force` that did not print this attachment.
     fn may_be_forced_out_by(&self, command: &AttachmentCommand) -> bool {
         command.has_mode(AttachMode::Force) && command.printed() != Some((self.host, self.name))
@@ -235,13 +248,23 @@ impl<'a> Attachments<'a> {
     /// The first moment at which the attachment that `command` printed may have been replaced by a new one
     /// on the same host. Only a forced start or a waiver does that, and only if it ends the write session.
     fn earliest_replacement(&self, command: &AttachmentCommand) -> Time {
-        let may_have_ended_session = |overruling: &&Span| {
-            let later = self.commands.iter();
-            let later = later.filter(|later| later.span.start > overruling.end);
-            let next = later.filter_map(AttachmentCommand::write_session).next();
-            overruling.end >= command.span.start && next != command.write_session()
+        let may_have_replaced = |overruling: &&Span| {
+            let printing = self.commands.iter().filter(|it| it.export.is_some());
+            let mut earlier = printing.clone().filter(|it| it.span.end < overruling.start);
+            let later = printing.filter(|it| it.span.start > overruling.end);
+            // A power cut before the overruling may have ended the session that `command` printed.
+            let sessions = [Some(command), earlier.next_back()];
+            let has_kept_session = later.clone().next().is_some_and(|next| {
+                (sessions.iter().flatten()).any(|it| it.write_session() == next.write_session())
+            });
+            // A restored registry may bring an attachment's name back.
+            let is_printed_again = later.clone().any(|again| {
+                let (start, end) = (overruling.start, again.span.end);
+                again.printed() == command.printed() && !self.restores.overlap(Span { start, end })
+            });
+            overruling.end >= command.span.start && !has_kept_session && !is_printed_again
         };
-        let overrulings = self.overrulings.iter().filter(may_have_ended_session);
+        let overrulings = self.overrulings.iter().filter(may_have_replaced);
         overrulings.map(|span| span.start).min().unwrap_or(NEVER)
     }
 
@@ -342,7 +365,7 @@ impl<'a> Attachments<'a> {
         })
     }
 
-    /// An attachment is known to be live once it has been made or forced, since no attachment from
+    /// An attachment is known to be live once it has been made, forced or first printed with no flag, since no attachment from
     /// before then can fence it. That lasts until a command or a newcomer's write may have
     /// ended it, or until it may have been taken for a second boot.
     fn find_live_times(&mut self) {
@@ -352,7 +375,10 @@ impl<'a> Attachments<'a> {
             let host = attachment.host;
             let is_made = attachment.is_made_by_first_command()
                 && command.span.start == attachment.made_after;
-            if !is_made && command.attach() != Some((host, AttachMode::Force)) {
+            // This one may have replaced another at a forced start. It is the disk's newest all the same.
+            let is_newest = std::ptr::eq(command, attachment.first_command)
+                && command.has_mode(AttachMode::Exclusive);
+            if !is_made && !is_newest && !command.has_mode(AttachMode::Force) {
                 continue;
             }
             let detach = AttachmentOrder::Detach(host.into());
@@ -401,29 +427,29 @@ impl<'a> Attachments<'a> {
                     && other.fence.is_none_or(|fence| fence.since > at)
             })
         };
-        // A guest that has left has no write in flight, but the guest of a third attachment may have.
-        let first_write = |read: Time, departure: Option<(&Attachment, Time)>| {
-            let writes = rivals(read).flat_map(|other| {
-                let own = departure.filter(|(gone, _)| std::ptr::eq(*gone, other));
-                let writes = other.activity.writes.iter();
-                writes.filter(move |write| own.is_none_or(|(_, left)| write.start > left))
-            });
-            let later = writes.filter(|write| write.end >= read);
-            later.map(|write| write.start.max(read)).min()
-        };
         // A VM that has migrated brings a cache along, so it counts as having read once its source has left. For a new
         // boot it must be connected. After a vacancy, any guest of the disk on its host will do.
         let (made, connected) = (newcomer.made_after, newcomer.activity.first_connection);
-        let after_boots = rivals(connected).filter_map(|other| {
-            let left =
-                (other.activity).earliest_goodbye_before_boot(other.made_after, connected)?;
-            first_write(left.max(connected), Some((other, left)))
+        let after_boots = rivals(connected).filter_map(|old| {
+            let left = (old.activity).earliest_goodbye_before_boot(old.made_after, connected)?;
+            let booted = left.max(connected);
+            // A boot on the writer's attachment outdates the newcomer whichever guest then writes. Any other boot
+            // must take the disk first.
+            let is_writer = |it: &Attachment| it.is_older_than(old) && it.is_live(Span::at(booted));
+            let may_be_writer = !self.all.iter().any(is_writer);
+            let between = rivals(booted)
+                .filter(|it| may_be_writer && !std::ptr::eq(*it, old) && !it.is_older_than(old));
+            let writes = between.map(|it| it.first_outdating_write(booted, 0));
+            writes
+                .chain([old.first_outdating_write(booted, left)])
+                .min()
         });
-        let after_vacancies = rivals(made).filter_map(|other| {
-            let left = other.activity.earliest_vacancy(other.made_after, made)?;
-            first_write(left.max(made), Some((other, left)))
+        let after_vacancies = rivals(made).filter_map(|old| {
+            let left = old.activity.earliest_vacancy(old.made_after, made)?;
+            Some(old.first_outdating_write(left.max(made), left))
         });
-        let after_read = first_write(newcomer.activity.first_full_read.start, None);
+        let read = newcomer.activity.first_full_read.start;
+        let after_read = rivals(read).map(|other| other.first_outdating_write(read, 0));
         let all = after_boots.chain(after_vacancies).chain(after_read);
         all.min().unwrap_or(NEVER)
     }

@@ -7,12 +7,13 @@ use crate::{
         AttachmentCommand, AttachmentOrder, LATE_EFFECT,
     },
     check::{
-        Breach::*,
+        Breach::{self, *},
         Counts,
         ledger::{EIO, EPERM},
     },
     history::{
-        Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Order, Outcome, SECOND, Span,
+        Action, Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Order, Outcome,
+        SECOND, Span,
     },
 };
 
@@ -232,31 +233,75 @@ fn a_newcomer_that_has_not_read_may_be_refused_only_after_a_new_boot_on_the_old_
     assert_eq!(refuse_newcomer(goodbye, 16, false, false), [WronglyFenced]);
 }
 
+/// The breaches if the last of three attachments is refused, although it has read only the disk's first 4 KiB.
+/// `then` is given a connection to each of the other two, which are the writer's on ash and a newcomer's on birch.
+fn refuse_third(then: impl FnOnce(&mut Scenario, usize, usize)) -> Vec<Breach> {
+    breaches(|scenario| {
+        let writer = scenario.attach("ash", Exclusive, 1);
+        scenario.write(writer, 100, Stamp(1));
+        let middle = scenario.attach("birch", Migrating, 2);
+        scenario.flush(middle);
+        let newcomer = scenario.attach("cedar", Migrating, 3);
+        scenario.read_zeroes(newcomer, HEADER_SECTORS);
+        then(scenario, writer, middle);
+        scenario.write(newcomer, 101, Stamp(9)).answer = Answer::Error(EPERM);
+    })
+}
+
 #[test]
-fn a_new_boot_on_a_third_attachment_lets_a_write_that_was_in_flight_bar_the_newcomer() {
-    let refuse_newcomer = |has_returned| {
-        breaches(|scenario| {
-            let writer = scenario.attach("ash", Exclusive, 1);
-            scenario.write(writer, 100, Stamp(1));
-            let abandoned = scenario.attach("birch", Migrating, 2);
-            let newcomer = scenario.attach("cedar", Migrating, 3);
-            scenario.read_zeroes(newcomer, HEADER_SECTORS);
-            scenario.write(writer, 100, Stamp(2)).span.end += 100;
-            scenario.disk().connections[writer].span.end += 100;
-            scenario.flush(abandoned);
-            if has_returned {
-                scenario.open("birch", Export::Attached(1));
+fn a_boot_on_a_third_attachment_excuses_a_fence_only_if_it_may_have_written() {
+    let after_boot = |has_source_written, has_boot_written| {
+        refuse_third(|scenario, writer, _| {
+            let boot = scenario.open("birch", Export::Attached(1));
+            scenario.read_zeroes(boot, HEADER_SECTORS + 1);
+            if has_source_written {
+                scenario.write(writer, 100, Stamp(2));
             }
-            scenario.now += 100;
-            // A later write excuses nothing if the guest that said goodbye had no successor.
-            if !has_returned {
-                scenario.write(writer, 100, Stamp(3));
+            if has_boot_written {
+                let write = scenario.write(boot, 100, Stamp(3));
+                if has_source_written {
+                    write.answer = Answer::Error(EPERM);
+                }
             }
-            scenario.write(newcomer, 101, Stamp(4)).answer = Answer::Error(EPERM);
         })
     };
-    let found = [refuse_newcomer(true), refuse_newcomer(false)];
-    assert_eq!(found, [vec![], vec![WronglyFenced]]);
+    assert_eq!(after_boot(false, true), []);
+    assert_eq!(after_boot(false, false), [WronglyFenced]);
+    assert_eq!(after_boot(true, false), [WronglyFenced]);
+    assert_eq!(after_boot(true, true), [WronglyFenced]);
+}
+
+#[test]
+fn a_vacancy_excuses_a_fence_only_after_a_write_through_the_attachment_that_was_vacant() {
+    let after_vacancy = |is_its_own| {
+        refuse_third(|scenario, writer, middle| {
+            scenario.ask(middle, Action::Flush, Answer::Dropped);
+            scenario.now += 16 * SECOND;
+            scenario.flush(writer);
+            let through = match is_its_own {
+                true => scenario.open("birch", Export::Attached(1)),
+                false => writer,
+            };
+            scenario.write(through, 100, Stamp(2));
+        })
+    };
+    assert_eq!(after_vacancy(true), []);
+    assert_eq!(after_vacancy(false), [WronglyFenced]);
+}
+
+#[test]
+fn a_boot_on_the_writers_attachment_excuses_a_fence_after_a_write_through_any_older_one() {
+    let write_between = |has_booted| {
+        refuse_third(|scenario, _, middle| {
+            if has_booted {
+                let boot = scenario.open("ash", Export::Attached(0));
+                scenario.flush(boot);
+            }
+            scenario.write(middle, 100, Stamp(2));
+        })
+    };
+    assert_eq!(write_between(true), []);
+    assert_eq!(write_between(false), [WronglyFenced]);
 }
 
 #[test]
@@ -402,6 +447,32 @@ fn only_a_forced_start_that_ends_the_write_session_may_replace_an_attachment() {
     assert_eq!(replace(Some(Outcome::Done), "0"), [WronglyFenced]);
     assert_eq!(replace(Some(refused()), "7"), [WronglyFenced]);
     assert_eq!(replace(None, "7"), [WronglyFenced]);
+}
+
+#[test]
+fn a_forced_start_excuses_no_fence_of_an_attachment_that_it_has_left_alone_or_made() {
+    // The disk is attached to ash, once more after a power cut, and once more after the forced start.
+    let refuse = |exports: [&str; 3], refused: usize| {
+        breaches(|scenario| {
+            let attach = |scenario: &mut Scenario, (host, mode): (&str, _), export: &str| {
+                let order = AttachmentOrder::Attach(host.into(), mode);
+                scenario.give(order, Outcome::Done, Some(export.into()))
+            };
+            attach(scenario, ("ash", Exclusive), exports[0]);
+            attach(scenario, ("ash", Exclusive), exports[1]);
+            scenario.order(Order::ForceStart, Outcome::Done);
+            let is_elsewhere = exports[2].ends_with("/3");
+            let last = [("ash", Exclusive), ("birch", Migrating)][usize::from(is_elsewhere)];
+            attach(scenario, last, exports[2]);
+            let guest = scenario.open("ash", Export::Attached(refused));
+            scenario.write(guest, 0, Stamp(1)).answer = Answer::Error(EPERM);
+        })
+    };
+    assert_eq!(refuse(["db@0/1", "db@4/1", "db@7/2"], 1), []);
+    assert_eq!(refuse(["db@0/1", "db@4/1", "db@7/3"], 1), []);
+    assert_eq!(refuse(["db@0/1", "db@4/1", "db@4/3"], 1), [WronglyFenced]);
+    assert_eq!(refuse(["db@0/1", "db@4/1", "db@7/1"], 2), [WronglyFenced]);
+    assert_eq!(refuse(["db@0/1", "db@4/1", "db@7/2"], 2), [WronglyFenced]);
 }
 
 #[test]
