@@ -19,7 +19,14 @@ A probe needs a byte that TCP numbers and NBD does not see, and TCP's urgent dat
 everything before them received `ABCD`. One that had not yet read `AB` received `AB!!CD`, because a socket keeps only the latest urgent byte out of the stream. The server cannot know what its client has read, so such a probe
 would corrupt the replies to a live guest that is slow.
 
-## What is left to try
+## A second attempt that failed
 
-The guest is probed for every new route, although its write can do harm only if another connection has begun since. An owner that could vouch that none has would save those probes, and the safe rule would then disconnect only
-guests that share a plain export. That needs a new message, and an owner that has restarted or has just got the disk could not vouch.
+TCP's timestamps could number a probe too. An answer that echoes a timestamp from after the successor's start would prove life, and a socket filter could drop all others. This was tried in session 4, with a capture of a pair of Linux sockets.
+The answer to a keepalive does not echo the keepalive's timestamp. It repeats that of the last segment within its window, as a duplicate would. An empty segment within the window would renew that, but neither `TCP_QUICKACK`,
+nor a change of the window, nor an empty `send` made the kernel send one. The client's own timestamp does advance, but its clock has no agreed rate or origin, and a client need not send timestamps at all.
+
+## Why asking the owner does not fix it
+
+An owner could vouch that no other connection has begun since the guest's last probe, which would save the probes of a guest that is alone. But such a guest's late write does no harm. In this story a successor has begun, so the owner cannot vouch.
+The agent is then left with the same two histories: a dead guest and a duplicate, or a live client that also has a connection through another host. It must drop the first one's write, and is promised to serve the second's.
+So the owner's word would only make the disconnection of live guests rarer, if that rule were chosen. It was not built.

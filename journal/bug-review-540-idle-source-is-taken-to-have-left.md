@@ -29,3 +29,11 @@ Without libvirt the agents cannot tell two histories apart. In both, a guest has
 That client is either the source, or a second boot after a migration that has ended. A source without a connection says no goodbye, and NBD gives a client no name.
 
 Counting an absent guest as present would let the second boot and the migrated VM both write, at any later time, which corrupts the file system. The present rule costs the VM its memory, and keeps its disk sound. So it stays.
+
+This argument was checked again in session 4. It holds for a client on TCP, as in the story. Three ways around it were considered, and none was built.
+
+| idea | why it is no fix |
+| --- | --- |
+| Take a client whose first request is a write for the source, because a boot reads first. | A source may read first too. And a second boot that does write first would then corrupt the file system. |
+| Refuse `disk attach --migrating` while the source is known to be absent. | An idle VM, which migrates safely today, could not be evacuated. The agent may also restart after that command. |
+| Know the hypervisor by its process, which a Unix socket reveals. | TCP reveals none. On a Unix socket it would tell the two histories apart, unless a proxy holds the connection, so there the argument does not show that no fix is possible. The agent would have to store each guest's process across its restarts. |

@@ -15,3 +15,11 @@ The marks also begin at a random place if the registry has forgotten the deleted
 two of them must share one in the end. Refusing further attachments would leave a disk unusable for the sake of saved memory that probably does not exist, and that Tidewater cannot see.
 
 A longer mark has no place. Only the guest's memory travels with a saved VM. The driver reads the used ring's flags and its index, and every entry may hold a completion that it has yet to read.
+
+## The argument was checked again
+
+That was in session 4, by reading. It holds for the defect as a whole: the agent cannot see saved memory, so it can never retire a mark, and any fixed number of marks runs out. A forgotten disk leaves nothing to keep its marks apart from.
+The rest of what a hypervisor carries along offers no room either. The queues' indexes must agree with the guest's memory, the server is never shown the saved configuration, the feature bits change what the driver does, and the inflight region stays behind.
+
+The argument does not show that 90 attachments is the best possible limit. That number comes from adding the session and the attachment with a stride (`device/marks.rs`). A counter in the record that rose with each would last for 8,191 of them together.
+It would only put the defect off, and every server would need the counter's past values to recognise a guest that has migrated, so it was not built.
