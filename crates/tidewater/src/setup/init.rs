@@ -17,8 +17,10 @@ use super::{AUTHORITY_DIRECTORY, AUTHORITY_PORT, HostOptions, credentials_of, et
 use crate::exit::BadUsage;
 use crate::output::Output;
 
-/// The last file that `init` writes. Until it exists, the command may be run again.
+/// The last file that `init` writes. The command may be run again until this exists without [`UNFINISHED`].
 const AUTHORITY_SETTINGS: &str = "/etc/tidewater/authority.conf";
+/// This exists while `init` starts the authority's service, which needs its settings first.
+const UNFINISHED: &str = "/etc/tidewater/init-unfinished";
 
 #[derive(Debug, Args)]
 pub(crate) struct Init {
@@ -65,8 +67,10 @@ impl Init {
         text += "\n\n`tidewater token create HOST` lets a further host join.";
         system::run("systemctl", &["enable", "tidewater-authority"])?;
         let settings = format!("# Read by tidewater-authority.service.\nLISTEN={service}\n");
+        system::write_public(UNFINISHED.as_ref(), "Run `tidewater init` again.\n")?;
         system::write_public(AUTHORITY_SETTINGS.as_ref(), &settings)?;
         system::run("systemctl", &["start", "tidewater-authority"])?;
+        std::fs::remove_file(UNFINISHED).with_context(|| format!("cannot remove {UNFINISHED}"))?;
         output.answer(&json!({ "host": name, "tokens": tokens }), text)
     }
 
@@ -82,8 +86,9 @@ impl Init {
         host::check(name)?;
         let has_joined = credentials_of(Role::Host).join(AUTHORITY_FILE).exists();
         let has_begun = Path::new(AUTHORITY_DIRECTORY).exists();
+        let has_ended = Path::new(AUTHORITY_SETTINGS).exists() && !Path::new(UNFINISHED).exists();
         ensure!(
-            !Path::new(AUTHORITY_SETTINGS).exists() && (has_begun || !has_joined),
+            !has_ended && (has_begun || !has_joined),
             "this machine already belongs to a cluster. `tidewater doctor` checks it"
         );
         TcpListener::bind((*address, 0)).with_context(|| {

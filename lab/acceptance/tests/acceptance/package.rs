@@ -47,6 +47,15 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
             "installing started it"
         );
     }
+    // The first try fails in its very last step. The second must still finish.
+    ash.shell(&format!(
+        r#"mkdir /root/bin
+           printf '#!/bin/sh\n[ $1 != start ] && exec /bin/systemctl "$@"\n' >/root/bin/systemctl
+           chmod +x /root/bin/systemctl
+           PATH=/root/bin:$PATH tidewater init ash={} --rack north && exit 9
+           [ -e /etc/tidewater/authority.conf ]"#,
+        ash.place().address()
+    ))?;
     let token = ash.shell(&format!(
         "tidewater init ash={} --rack north >&2
          cp --recursive /var/lib/tidewater-authority {}/ca
