@@ -35,4 +35,4 @@ A move's destination has no recovery point, and its blocks carry no positions. S
 could undo a flushed write after an ordinary power cut. That is review 123. Keeping the destination whenever the owner had unsynced writes would need an operator after every such power cut.
 
 For the same reason a block stays as the owner has it if the owner has logged a later write to it than the standby has. That loses a write only if the snapshot fell after that later write, and before the end of a flush that had begun before it.
-A checksum of each write in the intent log would settle both cases, at a price on every write.
+A checksum of each write in the intent log would settle both cases, at a price on every write and a new format of that log. So this is no proof that a fix is impossible: that one is left to try.

@@ -31,4 +31,4 @@ After a restore, a single move must be started again. An evacuation does that by
 ## What remains
 
 If the store's files go back, and no host has heard of the ending, every survivor sees what it would after an ordinary restart of the controller. Forgetting all moves at every cold start would close that, but moves are promised
-to carry on through a restart. Showing an ending only once the source has noted it would close it too, but a move whose source is dead or cut off could then never be aborted or fail, and those are the very moves that it concerns.
+to carry on through a restart. Showing an ending only once the source has noted it would close it too, but a move whose source is dead or cut off could then never be aborted or fail, and those are the very moves that it concerns. Waiting for any other host to note the ending would not close it, because there may be none that is up.

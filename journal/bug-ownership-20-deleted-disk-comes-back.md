@@ -28,4 +28,4 @@ Each host has one more file. Orders and reports have a new field, which adds up 
 ## What remains
 
 If no other host had a copy, everything that knew of the deletion has gone back, and the survivors see an ordinary reboot. Telling other hosts of every deletion would only move the limit, since a fleet deletes
-far more disks between two snapshots than a report can list. No write is lost: the disk has the data that it had at the snapshot.
+far more disks between two snapshots than a report can list, and a cluster may have no other host that is up. Making the disk wait after every such reboot would stop every disk without a replica on a machine that also has the registry. No write is lost: the disk has the data that it had at the snapshot.

@@ -18,7 +18,7 @@ A request that is still alone after 0.6 s is answered as unavailable, and counts
 If a promotion ends before any disk has changed hands, the others are aborted.
 
 An owner that is alive still hands its disks over one by one, and the story `alive` shows the split. Those commits cannot be collected in the same way: a source takes its disk back after 2.2 s,
-and a host makes only four handoffs at a time. The owner would have to close all the VM's gates together. No write is lost, and both hosts serve their disks.
+and a host makes only four handoffs at a time. The owner would have to close all the VM's gates together, which changes the handoff and its model. That fix is left to try. No write is lost, and both hosts serve their disks.
 
 ## Test
 

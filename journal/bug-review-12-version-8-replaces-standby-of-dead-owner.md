@@ -21,6 +21,19 @@ The failover is still refused, and the disk has no standby in sync from the owne
 - The exchange cannot be undone, because the retired copy has stored that it is stale.
 - Putting the exchange off until `upgrade finish` would stop the documented upgrade, in which each host is evacuated before it is upgraded.
 
+## A second attempt
+
+In session 4 the leader was made to leave an in-sync standby alone at version 8. The evacuation in the test below then never exchanged the standbys, so its host was never emptied. That was taken out again, for these reasons:
+
+- The runbook promises that evacuations work during an upgrade, and advises one before an agent is restarted. `upgrade finish` in turn waits for that agent.
+- The operator's ways out are no safer. Stopping the standby's agent gives the same moment without a standby in sync, and removing the standby gives a much longer one.
+- Waiting only once every daemon is new would force a step that cannot be undone, and would hold up the return of the last host that was upgraded.
+
+Keeping the old standby promotable would only shorten the window. An owner of version 8 leaves a standby by claiming a new epoch, and confirms writes alone from then until the new standby is marked. A failover must be refused if it dies in between, whatever the controller has kept.
+So while an owner runs version 8, every exchange has such a moment, and no fix is possible.
+
+An owner of version 9 could wait for both copies, but the record would have to say so. A controller of version 8 stops at an unknown field, and its roll calls do not know that a standby can change within an epoch. Going back to it is promised until `upgrade finish`, and after a restore it could then give a disk two writers.
+
 ## Test
 
 `a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes` in `controller/tests/api/upgrades.rs`. It failed without the fix.

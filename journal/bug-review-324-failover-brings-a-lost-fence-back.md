@@ -15,3 +15,4 @@ A copy never gives up a fence. While the owner serves, such a standby is replace
 Refusing the failover would leave the disk down, which is worse than a guest that must boot again.
 
 The standby could instead drop whatever a confirmed record lacks, just before it takes the disk. That was not built. It would be the only way in which a copy gives up a fence, and a registry that has gone back unnoticed looks the same to the standby. The standby may then be the last witness of a fence that was confirmed, and dropping it would let a fenced guest write. It needs the model of roll calls to show that this cannot happen.
+So a fix is not shown to be impossible, and that one is left to try.

@@ -16,7 +16,7 @@ and the controller took it for one.
 The two cannot be told apart, so the controller no longer guesses when a wrong guess would take disks away. The transaction in which a directory first wins an epoch notes that in the host's entry. From then on,
 a former directory gets the name back only in the boot in which the present one was registered, which proves that the machine is the same.
 
-A clone still gets the name from a successor that is down and has never owned a disk. That takes no data, but [its guests lose their disks on other hosts](bug-review-611-clone-takes-the-name-of-a-host-with-guests.md).
+A clone still gets the name from a successor that is down and has never owned a disk. That takes no data. Since [review 611](bug-review-611-clone-takes-the-name-of-a-host-with-guests.md), the successor must have no guests either.
 
 ## Test
 

@@ -14,7 +14,7 @@ A host rebooted and got another IP address. Its agent exited with 2, which syste
 
 Only a directory other than the registered one can be a former one. The registered directory keeps the name at a new address, once the old address is known to be silent.
 
-If the machine id has changed together with the address, the directory may be a copy whose original still runs. That agent is still turned away, and the error now gives the true reason.
+If the machine id has changed together with the address, the directory may be a copy whose original still runs. That agent is still turned away, and the error now gives the true reason. [Review 561](bug-review-561-container-with-a-new-address.md) says why it must be.
 At first a copy that had the machine id too was taken for a reboot, which could lose writes: see [review 560](bug-review-560-clone-takes-the-name-of-a-cut-off-host.md).
 
 ## Test

@@ -15,7 +15,7 @@ The leader deletes a request's result after a day on the wall clock, and nothing
 Before it deletes results, the leader stores the revision up to which they may be missing. A retry whose first try began before that revision, and that finds no result, gets status 503 and changes nothing.
 The revision is kept among the results, under a reserved id, so no format changes.
 
-A client of the HTTP API that does not send the registry's mark with its retries is still protected only for the day.
+A client of the HTTP API that does not send the registry's mark with its retries was still protected only for the day, which was [review 698](bug-review-698-retry-without-a-mark.md).
 
 ## Test
 

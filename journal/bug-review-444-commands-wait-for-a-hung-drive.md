@@ -15,7 +15,7 @@ Each waited for work on a copy, and gave up only if its host was down.
 A wait for work on a copy also ends when its host reports that the copy's drive does not respond. That is no refusal, because the work may still be done: the command retries for up to 12 s, and then exits 3 and names the drive.
 `disk verify`, `backup end` and `vm recover` follow the same rule.
 
-A copy that is not open yet names no drive, so only its host's `--data` is considered. A creation still waits if another drive begins to hang after the copy was placed on it, and before that is open.
+A copy that is not open yet names no drive, so only its host's `--data` is considered. A creation still waited if another drive began to hang after the copy was placed on it, which was [review 699](bug-review-699-creation-waits-for-a-second-drive.md).
 
 `move start --wait` was suspected too. If either host's drive hangs before the move begins, it ends after its `--give-up` time, as `move_never_ends_at_a_hung_drive.py` shows.
 

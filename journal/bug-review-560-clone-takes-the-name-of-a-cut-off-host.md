@@ -14,7 +14,7 @@ A host was cut off from the cluster, and its guest went on writing. A snapshot o
 
 The machine's id now covers the permanent addresses of its network cards, which are not on its drives. A directory changes its address only if that id is the same and covers at least one card. The firmware's UUID would serve too, but only root can read it.
 
-A clone at the original's own address still passes for it, as it always has. So do drives that were moved to a new chassis, and the controller sees no difference between the two.
+A clone at the original's own address still passed for it, until [review 620](bug-review-620-clone-with-a-wildcard-address.md) was fixed.
 
 ## Test
 

@@ -121,7 +121,7 @@ that. This is why a closed connection starts a round at once, and why rounds are
 
 ## What the rules cannot see
 
-These were found by reasoning, and none was reproduced.
+These were found by reasoning. Only the first has been reproduced, as [review 701](bug-review-701-etcd-member-votes-and-vanishes.md).
 
 - **A voter that no round finds.** A member comes back with old data, votes, and is gone again or unreachable when the client polls. To the
   client this is an ordinary election. A commit is lost unnoticed only if the member that still held it had not heard that it was committed,

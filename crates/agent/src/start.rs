@@ -123,7 +123,7 @@ pub async fn run(
         .mode(0o700)
         .create(copies_root(&path))
         .map_err(unusable)?;
-    let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
+    let locked = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
     // The libvirt service knows a socket by its path as written, so a link in `--data` is not resolved here.
     let vhost_dir = config.vhost_dir.unwrap_or_else(|| path.join("vhost"));
@@ -156,8 +156,8 @@ pub async fn run(
         .transpose()?;
 
     let registration = register(&config, peer_address, nbd_address);
-    let agent = identify(&config.data, &reserve);
-    let key = AgentKey::new(agent.directory, &registration);
+    let agent = identify(&config.data, &locked, &reserve);
+    let key = AgentKey::new(agent.directory, agent.machine, &registration);
     let client = client.with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
@@ -325,7 +325,7 @@ fn open_host_file(config: &Config) -> io::Result<HostName> {
 ///
 /// If that cannot be stored, the next start makes up another. The cluster then takes the agent for a new
 /// one, which only delays it by a few seconds.
-fn identify(data: &Path, reserve: &Reserve) -> AgentId {
+fn identify(data: &Path, locked: &fs::File, reserve: &Reserve) -> AgentId {
     let path = data.join(ID_FILE);
     let stored = fs::read_to_string(&path).ok();
     let stored = stored.and_then(|text| text.strip_suffix('\n')?.parse().ok());
@@ -341,7 +341,7 @@ fn identify(data: &Path, reserve: &Reserve) -> AgentId {
         }
         id
     });
-    AgentId::read(Path::new("/"), directory)
+    AgentId::read(Path::new("/"), directory, locked)
 }
 
 /// Describes this host to the controller. A wildcard address is replaced by the machine's name.

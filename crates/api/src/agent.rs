@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -48,7 +49,7 @@ pub struct Registration {
 }
 
 /// What tells an agent from another that has been given the same name, and perhaps the same address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgentId {
     /// A random number that the data directory got when it was first used.
     pub directory: u64,
@@ -58,22 +59,32 @@ pub struct AgentId {
     /// machine's network cards, if it has either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<u64>,
-    /// Whether `machine` covers a network card. Otherwise a clone of the machine's drives has the same value.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_network_card: bool,
+    /// A hash of the address of each of those cards. If there is none, a clone of the machine's drives has
+    /// the same `machine`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cards: BTreeSet<u64>,
+    /// A hash of this boot, and of the device and inode of the data directory. An agent keeps that directory
+    /// locked, so two agents with the same value cannot run at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock: Option<u64>,
 }
 
 impl AgentId {
     /// Describes an agent with this `directory` on the machine whose root file system is at `root`.
-    pub fn read(root: &Path, directory: u64) -> Self {
+    /// The agent has `locked` the directory.
+    pub fn read(root: &Path, directory: u64, locked: &fs::File) -> Self {
         let cards = network_cards(&root.join("sys/class/net"));
         let mut machine = fs::read(root.join("etc/machine-id")).unwrap_or_default();
         machine.extend(cards.iter().flatten());
+        let boot = this_boot();
+        let lock = (locked.metadata().ok().filter(|_| boot != 0))
+            .map(|file| [boot, file.dev(), file.ino()].map(u64::to_le_bytes));
         Self {
             directory,
-            boot: this_boot(),
+            boot,
             machine: hash_of_id(&machine),
-            has_network_card: !cards.is_empty(),
+            cards: cards.iter().filter_map(|card| hash_of_id(card)).collect(),
+            lock: lock.and_then(|lock| hash_of_id(lock.as_flattened())),
         }
     }
 }
@@ -85,12 +96,15 @@ pub fn this_boot() -> u64 {
 }
 
 /// The permanent addresses of the network cards among `interfaces`. Bridges, taps and the virtual functions
-/// of a card are left out, because they come and go.
+/// of a card are left out, because they come and go. So are USB devices, because the one that leads to a
+/// server's management controller may have the same address in every server.
 fn network_cards(interfaces: &Path) -> BTreeSet<Vec<u8>> {
     let address = |interface: PathBuf| {
         let read = |name| fs::read(interface.join(name)).ok();
-        let is_card =
-            interface.join("device").exists() && !interface.join("device/physfn").exists();
+        let bus = fs::read_link(interface.join("device/subsystem"));
+        let is_card = interface.join("device").exists()
+            && !interface.join("device/physfn").exists()
+            && !bus.is_ok_and(|bus| bus.ends_with("usb"));
         let is_permanent = read("addr_assign_type").is_some_and(|kind| kind == b"0\n");
         // A bond gives its members another address.
         (read("bonding_slave/perm_hwaddr"))
@@ -114,15 +128,21 @@ fn hash_of_id(id: &[u8]) -> Option<u64> {
 pub struct AgentKey(pub String);
 
 impl AgentKey {
-    /// The key of the agent with this [`AgentId::directory`] and this registration.
-    pub fn new(directory: u64, registration: &Registration) -> Self {
-        Self(format!("{directory:x}-{}", Self::address(registration)))
+    /// The key of the agent with this [`AgentId::directory`], [`AgentId::machine`] and registration.
+    pub fn new(directory: u64, machine: Option<u64>, registration: &Registration) -> Self {
+        let (machine, address) = (machine.unwrap_or(0), Self::address(registration));
+        Self(format!("{directory:x}-{machine:x}-{address}"))
     }
 
     /// Whether this is the key of the registered agent. Its `directory` is not stored before version 9.
-    pub fn is_of(&self, directory: Option<u64>, registration: &Registration) -> bool {
+    pub fn is_of(
+        &self,
+        directory: Option<u64>,
+        machine: Option<u64>,
+        registration: &Registration,
+    ) -> bool {
         match directory {
-            Some(directory) => *self == Self::new(directory, registration),
+            Some(directory) => *self == Self::new(directory, machine, registration),
             None => self.0.ends_with(&Self::address(registration)),
         }
     }

@@ -1,6 +1,7 @@
 //! Tests of how an agent tells the machine that it runs on from a clone.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 
 use tempfile::TempDir;
 use tidewater_api::agent::AgentId;
@@ -22,10 +23,14 @@ fn machine_with(interfaces: &[Interface]) -> AgentId {
     write("etc/machine-id", "abcd");
     for (interface, files) in interfaces {
         for (name, line) in *files {
-            write(&format!("sys/class/net/{interface}/{name}"), line);
+            let path = format!("sys/class/net/{interface}/{name}");
+            match *name {
+                "device/subsystem" => symlink(line, root.path().join(path)).unwrap(),
+                _ => write(&path, line),
+            }
         }
     }
-    AgentId::read(root.path(), 1)
+    AgentId::read(root.path(), 1, &File::open("/").unwrap())
 }
 
 #[test]
@@ -33,7 +38,8 @@ fn a_clone_with_another_network_card_is_another_machine() {
     let original = machine_with(&[CARD]);
     let clone = machine_with(&[("eth0", &[DEVICE, PERMANENT, ("address", "02")])]);
 
-    assert!(original.has_network_card);
+    assert_eq!(original.cards.len(), 1);
+    assert!(original.cards.is_disjoint(&clone.cards));
     assert_ne!(original.machine, clone.machine);
 }
 
@@ -49,13 +55,24 @@ fn a_machine_stays_the_same_when_its_card_joins_a_bond() {
 #[test]
 fn an_interface_that_may_change_by_itself_is_no_network_card() {
     let (address, random) = (("address", "01"), ("addr_assign_type", "1"));
+    let usb = ("device/subsystem", "../../bus/usb");
     let function = ("device/physfn/vendor", "0x8086");
     let machine = machine_with(&[
         ("lo", &[PERMANENT, address]),
         ("usb0", &[DEVICE, random, address]),
+        ("usb1", &[DEVICE, usb, PERMANENT, address]),
         ("eth0v1", &[function, PERMANENT, address]),
     ]);
 
-    assert!(!machine.has_network_card);
+    assert!(machine.cards.is_empty());
     assert_eq!(machine, machine_with(&[]));
+}
+
+#[test]
+fn a_copy_of_the_data_directory_has_another_lock() {
+    let (original, copy) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let lock = |data: &TempDir| AgentId::read(data.path(), 1, &File::open(data).unwrap()).lock;
+
+    assert_eq!(lock(&original), lock(&original));
+    assert_ne!(lock(&original), lock(&copy));
 }

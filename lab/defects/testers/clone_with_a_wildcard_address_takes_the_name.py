@@ -1,7 +1,8 @@
 """A clone of a host takes its name while the host is only cut off, if the agents listen on 0.0.0.0. The writes that one of them confirms are lost (P1).
 
 This is the story of review 560, but ash has `--listen 0.0.0.0:7500`, so it registers as `ash:7500`. Its clone has another IP address and another
-network card, but the same host name, and so passes for ash at its own address. With `control`, each listens on its own IP address."""
+network card, but the same host name, and so passes for ash at its own address. With `identical`, the clone has the address of ash's card too.
+With `control`, each listens on its own IP address."""
 import os, sys, uuid
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../promises'))
 from hosts import *
@@ -20,7 +21,7 @@ start_all(); create(ash); guest = ash.connect(); time.sleep(3)
 ash.drop(ctl, birch); assert until(lambda: not next(host for host in tw('host list') if host['name'] == 'ash')['up'])
 ash.save_device()
 clone = Host('clone', size='128M'); sh(f'umount {clone.dir}; cp --sparse=always {ash.dir}.old {clone.dir}.dev'); clone.mount(clone.dir)
-equip(clone, machine_id, '52:54:00:00:00:02')
+equip(clone, machine_id, '52:54:00:00:00:01' if 'identical' in sys.argv else '52:54:00:00:00:02')
 clone.start(); assert until(lambda: clone.running['agent'].poll() == 2 or clone.read() == OLD, 60)
 assert finish(guest, send(guest, NEW, 0), 30)
 is_stale, has_written = clone.read() == OLD, clone.write(OTHER, 1)

@@ -263,7 +263,7 @@ impl Reporter {
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
-            agent: self.agent,
+            agent: self.agent.clone(),
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),

@@ -36,6 +36,18 @@ pub(crate) fn hung_drive(cluster: &Cluster, location: &CopyLocation) -> Option<S
     let host = &location.host;
     let id = cluster.copy_report(location).and_then(|copy| copy.drive);
     let drive = (reported_drives(cluster, host).iter()).find(|it| id.is_none() || it.id == id)?;
+    describe_if_hung(cluster, host, drive)
+}
+
+/// Says so if the copy at `location` names no drive, and any drive of its host hangs.
+pub(crate) fn hung_drive_of_unmade(cluster: &Cluster, location: &CopyLocation) -> Option<String> {
+    let host = &location.host;
+    let is_unmade = (cluster.copy_report(location)).is_none_or(|copy| copy.drive.is_none());
+    let mut drives = reported_drives(cluster, host).iter().filter(|_| is_unmade);
+    drives.find_map(|drive| describe_if_hung(cluster, host, drive))
+}
+
+fn describe_if_hung(cluster: &Cluster, host: &HostName, drive: &DriveReport) -> Option<String> {
     let is_hung = cluster.is_up(host) && drive.problem.as_deref() == Some(HUNG);
     is_hung.then(|| {
         format!(

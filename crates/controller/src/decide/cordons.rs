@@ -1,5 +1,5 @@
-//! Cordons a host, and keeps note of whether a cordoned host has guests. That note tells a host which has
-//! died from one that was powered off on purpose.
+//! Cordons a host, and keeps note of whether a host has guests. That note tells a cordoned host which has
+//! died from one that was powered off on purpose. It also keeps a former data directory from taking the name back.
 
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
@@ -18,7 +18,7 @@ pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) ->
     }
 }
 
-/// The updates that store which cordoned hosts have guests. A host that is down keeps those that it had,
+/// The updates that store which hosts have guests. A host that is down keeps those that it had,
 /// until a failover has fenced them.
 pub(crate) fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let catalog = cluster.catalog;
@@ -30,8 +30,8 @@ pub(crate) fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
             (catalog.failovers.get(host)).is_some_and(|it| !it.groups.is_empty())
                 && (catalog.on_host(host)).all(|record| record.attachments.on(host).is_none())
         };
-        let has_guests =
-            entry.cordoned && reported.unwrap_or_else(|| entry.has_guests && !is_failed_over());
+        let has_guests = entry.notes_guests()
+            && reported.unwrap_or_else(|| entry.has_guests && !is_failed_over());
         (has_guests != entry.has_guests).then(|| {
             let noted = HostEntry {
                 has_guests,

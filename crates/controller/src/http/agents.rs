@@ -30,6 +30,8 @@ pub(super) const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 const REGISTRATION_BYTES_MAX: usize = 4096;
 /// Bounds its list of drives likewise. A longer list would not fit in a drive's label either.
 const DRIVE_LIST_BYTES_MAX: usize = 8192;
+/// Bounds the network cards that are stored for it. A server has a handful.
+const CARDS_MAX: usize = 64;
 /// Bounds each path and each error in a report. Linux opens no longer path.
 const TEXT_BYTES_MAX: usize = 4096;
 
@@ -73,7 +75,7 @@ async fn report(
         // The report came back, so the host must be registered first, or its waiver must end.
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         let registered = controller.decide(&caller.without_request(), register).await;
-        if let (Err(_), Some(agent)) = (&registered, report.agent) {
+        if let (Err(_), Some(agent)) = (&registered, &report.agent) {
             let fleet = &mut controller.state.write().fleet;
             fleet.note_refusal(&host, agent.boot, report.incarnation);
         }
@@ -193,6 +195,9 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         registration: new.clone(),
         directory,
         machine: cluster.catalog.machine_to_store(report),
+        cards: (directory.and(report.agent.as_ref()).into_iter())
+            .flat_map(|agent| agent.cards.iter().copied().take(CARDS_MAX))
+            .collect(),
         boot: directory.and(known_boot(report)),
         has_owned: known.is_some_and(|it| it.has_owned && it.directory == directory),
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
@@ -220,7 +225,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
 }
 
 fn known_boot(report: &Report) -> Option<u64> {
-    report.agent.map(|it| it.boot).filter(|boot| *boot != 0)
+    Some(report.agent.as_ref()?.boot).filter(|boot| *boot != 0)
 }
 
 /// Whether `host` was removed in this generation. Nobody can then have had its name since.
@@ -239,7 +244,7 @@ fn next_tenure(cluster: &Cluster, host: &HostName, last: Option<u64>) -> u64 {
 }
 
 /// Refuses `report`, unless its agent may take the name of `host` from the agent that `entry` has, which has
-/// another data directory or another address. `has_had_name` says whether it has proved a tenure.
+/// another data directory, address or machine. `has_had_name` says whether it has proved a tenure.
 fn expect_succession(
     cluster: &Cluster,
     host: &HostName,
@@ -256,27 +261,29 @@ fn expect_succession(
     });
     let is_rival =
         cluster.is_up(host) && (*at != new.peer_address || report.echo.is_some() || is_outlived);
-    let directory = report.agent.map(|agent| agent.directory);
+    let agent = report.agent.as_ref();
+    let directory = agent.map(|agent| agent.directory);
     let is_same_directory = (entry.directory.zip(directory)).map(|(one, other)| one == other);
     // A machine that has been replaced must not get the name back whenever its successor is silent. But a
     // directory may return to the registered machine, as it does when its drive is mounted again.
     let is_former = is_same_directory == Some(false)
         && (has_had_name || directory.is_some_and(|it| entry.former_directories.contains(&it)));
     // A machine that replaces another often gets its address too, so only its id tells the two apart.
-    let machine = report.agent.and_then(|agent| agent.machine);
+    let machine = agent.and_then(|agent| agent.machine);
     let is_other_machine = (entry.machine.zip(machine)).is_some_and(|(one, other)| one != other);
-    // Clones share that id too. So once the successor has data to lose, only the id of a boot is proof enough.
+    // Clones share that id too. So once the successor has data or guests to lose, only a boot's id is proof enough.
+    let is_in_use = entry.has_owned || entry.has_guests;
     let is_same_boot = entry.boot.is_some() && entry.boot == known_boot(report);
     let is_registered_machine =
-        is_same_place(old, new) && !is_other_machine && (is_same_boot || !entry.has_owned);
+        is_same_place(old, new) && !is_other_machine && (is_same_boot || !is_in_use);
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
     // The original of a clone may be cut off and still serve. Only the hardware tells a clone from a reboot.
-    let is_same_hardware = (report.agent)
-        .is_some_and(|agent| agent.has_network_card && agent.machine == entry.machine);
+    let is_same_hardware =
+        agent.is_some_and(|agent| !agent.cards.is_empty() && agent.machine == entry.machine);
     if is_same_directory == Some(true) && !is_same_hardware {
         Err(ApiError::superseded(format!(
             "{host} is registered with this data directory at {at}, and this may be a copy of it on \
-             another machine. If no agent runs there or ever will, delete the file `id` in this one's --data"
+             another machine. If the original is off for good, delete the file `id` in this one's --data"
         )))
     } else if (is_former && !is_registered_machine) || (is_rival && was_accepted) {
         Err(ApiError::superseded(format!(
@@ -308,9 +315,11 @@ fn drive_list_bytes(list: &DriveList) -> usize {
 fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: &Report) -> bool {
     let (old, new) = (&entry.registration, &report.registration);
     // A successor is registered before its first report is taken, so the last to be heard may have been replaced.
-    let last_heard = (cluster.host_status(host).and_then(|status| status.agent))
-        .filter(|last| !entry.former_directories.contains(&last.directory));
-    match entry.directory.zip(report.agent) {
+    let last_heard = (cluster
+        .host_status(host)
+        .and_then(|status| status.agent.as_ref()))
+    .filter(|last| !entry.former_directories.contains(&last.directory));
+    match entry.directory.zip(report.agent.as_ref()) {
         // In one boot of a machine, no two agents listen at one address. So the data directory has been
         // emptied, or the entry has been rolled back.
         Some((registered, agent)) if registered != agent.directory => {
@@ -321,7 +330,17 @@ fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: 
                         && old.peer_address == new.peer_address)
             })
         }
-        _ => is_same_place(old, new),
+        Some((_, agent)) => {
+            // Whoever holds the lock that the last agent held has outlived that agent, at whatever address.
+            let has_its_lock = last_heard.is_some_and(|last| {
+                last.directory == agent.directory && last.lock.is_some() && last.lock == agent.lock
+            });
+            // A clone has all of a host's files and may have its address, but it lacks its network cards.
+            // One card is enough, because others may be added, fail or be replaced.
+            let has_its_card = entry.cards.is_empty() || !entry.cards.is_disjoint(&agent.cards);
+            has_its_lock || (has_its_card && is_same_place(old, new))
+        }
+        None => is_same_place(old, new),
     }
 }
 

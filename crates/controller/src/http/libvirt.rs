@@ -53,7 +53,9 @@ struct MachineQuery {
 impl MachineQuery {
     /// Fails if the machine's own agent has been refused the name `host`, because another machine has it.
     fn check(&self, cluster: &Cluster, host: &HostName) -> ApiResult<()> {
-        let registered = cluster.host_status(host).and_then(|status| status.agent);
+        let registered = cluster
+            .host_status(host)
+            .and_then(|status| status.agent.as_ref());
         let is_replaced = self.boot.is_some_and(|boot| {
             boot != 0
                 && (cluster.fleet.refused.get(host)).is_some_and(|agent| agent.boot == boot)

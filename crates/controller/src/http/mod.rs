@@ -72,7 +72,8 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         "Any controller may be asked. A change with an `Idempotency-Key` header (a UUID) is made \
          at most once. Status 503 means that the outcome is unknown: retry with the same key \
          and the header `Tidewater-Retry: 1`. If the response has the header `Tidewater-No-Retry`, \
-         no retry can tell the outcome either.",
+         no retry can tell the outcome either. To make that rare, read `/v1/registry/mark` \
+         before the first try, and send it with every try in the header `Tidewater-First-Mark`.",
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())

@@ -21,7 +21,7 @@ pub(crate) fn proven_standing(
     host: &HostName,
     report: &Report,
 ) -> Option<Standing> {
-    let (standing, agent) = report.standing.zip(report.agent)?;
+    let (standing, agent) = report.standing.zip(report.agent.as_ref())?;
     let (tenure, version) = (standing.tenure, standing.cluster_version);
     let issued = (catalog.generation.as_ref()?).standing(host, agent.directory, tenure, version);
     (issued == standing).then_some(standing)

@@ -328,13 +328,15 @@ impl Catalog {
 
     /// The id of the reporting agent's data directory, if the cluster's version lets it be stored.
     pub(crate) fn directory_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
-        let agent = (report.agent).filter(|_| self.cluster_version() >= Version::AGENT_IDS);
+        let agent =
+            (report.agent.as_ref()).filter(|_| self.cluster_version() >= Version::AGENT_IDS);
         agent.map(|agent| agent.directory)
     }
 
     /// Likewise the id of its machine.
     pub(crate) fn machine_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
-        self.directory_to_store(report).and(report.agent?.machine)
+        self.directory_to_store(report)
+            .and(report.agent.as_ref()?.machine)
     }
 
     /// Whether the stored result of a request may have been lost since its first try, which was
@@ -351,9 +353,10 @@ impl Catalog {
     }
 
     /// Like [`Self::may_have_lost_results`], but also if the result may have been deleted as too old.
+    /// Without a mark, the first try may be as old as the registry.
     pub(crate) fn may_lack_result(&self, first_mark: Option<RegistryMark>) -> bool {
         self.may_have_lost_results(first_mark)
-            || first_mark.is_some_and(|first| first.revision < self.results_expired_through())
+            || first_mark.map_or(0, |first| first.revision) < self.results_expired_through()
     }
 
     /// The last revision of this generation whose request's result may have been deleted.

@@ -4,7 +4,7 @@
 //! Registries outlive versions of the controller, so prefixes and field names must keep their
 //! spelling, and a new field needs a default. CONTRIBUTING.md has the rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Deref;
 
@@ -277,7 +277,7 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
-    /// Whether the host is cordoned, and had a guest when it was last heard.
+    /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub has_guests: bool,
@@ -304,6 +304,10 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub machine: Option<u64>,
+    /// Its [`tidewater_api::agent::AgentId::cards`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub cards: BTreeSet<u64>,
     /// The [`tidewater_api::agent::AgentId::boot`] in which this entry was last registered, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
@@ -333,9 +337,15 @@ impl HostEntry {
         others.take(KEPT_MAX).collect()
     }
 
+    /// Whether anything depends on the host's guests once it is down. They show that a cordoned host was not
+    /// powered off on purpose, and that a directory which has owned no disk still needs its name.
+    pub(crate) fn notes_guests(&self) -> bool {
+        self.cordoned || (self.directory.is_some() && !self.has_owned)
+    }
+
     /// Whether a call with this `key` is from the registered agent. An agent of version 8 sends none.
     pub(crate) fn admits(&self, key: Option<&AgentKey>) -> bool {
-        key.is_none_or(|key| key.is_of(self.directory, &self.registration))
+        key.is_none_or(|key| key.is_of(self.directory, self.machine, &self.registration))
     }
 }
 

@@ -11,6 +11,7 @@ on_both_registries! {
     a_disk_is_made_grown_and_deleted_and_its_name_is_free_again,
     a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown,
     no_request_waits_for_a_drive_that_hangs,
+    a_creation_does_not_wait_for_a_second_drive_that_hangs,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
     a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch,
@@ -93,6 +94,28 @@ async fn no_request_waits_for_a_drive_that_hangs(mut cluster: Cluster) {
         assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
         assert!(answer.text().await.unwrap().contains("does not respond"));
     }
+}
+
+async fn a_creation_does_not_wait_for_a_second_drive_that_hangs(mut cluster: Cluster) {
+    cluster.agents["ash"].state.lock().declines = true;
+    cluster.agent("ash").script(|report| {
+        let drive = |(path, problem): (&str, Option<&str>)| drives::DriveReport {
+            path: path.into(),
+            id: None,
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            problem: problem.map(str::to_owned),
+        };
+        let drives = [("/data", None), ("/second", Some(drives::HUNG))];
+        report.drives = drives.map(drive).into();
+    });
+
+    let request = cluster.request(reqwest::Method::POST, "/v1/disks");
+    let disk = serde_json::json!({ "name": "db", "size_bytes": 1 << 20, "host": "ash" });
+    let answer = request.json(&disk).send();
+
+    let text = answer.await.unwrap().text().await.unwrap();
+    assert!(text.contains("/second on ash does not respond"), "{text}");
 }
 
 async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cluster) {

@@ -101,6 +101,11 @@ async fn a_retry_whose_result_has_expired_is_not_carried_out_again(cluster: Clus
     until(async || (cluster.registry.get(&key).await.unwrap().is_none()).then_some(())).await;
 
     assert_eq!(delete(&old).await, StatusCode::SERVICE_UNAVAILABLE);
+    let without_mark = (cluster.request(Method::DELETE, "/v1/disks/db"))
+        .header(REQUEST_ID_HEADER, &old.0)
+        .header(RETRY_HEADER, "1");
+    let status = without_mark.send().await.unwrap().status();
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(cluster.record("db").await.id, namesake.id);
     assert_eq!(delete(&new_request().await).await, StatusCode::OK);
 }

@@ -22,6 +22,7 @@ on_both_registries! {
     a_move_without_its_peer_fails_after_its_time,
     a_move_whose_hosts_hear_each_other_outlasts_its_give_up_time,
     a_move_that_gives_up_at_a_bad_sector_blames_the_drive,
+    a_drive_with_a_stale_copy_is_retired_only_while_the_owner_serves,
     a_former_owner_is_needed_while_a_guest_is_forwarded_to_it,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
     a_capped_rack_grants_its_uplink_to_those_who_send,
@@ -489,6 +490,33 @@ async fn a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an
             .keep_reason(destination)
             .is_some()
     );
+}
+
+async fn a_drive_with_a_stale_copy_is_retired_only_while_the_owner_serves(mut cluster: Cluster) {
+    let drive = tidewater_ownership::DriveId(1);
+    cluster.create("db", "ash").await;
+    cluster.relocate("db", "birch").await;
+    cluster.agent("ash").script(move |report| {
+        (report.registration.drives.in_use).insert(drive, "/data".into());
+        (report.copies.iter_mut()).for_each(|copy| copy.drive = Some(drive));
+        report.drives = vec![drives::DriveReport {
+            path: "/data".into(),
+            id: Some(drive),
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            problem: None,
+        }];
+    });
+    until(async || cluster.host("ash").await.drives.pop()).await;
+    let (ash, force) = (name("ash"), false);
+    let request = RetireDrive { drive, force };
+
+    cluster.stop_until_down("birch").await;
+    let answer = cluster.client.retire_drive(&ash, &request).await;
+    assert_refused(answer, "all that is left of db");
+
+    cluster.agent("birch").start();
+    until(async || cluster.client.retire_drive(&ash, &request).await.ok()).await;
 }
 
 async fn a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable(cluster: Cluster) {

@@ -19,6 +19,10 @@ on_both_registries!(
     a_copy_of_the_registered_directory_on_another_machine_is_turned_away,
     a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_be_heard,
     a_machine_that_cannot_be_told_from_its_clone_is_turned_away_at_a_new_address,
+    a_clone_with_other_network_cards_is_turned_away_at_the_registered_address,
+    a_host_keeps_its_name_while_it_has_one_of_its_network_cards,
+    an_agent_that_holds_the_lock_of_the_last_one_keeps_the_name_at_a_new_address,
+    a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
@@ -42,18 +46,23 @@ fn start_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str)
 
 /// Like [`start_on`], but leaves the agent stopped.
 fn prepare_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str) -> Agent {
+    let id = AgentId {
+        directory: number,
+        boot: number,
+        machine,
+        cards: machine.into_iter().filter(|it| *it != CARDLESS).collect(),
+        lock: None,
+    };
+    prepare_as(cluster, id, address)
+}
+
+/// Prepares an agent `elm` at `address` that reports this `id`.
+fn prepare_as(cluster: &Cluster, id: AgentId, address: &str) -> Agent {
     let mut agent = Agent::new("elm", "e", cluster.new_client(&cluster.security));
     agent.registration.peer_address = address.to_owned();
-    let key = AgentKey::new(number, &agent.registration);
+    let key = AgentKey::new(id.directory, id.machine, &agent.registration);
     agent.client = agent.client.clone().with_key(key);
-    agent.script(move |report| {
-        report.agent = Some(AgentId {
-            directory: number,
-            boot: number,
-            machine,
-            has_network_card: machine.is_some_and(|it| it != CARDLESS),
-        });
-    });
+    agent.script(move |report| report.agent = Some(id.clone()));
     agent
 }
 
@@ -68,6 +77,8 @@ async fn install_on(cluster: &mut Cluster, machine: Option<u64>, number: u64) ->
     let client = agent.client.clone();
     cluster.agents.insert("elm", agent);
     until(async || client.orders(&name("elm"), None).await.ok()).await;
+    // A successor gets orders before its first report has been taken, and until then the host is down.
+    until(async || cluster.host("elm").await.up.then_some(())).await;
     client
 }
 
@@ -77,6 +88,11 @@ async fn a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk(mut 
     install(&mut cluster, 2).await;
     cluster.create("db", "elm").await;
 
+    expect_no_claim(&cluster, &old).await;
+}
+
+/// Checks that the agent with the client `old` cannot claim the next epoch of `db`.
+async fn expect_no_claim(cluster: &Cluster, old: &Client) {
     let record = cluster.record("db").await;
     let claim = CasRequest {
         disk: record.id,
@@ -183,7 +199,7 @@ async fn a_machine_that_was_replaced_is_turned_away_although_it_was_the_last_to_
     let edit = tidewater_registry::Transaction::new().put("head", "");
     let edit = edit.put("host/elm", entry.to_string());
     let _unconditional = cluster.registry.commit(edit).await.unwrap();
-    let key = AgentKey::new(2, &cluster.agents["elm"].registration);
+    let key = AgentKey::new(2, Some(2), &cluster.agents["elm"].registration);
     let successor = cluster.client.clone().with_key(key);
     until(async || successor.orders(&name("elm"), None).await.ok()).await;
 
@@ -216,7 +232,8 @@ async fn a_directory_gets_the_name_back_in_the_boot_in_which_it_lost_it(mut clus
             directory: 1,
             boot: 2,
             machine: Some(1),
-            has_network_card: true,
+            cards: [1].into(),
+            lock: None,
         });
     });
     agent.start();
@@ -232,8 +249,7 @@ async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut clu
         report.agent = Some(AgentId {
             directory: 1,
             boot: this_boot(),
-            machine: None,
-            has_network_card: false,
+            ..Default::default()
         });
     });
     old.start();
@@ -290,6 +306,96 @@ async fn a_machine_that_cannot_be_told_from_its_clone_is_turned_away_at_a_new_ad
     cluster: Cluster,
 ) {
     expect_superseded(&restart_elsewhere(&cluster, CARDLESS, CARDLESS).await).await;
+}
+
+/// Registers an agent with the id `before`, stops it, and starts one with the id `after` at `address`.
+async fn restart_as(cluster: &Cluster, before: AgentId, after: AgentId, address: &str) -> Agent {
+    let mut first = prepare_as(cluster, before, "elm:7001");
+    first.start();
+    let standing = until(async || first.state.lock().standing).await;
+    first.stop().await;
+    let mut second = prepare_as(cluster, after, address);
+    second.state.lock().standing = Some(standing);
+    second.start();
+    second
+}
+
+/// The id of the directory 1 on a machine with these network `cards`, where it has this `lock`.
+fn with_cards(cards: &[u64], lock: u64) -> AgentId {
+    AgentId {
+        directory: 1,
+        boot: 1,
+        machine: Some(cards.iter().sum()),
+        cards: cards.iter().copied().collect(),
+        lock: Some(lock),
+    }
+}
+
+/// Waits until `agent` has orders, and fails if it is refused instead.
+async fn expect_orders(agent: &Agent) {
+    until(async || {
+        let state = agent.state.lock();
+        assert_eq!(state.refusal, None);
+        (state.orders.token != 0).then_some(())
+    })
+    .await;
+}
+
+async fn a_clone_with_other_network_cards_is_turned_away_at_the_registered_address(
+    mut cluster: Cluster,
+) {
+    let original = install_on(&mut cluster, Some(1), 1).await;
+    cluster.create("db", "elm").await;
+    cluster.agent("elm").stop().await;
+
+    let clone = start_on(&cluster, Some(2), 1, "elm:7001");
+    expect_superseded(&clone).await;
+    expect_no_claim(&cluster, &clone.client).await;
+    until(async || original.orders(&name("elm"), None).await.ok()).await;
+}
+
+async fn a_host_keeps_its_name_while_it_has_one_of_its_network_cards(cluster: Cluster) {
+    let (before, after) = (with_cards(&[1, 2], 1), with_cards(&[2, 3], 2));
+    expect_orders(&restart_as(&cluster, before, after, "elm:7001").await).await;
+}
+
+async fn an_agent_that_holds_the_lock_of_the_last_one_keeps_the_name_at_a_new_address(
+    cluster: Cluster,
+) {
+    let container = with_cards(&[], 1);
+    let mut agent = restart_as(&cluster, container.clone(), container, "elsewhere:7001").await;
+    expect_orders(&agent).await;
+    agent.stop().await;
+
+    let mut clone = prepare_as(&cluster, with_cards(&[], 2), "third:7001");
+    clone.start();
+    expect_superseded(&clone).await;
+}
+
+async fn a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests(
+    mut cluster: Cluster,
+) {
+    install_on(&mut cluster, Some(1), 1).await;
+    cluster.agent("elm").stop().await;
+    install_on(&mut cluster, Some(1), 2).await;
+    cluster.create("db", "ash").await;
+    cluster.agents["elm"].script(|report| {
+        report.guests.insert(name("db"), 1);
+        report.agent = Some(AgentId {
+            directory: 2,
+            boot: 2,
+            ..with_cards(&[1], 1)
+        });
+    });
+    until(async || {
+        let stored = cluster.registry.get("host/elm").await.ok()??;
+        let entry: serde_json::Value = serde_json::from_slice(&stored.value).unwrap();
+        (entry["has_guests"] == true).then_some(())
+    })
+    .await;
+    cluster.stop_until_down("elm").await;
+
+    expect_superseded(&start_on(&cluster, Some(1), 1, "elm:7001")).await;
 }
 
 async fn a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced(

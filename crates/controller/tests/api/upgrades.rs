@@ -211,8 +211,7 @@ async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_a
         Some(AgentId {
             directory,
             boot: 1,
-            machine: None,
-            has_network_card: false,
+            ..Default::default()
         })
     };
     cluster.agents["ash"].script(move |report| report.agent = agent(1));
@@ -243,11 +242,10 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
     let agent = AgentId {
         directory: 1,
         boot: 1,
-        machine: None,
-        has_network_card: false,
+        ..Default::default()
     };
     cluster.agents["ash"].script(move |report| {
-        (report.agent, report.free_bytes) = (Some(agent), 1);
+        (report.agent, report.free_bytes) = (Some(agent.clone()), 1);
     });
     until(async || (cluster.host("ash").await.free_bytes == 1).then_some(())).await;
 

@@ -13,8 +13,10 @@ use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
 use tidewater_version::Version;
+use tokio::time::Instant;
 use utoipa_axum::routes;
 
+use crate::assess;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
@@ -173,10 +175,19 @@ pub(in crate::http) async fn await_created(
     id: DiskId,
     name: &DiskName,
 ) -> ApiResult<Disk> {
+    /// A copy that needs no data, and is not open after this long, may be on any drive that hangs. On a
+    /// sound drive it opens well within a second. The value is a judgement.
+    const OPENING_TIME: Duration = Duration::from_secs(3);
+    let began = Instant::now();
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => decide::expect_responsive(cluster, &record.owner)
             .err()
+            .or_else(|| {
+                let is_quick = matches!(record.origin, Origin::Zeroes | Origin::Import { .. });
+                (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;
+                assess::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
+            })
             .map(Err),
         _ => {
             let why = cluster

@@ -77,6 +77,19 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
             is_needed && may_be_there(location)
         })
     };
+    // As for `disk discard-copy`, a stale copy is expendable only while its disk is served.
+    let may_be_last = |record: &DiskRecord| {
+        let mut stale = record.retired.iter().filter(|it| it.is_expendable());
+        !record.deleted
+            && !cluster.is_serving(record)
+            && stale.any(|it| may_be_there(&it.location) && !cluster.is_missing(&it.location))
+    };
+    if let Some(record) = cluster.catalog.on_host(host).find(|it| may_be_last(it)) {
+        return Err(refuse(format!(
+            "it works, and may hold all that is left of {}. Try again when {} serves that disk",
+            record.name, record.owner.host
+        )));
+    }
     match cluster.catalog.on_host(host).find(|it| needs_it(it)) {
         Some(record) => Err(refuse(format!(
             "it works, and may hold a copy of {}. Move that away first",
