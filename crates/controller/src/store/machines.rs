@@ -72,6 +72,10 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_unwatched: bool,
+    /// Whether the guest was paused when its host last reported, or has been restored from saved memory since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub may_be_paused: bool,
 }
 
 /// The task that resumes a guest which a migration has left paused, and carries over its mark for autostart.
@@ -193,6 +197,7 @@ impl VmEntry {
             disks: BTreeSet::new(),
             bypassed: None,
             is_unwatched: false,
+            may_be_paused: false,
         }
     }
 

@@ -97,7 +97,7 @@ pub(crate) fn admit(
     }
     next.disks.extend(records.iter().map(|record| record.id));
     let mode = if is_arriving(entry, request) && next.host != *host {
-        let state = cluster.domain_state(&next.host, vm);
+        let state = last_state(cluster, vm, &next);
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
             ..announced(next.migration.take(), host, &records, state)
@@ -106,6 +106,8 @@ pub(crate) fn admit(
     } else {
         boot(cluster, &mut next, vm, host);
         next.found.clear();
+        // libvirt does not tell the hook whether the memory is that of a paused guest.
+        next.may_be_paused |= request.is_restore;
         saved_memory::note_disks(cluster, &mut next, records.iter().copied());
         match (request.is_migration, others.is_empty()) {
             (true, _) => AttachMode::Migrating,
@@ -297,7 +299,8 @@ fn check_entry(
 fn last_state(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<DomainState> {
     match cluster.libvirt(&entry.host) {
         Some(_) => cluster.domain_state(&entry.host, vm),
-        None => (!entry.is_running).then_some(DomainState::ShutOff),
+        None if !entry.is_running => Some(DomainState::ShutOff),
+        None => entry.may_be_paused.then_some(DomainState::Paused),
     }
 }
 

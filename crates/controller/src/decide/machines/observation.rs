@@ -1,7 +1,7 @@
 //! Keeps the machines' entries in step with what one host's libvirt service reports.
 
 use tidewater_api::agent::RegistryMark;
-use tidewater_api::libvirt::{Definition, Domain};
+use tidewater_api::libvirt::{Definition, Domain, DomainState};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 
 use super::{detach, has_usable_definition, saved_memory, store};
@@ -108,6 +108,7 @@ fn described(cluster: &Cluster, entry: &VmEntry, domain: &Domain) -> VmEntry {
         uuid: domain.uuid.clone(),
         disks: disks.map(|record| record.id).collect(),
         is_running: domain.state.is_active(),
+        may_be_paused: domain.state == DomainState::Paused,
         memory_bytes: domain.memory_bytes,
         autostart: domain.autostart,
         ..entry.clone()

@@ -416,6 +416,42 @@ fn a_restored_guest_that_is_paused_stays_so_after_a_failed_migration() -> Result
 }
 
 #[test]
+fn a_restored_guest_stays_paused_after_a_failed_migration_that_nobody_watched() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        // One guest is seen to be paused, and the other is restored while the service is down.
+        for vm in ["seen", "unseen"] {
+            libvirt.boot(vm, "ash", &[vm], "ash")?;
+        }
+        libvirt.set("ash", "seen/stopped", true)?;
+        libvirt.await_vm("seen", "ash", "paused")?;
+        libvirt.await_vm("unseen", "ash", "running")?;
+        // The service reports this domain only after the report before has been dealt with.
+        libvirt.define("later", "ash", &["later"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.await_shown("seen", |shown| shown["machine"]["state"] == "unknown")?;
+        libvirt.set("ash", "unseen/saved", true)?;
+        libvirt.virsh("ash", "destroy --domain unseen")?;
+        libvirt.virsh("ash", "start --domain unseen")?;
+        libvirt.set("ash", "unseen/stopped", true)?;
+        libvirt.set("ash", "fail", true)?;
+        for vm in ["seen", "unseen"] {
+            ensure!(libvirt.migrate(vm, "ash", "birch").is_err());
+        }
+
+        libvirt.start_service("ash", "--memory 4G")?;
+        for vm in ["seen", "unseen"] {
+            libvirt.await_shown(vm, |shown| shown["machine"]["error"].is_string())?;
+        }
+        // The service is given this order after any that resumes a guest.
+        cluster.operate("vm move later --to birch --wait")?;
+        for vm in ["seen", "unseen"] {
+            ensure!(libvirt.has(vm, "ash", "stopped"), "{vm} was resumed");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn an_idle_source_without_a_connection_may_write_during_its_migration() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.define("web", "ash", &["web"], "ash")?;
