@@ -20,4 +20,4 @@ The source of a migration that an operator has begun is asked in every stage unt
 
 ## Cost
 
-One more update of the VM's entry for each plain migration. An ordered migration is not covered, because its guest arrives paused. It could still hang so if its source's service died between resuming the guest and reporting that, or if an operator resumed the guest by hand.
+One more update of the VM's entry for each plain migration. An ordered migration is not covered, because its guest arrives paused. It could still hang so if its source's service died between resuming the guest and reporting that, or if an operator resumed the guest by hand. That was [review 676](bug-review-676-moved-guest-hangs-after-silent-source.md).

@@ -156,7 +156,7 @@ fn migration_task(
         }
         // A source that was silent is still asked, because the destination may be unable to answer before it has.
         Stage::Receiving
-            if is_source && migration.evacuation.is_none() && !migration.is_confirmed() =>
+            if is_source && migration.may_bring_guest() && !migration.is_confirmed() =>
         {
             (Stage::Watching, Task::AwaitIdle { vm })
         }

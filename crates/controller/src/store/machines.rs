@@ -266,6 +266,11 @@ impl Migration {
         !self.disks.is_empty()
     }
 
+    /// Whether a guest may be arriving. Only an ordered migration can be known to move a domain that is shut off.
+    pub(crate) fn may_bring_guest(&self) -> bool {
+        self.evacuation.is_none() || self.is_held || self.was_paused
+    }
+
     /// The id of the task of `stage`.
     pub(crate) fn task(&self, stage: Stage) -> TaskId {
         self.id.wrapping_add(stage as u64)

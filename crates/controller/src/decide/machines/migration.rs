@@ -298,9 +298,12 @@ fn conclude(
             ended.settling = (is_owed || is_held).then(|| settling(is_owed, is_held));
             ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
             // An ordered migration undefines its source, unless libvirt has died before that.
-            let is_left = evidence.source.may_be_active()
-                || (evidence.source == Seen::ShutOff && migration.evacuation.is_some());
-            (from, is_left && !evidence.is_confirmed)
+            let is_defined = evidence.source == Seen::ShutOff && migration.evacuation.is_some();
+            let is_left = match evidence.is_confirmed {
+                true => is_defined && matches!(evidence.destination, Seen::Running | Seen::Paused),
+                false => is_defined || evidence.source.may_be_active(),
+            };
+            (from, is_left)
         }
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));

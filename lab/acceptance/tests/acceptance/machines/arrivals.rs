@@ -381,6 +381,34 @@ fn a_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() -> Resul
 }
 
 #[test]
+fn a_moved_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        libvirt.set("birch", "web/locked", true)?;
+        libvirt.kill_service("ash");
+        libvirt.set("ash", "stall", false)?;
+        wait_until("the migration to end", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "outgoing"))
+        })?;
+        libvirt.virsh("birch", "resume --domain web")?;
+        let new = libvirt.connect("web", "birch")?;
+        let write = std::thread::spawn(move || new[0].write(8192, &[2; 512]));
+        libvirt.await_shown("web", |shown| {
+            text(&shown["machine"]["note"]).contains("it is not known where it runs")
+        })?;
+        await_refusals(cluster, &write)?;
+
+        libvirt.start_service("ash", "--memory 4G")?;
+
+        wait_until("the first write", TIMEOUT, || Ok(write.is_finished()))?;
+        ensure!(write.join().is_ok_and(|outcome| outcome.is_ok()));
+        libvirt.set("birch", "web/locked", false)?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}
+
+#[test]
 fn a_guest_writes_although_a_command_that_waits_for_it_holds_its_domain() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
