@@ -31,6 +31,7 @@ on_both_registries! {
     a_vm_on_two_hosts_is_not_moved_to_the_new_standbys_that_wait_for_that_move,
     a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_join_it,
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
+    a_vm_with_a_disk_on_every_host_is_brought_together_on_one,
     the_standbys_of_a_vm_win_their_disks_in_one_transaction,
 }
 
@@ -387,6 +388,19 @@ async fn a_new_standby_that_is_alone_on_its_host_is_blocked_until_the_others_joi
     cluster.agents["beech"].script(with_common_point);
     protect(&cluster, "beech").await;
     until_completed(&cluster, ordered).await;
+}
+
+async fn a_vm_with_a_disk_on_every_host_is_brought_together_on_one(cluster: Cluster) {
+    let hosts = ["ash", "aspen", "birch", "beech"];
+    for host in hosts {
+        cluster.create_for(Some("web"), host, host).await;
+    }
+    let ordered = cluster.client.move_vm("web", &MoveVm::default()).await;
+    until_completed(&cluster, ordered).await;
+    let home = cluster.record("ash").await.owner.host;
+    for disk in hosts {
+        assert_eq!(cluster.record(disk).await.owner.host, home);
+    }
 }
 
 async fn a_queued_move_of_a_vm_gives_up_on_a_dead_host(mut cluster: Cluster) {

@@ -3,7 +3,7 @@
 //! Such a move is an evacuation entry with a fixed destination, as a return is. So the planner copies the
 //! disks, migrates the machine and hands the disks over, and nothing depends on the request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
@@ -28,16 +28,12 @@ pub(crate) fn choose_host(
     to: Option<&HostName>,
 ) -> ApiResult<HostName> {
     let machine = cluster.catalog.machines.get(vm);
+    let is_open = |host: &&HostName| {
+        (cluster.catalog.hosts.get(*host)).is_some_and(|it| !it.cordoned) && cluster.is_up(host)
+    };
     // A VM whose disks are not with its machine is first of all brought together.
     let is_apart = |host: &&HostName| {
-        let is_open = cluster
-            .catalog
-            .hosts
-            .get(*host)
-            .is_some_and(|it| !it.cordoned);
-        is_open
-            && cluster.is_up(host)
-            && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
+        is_open(host) && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
     };
     let to = to.or(assess::vm_host(cluster, vm).filter(is_apart));
     let memory = machine
@@ -58,7 +54,12 @@ pub(crate) fn choose_host(
         sites
             .hosts
             .retain(|host, _| machine.is_none_or(|it| it.host != *host));
+        // The planner passes over the hosts that have some of the disks, although the rest can join those.
+        let owners = cluster.catalog.of_vm(vm).map(|it| &it.owner.host);
+        let mut owners = BTreeSet::from_iter(owners.filter(is_open)).into_iter();
+        let mut join_others = || owners.find_map(|it| choose_host(cluster, vm, Some(it)).ok());
         return planner::place_vm(&sites, &disks)
+            .or_else(|why| join_others().ok_or(why))
             .map_err(|why| ApiError::conflict(format!("no host can take {vm}: {why}")));
     };
     expect_usable(cluster, to)?;
