@@ -22,4 +22,4 @@ The agent stores which attachments have a guest on NBD, with the id of the host'
 
 ## Cost
 
-Each host has the new file `guests.json`, and reports have a new field. If such a guest stops before it has reconnected, its host stays unsafe until the disk is detached. A guest that connected in the last quarter of a second before its agent was killed is awaited only for 20 s.
+Each host has the new file `guests.json`, and reports have a new field. If such a guest stops before it has reconnected, its host stays unsafe until the disk is detached. A guest that connected in the last quarter of a second before its agent was killed was awaited only for 20 s, which was [review 677](bug-review-677-new-guest-is-forgotten.md).

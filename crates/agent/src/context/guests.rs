@@ -8,10 +8,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{AttachmentNumber, DiskId, DiskName};
+use tokio::sync::watch;
 
 /// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
 /// least every 16 s while it has a request.
 pub(crate) const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A drive that hangs delays an NBD guest's connection for at most this long. It is a judgement.
+const STORING_MAX: Duration = Duration::from_secs(1);
 
 /// What is known of the guest behind one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +77,9 @@ pub(crate) struct Guests {
     refused_at: Mutex<HashMap<DiskName, Instant>>,
     /// The attachments that had an NBD guest when the agent last stopped, and have had no guest since.
     absent: Mutex<BTreeMap<DiskId, AttachmentNumber>>,
+    /// How many NBD guests have connected, and how many of those the file of guests has been updated for.
+    pub arrivals: watch::Sender<u64>,
+    pub stored_arrivals: watch::Sender<u64>,
 }
 
 impl Guests {
@@ -123,6 +130,13 @@ impl Guests {
     /// Notes that a guest has connected through an attachment of `disk`, after [`Guests::add`].
     pub(crate) fn note_return(&self, disk: DiskId) {
         self.absent.lock().remove(&disk);
+    }
+
+    /// Waits until the agent's next run would know of the NBD guests that have been added.
+    pub(crate) async fn until_stored(&self) {
+        self.arrivals.send_modify(|count| *count += 1);
+        let (count, mut stored) = (*self.arrivals.borrow(), self.stored_arrivals.subscribe());
+        let _late = tokio::time::timeout(STORING_MAX, stored.wait_for(|it| *it >= count)).await;
     }
 
     /// The disks whose NBD guests have yet to reconnect.

@@ -125,6 +125,7 @@ impl tidewater_nbd::Exports for Exports {
         };
         if attachment.is_some() {
             self.0.context.guests.note_return(disk);
+            self.0.context.guests.until_stored().await;
         }
         let ordered = self.0.connections.add(disk, requester, export);
         if let Kind::Follow(proxy) = &ordered.inner().kind {

@@ -10,13 +10,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::this_boot;
 use tidewater_ownership::{AttachmentNumber, DiskId, DiskName};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Host;
 use crate::context::RecordCache;
 use crate::control::remembered::Remembered;
 
-/// A guest that connected less than this long before the agent was killed is not remembered.
+/// How often the guests that have left are looked for. One that connects is stored at once.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A drive that hangs delays the agent's stop for at most this long.
 const CLOSING_MAX: Duration = Duration::from_secs(2);
@@ -48,16 +48,20 @@ impl GuestsFile {
 
     /// Keeps the file up to date.
     pub(crate) async fn keep_current(self: Arc<Self>) {
-        let watching = async {
-            loop {
-                self.update();
-                sleep(INTERVAL).await;
+        let guests = &self.host.context.guests;
+        let mut arrivals = guests.arrivals.subscribe();
+        let mut has_failed = false;
+        loop {
+            let count = *arrivals.borrow_and_update();
+            if self.update() || has_failed {
+                let stored = self.stored.store().await;
+                if let (Err(error), false) = (&stored, has_failed) {
+                    tracing::warn!(%error, "cannot store which guests are connected");
+                }
+                has_failed = stored.is_err();
             }
-        };
-        tokio::select! {
-            biased;
-            () = self.stored.keep_stored() => {}
-            () = watching => {}
+            guests.stored_arrivals.send_replace(count);
+            let _elapsed = timeout(INTERVAL, arrivals.changed()).await;
         }
     }
 
@@ -73,9 +77,10 @@ impl GuestsFile {
         }
     }
 
-    fn update(&self) {
+    /// Returns whether the list has changed.
+    fn update(&self) -> bool {
         if !*self.host.has_orders.borrow() {
-            return;
+            return false;
         }
         let attached = self.host.attached.lock().clone();
         let is_live = |disk: &DiskId, number| {
@@ -87,9 +92,11 @@ impl GuestsFile {
             attachments: self.host.context.guests.on_nbd(is_live),
         };
         let is_needless = now.attachments.is_empty() && self.stored.borrow().attachments.is_empty();
-        if !is_needless && *self.stored.borrow() != now {
+        let has_changed = !is_needless && *self.stored.borrow() != now;
+        if has_changed {
             self.stored.change(|stored| *stored = now);
         }
+        has_changed
     }
 }
 

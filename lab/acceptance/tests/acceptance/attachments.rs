@@ -662,6 +662,23 @@ fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
 }
 
 #[test]
+fn a_guest_that_connected_just_before_its_agent_was_killed_is_awaited() -> Result<()> {
+    run_scenario(three_hosts()?.tls(false), |cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let uri = attach(cluster, "--host birch")?;
+        let birch = cluster.node("birch");
+        let _idle = Connection::open(&uri)?;
+        birch.kill();
+        birch.start()?;
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        wait_until("the guest to be awaited", TIMEOUT, || {
+            let address = controller.listen_address();
+            Ok(http(address, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
+        })
+    })
+}
+
+#[test]
 fn a_socket_is_named_by_the_data_directory_as_written_although_that_is_a_link() -> Result<()> {
     crate::harness::with_cluster(|cluster| {
         let (ash, elsewhere) = (cluster.node("ash"), cluster.sandbox().path("elsewhere"));
