@@ -244,6 +244,33 @@ fn an_undo_file_that_alone_refuses_writes_does_not_stop_a_guest() {
     assert!(!check_cut(&volume));
 }
 
+#[test]
+fn an_owner_keeps_its_cut_while_its_drive_fails_reads_for_a_while() {
+    let (disk, volume) = owner_about_to_save();
+    disk.set_unreadable_time(Duration::MAX);
+    disk.spoil(Path::new("image"), 1, BadSector::Unreadable);
+    // The fault outlasts several tries, each of which takes about thirty operations.
+    let (faulty, mut operations) = (disk.clone(), 0);
+    let end_fault = move || {
+        operations += 1;
+        if operations == 150 {
+            faulty.make_readable();
+        }
+    };
+    let write = write(BLOCK_BYTES, BLOCK_BYTES, 7);
+    interleaved(end_fault, || volume.write_blocking(&write)).unwrap();
+    assert!(check_cut(&volume), "the cut was lost");
+}
+
+#[test]
+fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
+    let (disk, volume) = owner_about_to_save();
+    disk.set_unreadable_time(Duration::from_millis(20));
+    disk.spoil(Path::new("image"), 1, BadSector::Unreadable);
+    (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
+    assert!(!check_cut(&volume));
+}
+
 /// Makes one block of each of a standby's files unreadable in turn. `go_on` must then read that block.
 fn with_each_file_unreadable(go_on: impl Fn(Disk, Arc<Volume>)) {
     for (name, block) in [("image", 1), ("journal.0", 0), ("undo.0.index", 0)] {

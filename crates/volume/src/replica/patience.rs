@@ -37,15 +37,20 @@ impl Patience {
         let Some(&VolumeError::Corrupt(Corruption::BadSector { offset })) = cause else {
             return error;
         };
+        match self.has_run_out() {
+            false => VolumeError::UnreadableForNow { offset }.into(),
+            true => error,
+        }
+    }
+
+    /// Records a failed try, and returns whether the tries have failed for long enough to give up.
+    pub(super) fn has_run_out(&self) -> bool {
         let reserve = self.directory.reserve();
         let (limit, now) = (self.directory.limits().unreadable_time, Instant::now());
         let mut times = reserve.unreadable_times.lock();
         let (lasted, tried_at) = times.entry(self.copy).or_insert((Duration::ZERO, now));
         *lasted += (now - std::mem::replace(tried_at, now)).min(limit / PAUSES_MIN);
-        match *lasted < limit {
-            true => VolumeError::UnreadableForNow { offset }.into(),
-            false => error,
-        }
+        *lasted >= limit
     }
 
     /// Records that the copy has read all that it needs.

@@ -98,7 +98,7 @@ pub(super) struct Pins {
     /// The open undo files, by their numbers.
     undos: [Option<Arc<Undo>>; PINS_MAX],
     published: PinnedCuts,
-    patience: Patience,
+    pub patience: Patience,
     /// Set until the files have been read, and again after any error, because the device may then hold
     /// either the old list or the new one. The image must not change meanwhile.
     is_unknown: bool,
