@@ -1,6 +1,6 @@
 # A return completed onto an image that had changed
 
-Date: 2027-01-05. Findings: mirror 11 and durability 1. Status: fixed. Review 140 is open.
+Date: 2027-01-05. Findings: mirror 11 and durability 1. Status: fixed.
 
 Found by the review of 7da652d4.
 
@@ -37,4 +37,4 @@ record took 0.025. [Measured again](../docs/performance.md#what-the-fixes-for-co
 
 ## What is left
 
-After that power cut the return still takes the imported file for untouched, which is [review 140](bug-review-140-return-overwrites-edited-file.md).
+After that power cut the return still took the imported file for untouched, which was fixed later as [review 140](bug-review-140-return-overwrites-edited-file.md).

@@ -1,6 +1,6 @@
 # A return overwrites an edit of an imported file
 
-Date: 2027-01-06. Finding: review 140. Status: open.
+Date: 2027-01-06. Finding: review 140. Status: fixed.
 
 Found by the fixer of durability 1.
 
@@ -13,6 +13,24 @@ takes the file for untouched, and replaces those bytes with the disk's. [The dis
 
 The file's attributes and the copy's files are exactly what they would be after an ordinary reboot. The return does see that the block differs from the disk, but so does every block that the guest has written since.
 Only a record of the file's whole contents can tell the two cases apart.
+
+## Fix
+
+The file's time of change now counts only within one mount (`volume/volume/import_digest.rs`). A retired copy reads its imported file in the background, and stores a digest. After a reboot it reads the file again
+as soon as its agent starts. A return writes to the file only if the two digests agree. Otherwise, and if there is no digest or the file cannot be read, the disk gets an image of its own, which is filled from the file.
+
+This is the first attempt below, without its two faults. An evacuation still waits for at most 10 s, and it is `host wait --safe` that waits for the digest and says so. The runbook had always made that
+command the condition for a return into the file. A return waits for the second reading before it starts its move, so that reading does not count towards `--give-up`. Nothing waits for a reading that has stalled for 30 s, except a return that has begun.
+
+## Test
+
+`after_a_power_cut_a_disk_returns_into_its_file_only_if_that_has_the_same_contents`, in the acceptance module `returns`. It and the story were seen to fail without the fix.
+
+## Cost
+
+An evacuation of imported disks takes up to 10 s longer. Their host is called safe only once it has read all the data in those files, and after a reboot a return waits for a second reading. At 1 GB/s each takes 17 minutes for a terabyte.
+A host that is powered off earlier needs room for a new image, and so does one whose drive has damaged the file. On ZFS and before Linux 6.8 the second reading follows every restart of the agent.
+`digest` is a new file, and a copy's report has two new fields.
 
 ## The first attempt: a digest
 

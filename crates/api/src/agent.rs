@@ -508,6 +508,14 @@ pub struct CopyReport {
     /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,
+    /// Whether the copy is retired, and is taking the digest that a return into its imported file needs after a reboot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_digesting_import: bool,
+    /// Whether the copy is retired, and is comparing its imported file with that digest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_comparing_import: bool,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

@@ -50,6 +50,8 @@ pub(crate) struct DoubtFile {
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
     evidence: FileEvidence,
+    /// Whether no fingerprint had been stored yet.
+    is_new: bool,
     /// See [`DoubtFile::was_only_image_replaced`].
     was_only_image_replaced: bool,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
@@ -108,6 +110,7 @@ impl DoubtFile {
             fingerprint,
             slot: Mutex::new(slot),
             evidence,
+            is_new: stored.is_none(),
             was_only_image_replaced,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
             is_retired: is_retired.into(),
@@ -117,6 +120,11 @@ impl DoubtFile {
     /// Returns what had happened to the copy's files when it was opened.
     pub(crate) fn evidence(&self) -> FileEvidence {
         self.evidence
+    }
+
+    /// Returns whether the copy had never been current when it was opened, as one that has just been made.
+    pub(crate) fn is_new(&self) -> bool {
+        self.is_new
     }
 
     /// Returns whether another file had been put in the image's place, and the others had been left alone.

@@ -65,5 +65,5 @@ pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use unreadable::UnreadableBlocks;
-pub use volume::{Activity, ChangedBlocks, FinalCheckpoint, Succession, Volume};
+pub use volume::{Activity, ChangedBlocks, FinalCheckpoint, ImportReading, Succession, Volume};
 pub use write_op::WriteOp;

@@ -11,7 +11,9 @@ use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Identity, PackedBlocks, ResumeState, Volume, WriteOp};
+use tidewater_volume::{
+    Checkpoint, Identity, PackedBlocks, RecoveryPoint, ResumeState, Succession, Volume, WriteOp,
+};
 
 const BACKUP: CopyId = CopyId(2);
 
@@ -286,7 +288,7 @@ fn an_untracked_imported_file_may_have_its_last_write_edited() {
 
 #[test]
 fn an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog() {
-    for (is_settled, delay) in [(true, 0), (false, 100)] {
+    for (is_settled, delay) in [(true, 0), (false, 100), (false, 0)] {
         let (files, volume) = Files::create(true);
         let data = vec![1; 4096].into();
         (volume.write_blocking(&WriteOp::Data { offset: 4096, data })).unwrap();
@@ -406,5 +408,50 @@ fn a_former_owner_is_no_longer_whole_once_an_older_image_has_been_put_back() {
         let volume = files.open();
         volume.note_retirement().unwrap();
         assert!(volume.is_in_doubt() && !volume.was_retired_whole());
+    }
+}
+
+#[test]
+fn a_standby_in_an_imported_file_keeps_its_point_after_a_kill_and_is_compared() {
+    for is_killed in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(LocalDirectory(root.path().to_owned()));
+        let image = root.path().join("db.raw");
+        fs::write(&image, [0; 1 << 16]).unwrap();
+        let position = Position {
+            epoch: Epoch(1),
+            ..Position::default()
+        };
+        let succession = Succession {
+            predecessor: CopyId(9),
+            image: image.clone(),
+            point: Some(RecoveryPoint {
+                position,
+                taken_at: 0,
+            }),
+            checkpoint: Some(Checkpoint {
+                lineage: 1,
+                number: 1,
+                position,
+            }),
+        };
+        let identity = Identity {
+            image,
+            ..common::identity()
+        };
+        let volume =
+            Volume::create_successor(directory.clone(), &identity, 1 << 16, &succession).unwrap();
+        assert_eq!(volume.replica().checkpoint(), succession.checkpoint);
+        if !is_killed {
+            volume.close().unwrap();
+        }
+        drop(volume);
+
+        let volume = Volume::open(directory).unwrap().unwrap();
+        assert_eq!(volume.replica().point(), succession.point);
+        assert_eq!(
+            volume.replica().checkpoint() != succession.checkpoint,
+            is_killed
+        );
     }
 }

@@ -371,6 +371,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         standby_lacks_attachments: false,
         may_be_incomplete: false,
         is_retiring: false,
+        is_digesting_import: false,
+        is_comparing_import: false,
         was_retired_whole: false,
         error: None,
     }

@@ -373,6 +373,8 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             kept: None,
             may_be_incomplete: false,
             is_retiring: false,
+            is_digesting_import: false,
+            is_comparing_import: false,
             was_retired_whole: false,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
             is_unreadable: found.is_some() || error.is_some_and(StoreError::may_hide_copy),

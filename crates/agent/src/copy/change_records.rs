@@ -3,12 +3,20 @@
 //! See [`tidewater_volume::Volume::store_final_checkpoint`].
 
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Validity};
 use tidewater_volume::unblock;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::handle::{LocalCopy, LocalRole};
 use super::task::CopyTask;
+
+/// How long a copy waits to hear whether its imported file must be read, since the file's device may hang. The
+/// value is a judgement.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(2);
 
 /// Returns the peers whose backlogs an owner must keep.
 pub(super) fn backlogs_to_keep(record: &DiskRecord) -> Vec<CopyId> {
@@ -29,6 +37,30 @@ impl LocalCopy {
         if let Err(error) = started.await {
             tracing::warn!(%error, "cannot start to track writes ahead of the handoff");
         }
+    }
+}
+
+impl LocalCopy {
+    /// Starts [`tidewater_volume::Volume::read_import`], which can take hours and so gets a thread of its own.
+    pub(super) async fn read_import_in_background(&self) {
+        if self.volume.identity().image.is_relative() {
+            return;
+        }
+        let (volume, context) = (Arc::clone(&self.volume), Arc::clone(&self.context));
+        let (begun, has_begun) = oneshot::channel();
+        let read = move || {
+            let is_due = volume.begin_reading_import();
+            drop(begun);
+            if is_due && let Err(error) = volume.read_import() {
+                tracing::warn!(%error, "cannot read the imported file of a retired copy to its end");
+            }
+            context.report_due.notify_one();
+        };
+        if let Err(error) = thread::Builder::new().name("digest".into()).spawn(read) {
+            tracing::warn!(%error, "cannot start to read the imported file of a retired copy");
+        }
+        // The report that ends the retirement must already show the reading.
+        let _: Result<Result<(), _>, _> = timeout(ANNOUNCEMENT_TIME, has_begun).await;
     }
 }
 
@@ -61,6 +93,7 @@ impl CopyTask {
                     tracing::debug!(%error, "the stale copy will have no date after a reboot");
                 }
             });
+            self.copy.read_import_in_background().await;
         }
         (self.copy.status).send_modify(|status| status.is_retiring = false);
         self.copy.context.report_due.notify_one();

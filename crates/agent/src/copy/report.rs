@@ -11,7 +11,7 @@ use tidewater_api::agent::{
 use tidewater_api::suspension;
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
-use tidewater_volume::Volume;
+use tidewater_volume::{ImportReading, Volume};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use super::verify;
@@ -134,6 +134,8 @@ impl LocalCopy {
             may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
+            is_digesting_import: volume.import_reading() == Some(ImportReading::Digest),
+            is_comparing_import: volume.import_reading() == Some(ImportReading::Comparison),
             was_retired_whole: volume.was_retired_whole(),
             cannot_open: false,
             is_unreadable: false,

@@ -179,6 +179,7 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
+                copy.read_import_in_background(),
                 rebuild::rebuild_if_asked(&copy)
             )
         });

@@ -454,7 +454,11 @@ impl Disk {
     ) -> Result<Option<Stored>, StoreError> {
         // A disk has only one imported file. The record names it as it was typed, and the seed by its real path.
         let is_asked = record.imported_path(id).is_some();
-        if !is_asked || !self.close(seed.id()).await {
+        let old = Arc::clone(&seed.volume);
+        if !is_asked
+            || !unblock(move || old.would_import_show_edits()).await
+            || !self.close(seed.id()).await
+        {
             return Ok(None);
         }
         let (record, old) = (Arc::clone(record), Arc::clone(&seed.volume));

@@ -231,7 +231,7 @@ fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
                 copy.state,
                 CopyState::Serving | CopyState::Closed | CopyState::Replica
             );
-            has_yet_to_hear || copy.is_retiring
+            has_yet_to_hear || copy.is_retiring || copy.is_digesting_import
         })
 }
 

@@ -388,7 +388,12 @@ impl Fleet {
         });
         let has_retired_copy = report.copies.iter().any(|copy| {
             let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
-            let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
+            let has_retired = |it: &CopyReport| {
+                it.state == CopyState::Stale
+                    && !it.is_retiring
+                    && !it.is_digesting_import
+                    && !it.is_comparing_import
+            };
             has_retired(copy) && before.is_some_and(|before| !has_retired(before))
         });
         self.apply_copy_reports(catalog, host, &report.copies);

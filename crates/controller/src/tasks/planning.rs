@@ -249,6 +249,15 @@ fn carry_out(
             waiting.reason
         )));
     }
+    // A move would have no answer from its destination until that comparison has ended, and might give up.
+    let is_comparing = |at| (cluster.copy_report(at)).is_some_and(|it| it.is_comparing_import);
+    let compared = record.retired.iter().find(|it| is_comparing(&it.location));
+    if let Some(retired) = compared.filter(|_| returning.is_some() && record.moving.is_none()) {
+        return Err(ApiError::conflict(format!(
+            "{} is checking whether the imported file has changed",
+            retired.location.host
+        )));
+    }
     let its_return = returning.and_then(|it| cluster.catalog.evacuations.get(&it.id));
     let evacuation = match returning.is_some_and(|it| it.moves_disk) {
         true => its_return,

@@ -555,6 +555,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
+        is_digesting_import: false,
+        is_comparing_import: false,
         was_retired_whole: false,
         cannot_open: false,
         is_unreadable: false,

@@ -3,7 +3,8 @@
 //! A copy that an evacuation has retired stores its *final checkpoint*, which describes its image. A return
 //! writes to an imported file only if that description still fits. It is no proof of the image's contents,
 //! which the drive may have changed, and a power cut can undo a file's times while it keeps the write. So
-//! a replica that takes over a retired copy's image is always compared by hash. The final checkpoint has these rules:
+//! a replica that takes over a retired copy's image is always compared by hash, and after a reboot an imported file
+//! must also have [its digest](super::import_digest). The final checkpoint has these rules:
 //!
 //! - It is stored only after the image is durable, and after the logs that recovery would apply to the
 //!   image are gone. A snapshot of the device that has the checkpoint therefore has the data too.
@@ -99,6 +100,7 @@ impl Volume {
             },
             image,
         };
+        self.import_check.trust_times();
         crate::crash::point("retired-before-final-checkpoint");
         Slot::create(
             &*self.directory,

@@ -23,9 +23,11 @@ use crate::storage::{Directory, File};
 use crate::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::tracking::{discard_logs, lacks_durable_write, last_logged};
 
-/// How much later than its log an image may seem to have been written by the agent itself. Linux makes a
-/// file's times durable within about 35 s, and the rest is a judgement.
-const LATE_WRITE_SECONDS: i64 = 60;
+/// How much later than its log an image may have been written by the agent itself. The value is a judgement.
+const LATE_WRITE_SECONDS: i64 = 3;
+/// The same for an image on another file system, whose times may come from a file server's clock. This too
+/// is a judgement.
+const LATE_REMOTE_WRITE_SECONDS: i64 = 60;
 
 /// Whether an image fits the copy's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,10 +132,16 @@ pub(super) fn open(
     let may_have_flushes = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
         && stored.intents.is_some()
         && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
-    let has_exact_times = shares_space && files == FileEvidence::Untouched;
+    // A power cut can undo a file's times and keep the write, so they count only within one mount.
     let may_be_edited = may_edit
-        && !is_as_closed
-        && is_later_than_logs(directory, identity, &stored, has_exact_times);
+        && !doubt.is_new()
+        && match files {
+            FileEvidence::Untouched if is_as_closed => false,
+            FileEvidence::Untouched if is_live_owner => {
+                is_later_than_logs(directory, identity, &stored, shares_space)
+            }
+            _ => true,
+        };
     let fit = if is_rolled_back {
         Fit::RolledBack
     } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
@@ -143,7 +151,15 @@ pub(super) fn open(
         );
         part(directory, state)?;
         Fit::Parted
-    } else if (may_be_ahead || may_be_edited) && is_live_owner {
+    } else if may_be_edited || (may_be_ahead && is_live_owner) {
+        // A replica keeps its recovery point and its position, but no stream resumes from this checkpoint.
+        if !is_live_owner {
+            state.update(|state| {
+                if let Some(checkpoint) = &mut state.checkpoint {
+                    (checkpoint.lineage, checkpoint.number) = (0, 0);
+                }
+            })?;
+        }
         Fit::Unproven
     } else {
         Fit::Matches
@@ -193,16 +209,17 @@ fn is_later_than_logs(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
-    has_exact_times: bool,
+    shares_space: bool,
 ) -> bool {
     let Some((image, ((seconds, nanos), is_settled))) =
         (directory.metadata(&identity.image)).zip(last_logged(directory, state))
     else {
         return false;
     };
-    let slack = match has_exact_times && is_settled {
-        true => 0,
-        false => LATE_WRITE_SECONDS,
+    let slack = match (shares_space, is_settled) {
+        (true, true) => 0,
+        (true, false) => LATE_WRITE_SECONDS,
+        (false, _) => LATE_REMOTE_WRITE_SECONDS,
     };
     image.modified > (seconds.saturating_add(slack), nanos)
 }

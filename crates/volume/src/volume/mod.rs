@@ -4,6 +4,7 @@ mod backups;
 mod closed_image;
 mod final_checkpoint;
 mod image_file;
+mod import_digest;
 mod interrupted;
 mod last_write;
 mod released_import;
@@ -21,6 +22,8 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, V
 pub use self::backups::ChangedBlocks;
 pub use self::final_checkpoint::FinalCheckpoint;
 use self::image_file::Fit;
+use self::import_digest::ImportCheck;
+pub use self::import_digest::ImportReading;
 use self::last_write::LastWrite;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
@@ -71,6 +74,7 @@ pub struct Volume {
     unreadable: UnreadableBlocks,
     differences: DifferencesFile,
     pub(crate) last_write: LastWrite,
+    import_check: ImportCheck,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -208,11 +212,13 @@ impl Volume {
         let tracker =
             Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
         let notes = NotesFile::open(&directory)?;
-        if let Some(tracker) = &tracker
-            && (doubt.evidence() == FileEvidence::Replaced || fit == Fit::Unproven)
-        {
-            // Files that were copied while in use may not fit together either, so no backlog is trusted.
-            tracker.retain_peer_trackers(&[])?;
+        if let Some(tracker) = &tracker {
+            if doubt.evidence() == FileEvidence::Replaced {
+                // Files that were copied while in use may not fit together either, so no backlog is trusted.
+                tracker.retain_peer_trackers(&[])?;
+            } else if fit == Fit::Unproven {
+                tracker.distrust_backlogs()?;
+            }
         }
         let volume = Self {
             open_id: directory.salt()?,
@@ -220,6 +226,7 @@ impl Volume {
             unreadable: UnreadableBlocks::open(&directory)?,
             differences: DifferencesFile::open(&directory)?,
             last_write: LastWrite::default(),
+            import_check: ImportCheck::new(doubt.evidence() == FileEvidence::Untouched),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),

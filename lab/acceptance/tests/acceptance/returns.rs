@@ -380,6 +380,73 @@ fn a_return_repairs_an_image_whose_change_a_power_cut_has_hidden() -> Result<()>
     })
 }
 
+/// Stops ash, writes to the file at `path` there, and cuts the power before the file's times are durable.
+fn edit_before_power_cut(cluster: &Cluster, path: &Path) -> Result<()> {
+    cluster.node("ash").stop()?;
+    let file = File::options().write(true).open(path)?;
+    file.sync_all()?;
+    file.write_all_at(b"an operator's own", 0)?;
+    file.sync_data()?;
+    drop(file);
+    cluster.node("ash").cut_power(PowerLoss::Total)?;
+    cluster.node("ash").start()?;
+    cluster.wait_until_up()
+}
+
+/// Imports 4 MiB of ones on ash as the disk `db`, so that an edit needs no new blocks.
+fn import_without_holes(cluster: &Cluster) -> Result<PathBuf> {
+    let path = cluster.node("ash").import_dir().join("db.raw");
+    fs::write(&path, vec![1; 4 << 20])?;
+    File::open(cluster.node("ash").import_dir())?.sync_all()?;
+    cluster.cli().disk_import("db", &path, "ash")?;
+    Ok(path)
+}
+
+#[test]
+fn after_a_power_cut_a_disk_returns_into_its_file_only_if_that_has_the_same_contents() -> Result<()>
+{
+    with_devices(|cluster| {
+        let path = import_without_holes(cluster)?;
+        let evacuate = || -> Result<String> {
+            let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+            cluster.operate("host wait ash --safe").map(|_| id)
+        };
+        let id = evacuate()?;
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("ash").start()?;
+        return_and_wait(cluster, &id)?;
+        assert_eq!(cluster.image("db", "ash")?, path);
+
+        let id = evacuate()?;
+        edit_before_power_cut(cluster, &path)?;
+        return_and_wait(cluster, &id)?;
+        ensure!(
+            fs::read(&path)?.starts_with(b"an operator's own"),
+            "the edit was overwritten"
+        );
+        ensure!(fs::read(cluster.image("db", "ash")?)? == vec![1; 4 << 20]);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_edit_of_an_imported_file_that_a_power_cut_has_hidden_reaches_the_standby() -> Result<()> {
+    with_devices(|cluster| {
+        let path = import_without_holes(cluster)?;
+        cluster.cli().standby_add("db", &["--to", "cedar"])?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        // This makes a checkpoint, from which a later stream could resume.
+        cluster.operate("disk verify db")?;
+        edit_before_power_cut(cluster, &path)?;
+        wait_for("a promotion", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+        let image = fs::read(cluster.image("db", "cedar")?)?;
+        ensure!(image.starts_with(b"an operator's own"), "the edit was lost");
+        Ok(())
+    })
+}
+
 #[test]
 fn a_host_that_loses_power_before_its_image_is_final_is_compared_by_hash() -> Result<()> {
     with_devices(|cluster| {

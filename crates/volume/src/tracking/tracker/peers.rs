@@ -78,6 +78,24 @@ impl Tracker {
         Ok(self.peer_trackers.lock().len())
     }
 
+    /// Durably gives up every backlog, so that each peer is compared by hash. Only the count of the bytes that
+    /// a peer has been sent is kept.
+    pub(crate) fn distrust_backlogs(&self) -> io::Result<()> {
+        let mut kept = Vec::new();
+        for peer_tracker in self.peer_trackers() {
+            let bytes_sent = peer_tracker.backlog().resume_state().bytes_sent;
+            if bytes_sent > 0 {
+                let resume_state = ResumeState {
+                    bytes_sent,
+                    ..ResumeState::new(peer_tracker.peer(), self.directory.salt()?, true)
+                };
+                self.reset_peer_tracker(resume_state, PackedBlocks::default())?;
+                kept.push(peer_tracker.peer());
+            }
+        }
+        self.retain_peer_trackers(&kept).map(drop)
+    }
+
     /// Records durably that the peer has made checkpoint `number` durable, so that the blocks which
     /// the checkpoint covers are not sent again.
     pub fn complete_checkpoint(

@@ -69,6 +69,8 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
+        is_digesting_import: false,
+        is_comparing_import: false,
         was_retired_whole: false,
         cannot_open: false,
         is_unreadable: false,
