@@ -33,7 +33,8 @@ to read one sector until it is written. Their checks are the same, and all three
 ## What is left
 
 A snapshot of the file system holds the reserve's blocks too, so a full host that has one cannot be evacuated until space is freed. That is review 160, which was found by the author of this fix and is shown by
-`full_btrfs_with_a_snapshot.py`. A subvolume of its own for the reserve would keep it out of snapshots, and was not tried. ZFS sets no blocks aside at all, so by reading it is the same there.
+`full_btrfs_with_a_snapshot.py`. A subvolume of its own keeps the reserve out of snapshots. In session 4 the story passed, in one run, once `reserve` had been made a link to a file in such a subvolume by hand.
+The agent does not make one yet. It would have to replace the empty stub that a restored snapshot has in its place, and to do without it under a Btrfs quota, where another subvolume's blocks give no room. ZFS sets no blocks aside at all, so by reading it is the same there.
 
 ## Cost
 

@@ -26,4 +26,4 @@ An operator who only granted access must now give the file away.
 ## What stays open (review 303)
 
 On NFS and SMB the writer may be on another machine, and a refused lease does not mean that there is one. Until it writes, nothing that the agent can ask for tells it from no writer at all, and afterwards the
-file's time does not tell its write from the guest's. The import could only be refused for every file there, which would drop a documented use. The story refuses leases with a library, and nothing was run on NFS itself.
+file's time does not tell its write from the guest's. The import could only be refused for every file there, which would drop a documented use: [disks.md](../docs/disks.md#from-a-raw-image) says that such a file is imported with a warning, and how one on NFS version 3 is handled. The story refuses leases with a library, and nothing was run on NFS itself.

@@ -265,6 +265,9 @@ fn an_owner_keeps_its_cut_while_its_drive_fails_reads_for_a_while() {
 #[test]
 fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
     let (disk, volume) = owner_about_to_save();
+    // The time of the failed tries is kept with a reserve, which this gives the copy.
+    let volume = kill(&disk, volume)().unwrap();
+    assert!(check_cut(&volume));
     disk.set_unreadable_time(Duration::from_millis(20));
     disk.spoil(Path::new("image"), 1, BadSector::Unreadable);
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
