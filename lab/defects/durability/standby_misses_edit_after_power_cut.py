@@ -10,8 +10,9 @@ path = f'{ash.dir}/db.raw'
 with open(path, 'wb') as f: f.write(b'\x11' * (16 * MIB))
 tw(f'disk import db --path {path} --host ash'); tw('standby add db --to birch'); current('db'); time.sleep(6)
 is_killed = 'killed' in sys.argv or 'busy' in sys.argv
-if 'busy' in sys.argv: h = conn('ash', 'db'); h.pwrite(b'\x22' * 4096, 0); h.flush()
-agents['ash']['p'].send_signal(9 if is_killed else 15); agents['ash']['p'].wait(20); sh(f'sync -f {ash.dir}'); time.sleep(5 if sys.argv[1:] == ['busy'] else 0.1)
+if 'busy' in sys.argv: h = conn('ash', 'db'); h.pwrite(b'\x22' * 4096, 0); h.flush(); h.pwrite(b'\x22' * 4096, 4096); h.flush()
+agents['ash']['p'].send_signal(9 if is_killed else 15); agents['ash']['p'].wait(20)
+if 'at-once' not in sys.argv: sh(f'sync -f {ash.dir}'); time.sleep(5 if 'busy' in sys.argv else 0.1)
 assert until(lambda: sp.run(['qemu-io', '-f', 'raw', '-t', 'none', '-c', 'write -P 0x66 5M 64k', '-c', 'flush', path], capture_output=True).returncode == 0, 10)
 if 'control' in sys.argv: ash.unmount(); ash.mount()
 elif not is_killed: time.sleep(1); ash.cut_power(spawn(['sleep', '60'], 'sleep')); ash.mount()

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Volume;
 use crate::storage::Slot;
-use crate::units::{BLOCK_BYTES, BlockRange, pieces};
+use crate::units::{BlockRange, pieces};
 
 const DIGEST_FILE: &str = "digest";
 /// How much is read at once. The value is a judgement.
@@ -132,7 +132,7 @@ impl Volume {
 
     /// Blocks of zeroes are left out, because a file system may call them holes at one time and data at another.
     fn checksum_image(&self, reading: ImportReading) -> io::Result<u64> {
-        const ZEROES: [u8; BLOCK_BYTES as usize] = [0; _];
+        const ZEROES: [u8; 4096] = [0; 4096];
         let (size_bytes, mut end) = (self.size_bytes(), 0);
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         for extent in self.image.data_in(0..size_bytes) {
