@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use crate::adoption::bypass;
 use crate::config::HookConfig;
 use crate::deferred::Deferred;
-use crate::refusal;
 use crate::xml::{DomainXml, Source};
+use crate::{refusal, starts};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -108,6 +108,10 @@ async fn handle<E: ToString>(
             deferred.add(vm).map_err(unnoted)?;
         }
         _ => deferred.remove(vm),
+    }
+    if outcome.is_ok() && operation == "prepare" {
+        // A domain that has never run here has no log.
+        let _absent = starts::note(&config.host.run_dir, starts::LOG_DIRECTORY.as_ref(), vm);
     }
     if let Ok(Some(edited)) = &outcome {
         bypass::note_renaming(&config.host, vm, edited).map_err(refused)?;

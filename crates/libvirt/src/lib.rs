@@ -21,6 +21,7 @@ mod hook;
 mod marks;
 mod refusal;
 mod service;
+mod starts;
 mod survey;
 mod tasks;
 mod variables;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
+use crate::starts;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
 
@@ -270,14 +271,14 @@ pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
 /// A guest that has resumed, and whose domain was then removed, leaves the same list of domains as a success
 /// does. So a success needs libvirt's own word, which does not depend on anybody having watched.
 pub(super) async fn judge_end(run: &Run, vm: &str) -> Outcome {
-    let virsh = &run.virsh;
+    let (config, virsh) = (&run.service.config, &run.virsh);
     let shown = match virsh.state(vm).await? {
         Some(_) => Some(virsh.on(vm, "domstate", &["--reason"]).await?),
         None => None,
     };
     let reason = match shown.filter(|state| !hides_end(state)) {
         Some(state) => state,
-        None => logged_end(&run.service.config.log_dir, vm).await,
+        None => logged_end(&config.log_dir, &config.host.run_dir, vm).await,
     };
     let end = match reason {
         reason if is_stopped_for_switch(&reason) => AT_THE_SWITCH,
@@ -305,7 +306,7 @@ fn hides_end(state: &str) -> bool {
 ///
 /// Only the first end after the latest start counts. libvirt logs another for each start that the hook refuses, and
 /// if it restarts before it has cleared up.
-async fn logged_end(directory: &Path, vm: &str) -> String {
+async fn logged_end(directory: &Path, run_dir: &Path, vm: &str) -> String {
     let mut end = String::new();
     // The log may just have been rotated.
     for file in [format!("{vm}.log"), format!("{vm}.log.0")] {
@@ -317,7 +318,11 @@ async fn logged_end(directory: &Path, vm: &str) -> String {
                 break;
             }
         };
-        for line in String::from_utf8_lossy(&log).lines().rev() {
+        let latest = starts::earlier_bytes(run_dir, vm, &path).and_then(|bytes| log.get(bytes..));
+        for line in String::from_utf8_lossy(latest.unwrap_or(&log))
+            .lines()
+            .rev()
+        {
             // libvirt's own lines begin with the time, and QEMU's have its name after that.
             let event = line.split_once(": ").filter(|it| it.0.ends_with("+0000"));
             let event = event.map_or("", |it| it.1);
@@ -326,6 +331,9 @@ async fn logged_end(directory: &Path, vm: &str) -> String {
             } else if event.starts_with("starting up") {
                 return end;
             }
+        }
+        if latest.is_some() {
+            break;
         }
     }
     end
@@ -428,8 +436,28 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             std::fs::write(directory.path().join("web.log.0"), rotated).unwrap();
             std::fs::write(directory.path().join("web.log"), log.concat()).unwrap();
-            assert_eq!(logged_end(directory.path(), "web").await, expected);
-            assert_eq!(logged_end(directory.path(), "db").await, "");
+            let path = directory.path();
+            assert_eq!(logged_end(path, path, "web").await, expected);
+            assert_eq!(logged_end(path, path, "db").await, "");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_end_from_before_a_start_that_was_not_logged_does_not_count() {
+        const END: &str = "2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\n";
+        let destroyed = END.replace("migrated", "destroyed");
+        for (added, expected) in [
+            ("", ""),
+            (destroyed.as_str(), "shut off (destroyed)"),
+            (END, "shut off (migrated)"),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, log) = (directory.path(), directory.path().join("web.log"));
+            std::fs::write(path.join("web.log.0"), END).unwrap();
+            std::fs::write(&log, END).unwrap();
+            starts::note(path, path, "web").unwrap();
+            std::fs::write(&log, [END, added].concat()).unwrap();
+            assert_eq!(logged_end(path, path, "web").await, expected);
         }
     }
 }

@@ -293,8 +293,24 @@ fn a_move_whose_source_resumed_unwatched_is_not_taken_for_a_success() -> Result<
     resume_unwatched(order_migration)
 }
 
+/// The source's log ends with an earlier migration, and its file system has been full since.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn an_earlier_migration_in_a_full_log_is_not_taken_for_a_success() -> Result<()> {
+    let fill = "mount -t tmpfs -o size=4k logs /var/log/libvirt/qemu
+        printf '%4034s\\n2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\\n' '' \\
+            >/var/log/libvirt/qemu/web.log";
+    resume_unwatched_after(fill, migrate_by_hand)
+}
+
 fn resume_unwatched(migrate: fn(&Site) -> Result<()>) -> Result<()> {
+    resume_unwatched_after("true", migrate)
+}
+
+/// `preparation` is run on ash before the VM starts.
+fn resume_unwatched_after(preparation: &str, migrate: fn(&Site) -> Result<()>) -> Result<()> {
     Site::run(|site| {
+        site.host("ash").shell(preparation)?;
         let service = |verb: &str| {
             let command = format!("systemctl {verb} tidewater-libvirt");
             site.host("ash").shell(&command).map(drop)
