@@ -12,5 +12,16 @@ was changed to accept that alert. The hang was then in no list. `old_qemu::a_pau
 That QEMU opens the socket again, and negotiates nothing on it. When the VM is resumed, it starts its rings as if it had the old connection. The agent refuses that with `inactive protocol operation: 4096`,
 because the inflight region has not been agreed on, and QEMU's next connection stays mute. A migration of the resumed VM was tried, and crashed it. QEMU 10 has no such fault.
 
-One fix has not been tried: a connection could begin with the protocol features that the agent always offers. QEMU may then leave out the memory regions that it had sent before, unless
-`CONFIGURE_MEM_SLOTS` is withdrawn, and it may still not survive a second restart.
+## What was tried
+
+In session 4 the server was made to begin each connection as if the protocol features that it always offers had been agreed on. This was run against QEMU 7.2.
+
+| the server | the guest after its VM was resumed |
+| --- | --- |
+| offered `CONFIGURE_MEM_SLOTS`, as it does now | still hung. QEMU did not send its memory regions again, so its rings were `not in shared memory`. |
+| did not offer that | went on writing. But it hung at the next restart of the agent, although it was running then. |
+
+Neither was kept. The second only puts the hang off, to a restart that nobody would connect with it. It also limits every guest of every QEMU to eight memory regions, because the server must
+choose its features before it can know the hypervisor's version. Only QEMU can set the new connection up properly.
+
+So the hang stays, and it is not silent: `vm_stuck` names the guest after 15 s, while a migration can still save it.
