@@ -42,6 +42,7 @@ impl CopyTask {
         }
         self.copy.reconcile_common_point(record);
         self.copy.reconcile_notes(record, has_move_ended).await;
+        verify::store_own_difference(&self.copy, record).await;
         self.copy
             .reconcile_change_records(previous.as_deref(), record);
 

@@ -177,6 +177,24 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
     }
 }
 
+/// Stores whether this copy differs from its owner, for as long as `record` gives it a role. If a restore makes
+/// the registry forget the copy, the owner that knew of the difference may be gone before this host is heard.
+pub(super) async fn store_own_difference(copy: &LocalCopy, record: &DiskRecord) {
+    let id = copy.id();
+    let differs = record.differs(id);
+    if !record.is_in_use(id) || differs == copy.volume.differences().get().contains(&id) {
+        return;
+    }
+    let current = move |stored: &[CopyId]| {
+        let others = stored.iter().copied().filter(|other| *other != id);
+        Vec::from_iter(others.chain(differs.then_some(id)))
+    };
+    let volume = Arc::clone(&copy.volume);
+    if let Err(error) = unblock(move || volume.differences().update(current)).await {
+        tracing::warn!(%error, "cannot store whether this copy differs");
+    }
+}
+
 /// Whether a copy that is known to differ has lost its role without being kept, as it does when a restored
 /// registry has never heard of it.
 pub(super) fn is_forgotten(record: &DiskRecord, replica: CopyId) -> bool {

@@ -239,7 +239,10 @@ pub(crate) fn kept_copy<'a>(
 }
 
 /// Whether a recovery should use `other` and not `kept`, because the disk's owner does not serve and `other`
-/// is from a later epoch. While the owner serves, a recovery is a way to look at what was kept.
+/// is a stale copy from a later epoch. While the owner serves, a recovery is a way to look at what was kept.
+///
+/// A standby never counts. An operator who had been shown that could go on to discard the kept copy unseen,
+/// whereas a stale copy is discarded first.
 pub(crate) fn is_superseded(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -252,6 +255,7 @@ pub(crate) fn is_superseded(
     };
     !record.deleted
         && !cluster.is_serving(record)
+        && (record.retired_copy(other.copy)).is_some_and(Retired::is_expendable)
         && epoch(&kept.location).is_some_and(|kept| epoch(other) > Some(kept))
 }
 

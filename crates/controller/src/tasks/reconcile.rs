@@ -5,11 +5,13 @@
 //! nothing half done. The functions here do no I/O.
 
 use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Move, Origin, Refusal};
+use tidewater_ownership::{
+    Change, Difference, DiskId, DiskRecord, KeepReason, Move, Origin, Refusal,
+};
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, RegistryUpdate, Versioned};
-use crate::{assess, decide, roll_call};
+use crate::{assess, changes, decide, roll_call};
 
 /// A promotion that has come no closer to its handoff for this long is aborted, because an operator
 /// is waiting for it. The value is a judgement, and was not measured.
@@ -125,12 +127,20 @@ pub(super) fn reconcile(
 }
 
 /// Stores the differences that owners report and the records lack. A verification may have been cut short
-/// after it had found one, and a restore may have undone its result.
+/// after it had found one, and a restore may have undone its result. A retired copy that remembers its own
+/// difference is kept.
 fn reported_differences(cluster: &Cluster) -> impl Iterator<Item = RegistryUpdate> {
     let reported = (cluster.fleet.hosts.iter())
         .flat_map(|(host, status)| status.differing.iter().map(move |found| (host, found)));
     reported.filter_map(|(host, found)| {
         let record = cluster.catalog.disks.get(&found.disk)?;
+        if found.owner == found.replica {
+            let own = (record.retired_copy(found.replica))
+                .filter(|it| it.location.host == *host && it.is_expendable())?;
+            let epoch = cluster.copy_report(&own.location)?.durable.epoch;
+            let keep = changes::keep(&own.location, epoch.min(record.epoch), KeepReason::Differs);
+            return decide::revise(cluster, record, &[keep]).ok();
+        }
         let is_owner = record.owner.copy == found.owner && record.owner.host == *host;
         // A roll call retires a replica that the registry has forgotten. Its difference makes it a kept copy.
         let forgotten = record.retired.iter().filter(|it| it.is_expendable());

@@ -190,6 +190,60 @@ fn a_standby_that_differs_is_kept_by_a_registry_that_has_never_heard_of_it() -> 
 }
 
 #[test]
+fn a_forgotten_standby_that_differs_is_kept_although_the_disk_moves_before_it_returns() -> Result<()>
+{
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        let backup = cluster.sandbox().path("registry.json");
+        cluster.back_up_registry(&backup)?;
+        cluster.operate("standby add db --to birch")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        damage(cluster, "ash")?;
+        cluster.refusal("disk verify db")?;
+        let stored = cluster.image("db", "birch")?.with_file_name("differences");
+        wait_until("the standby to hear of it", TIMEOUT, || Ok(stored.exists()))?;
+        cluster.node("birch").stop()?;
+        cluster.replace_registry(Some(&backup))?;
+        wait_until("the disk to move", TIMEOUT, || {
+            cluster
+                .operate("move start db --to cedar --wait")
+                .map(|_| true)
+        })?;
+
+        cluster.node("birch").start()?;
+        await_alert(cluster, "copy_kept", "found to differ")?;
+        cluster.operate("disk recover db --as kept --from birch")?;
+        assert_eq!(damaged_byte(cluster, "kept", "birch")?, 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_kept_copy_is_recovered_from_before_a_standby_beside_it_while_the_owner_is_down() -> Result<()>
+{
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "ash")?;
+        cluster.refusal("disk verify db")?;
+        cluster.operate("standby remove db")?;
+        await_alert(cluster, "copy_kept", "birch")?;
+        cluster.operate("move start db --to cedar --wait")?;
+        write_mark(cluster, "db", "cedar", 2)?;
+        add_sync_standby(cluster)?;
+        cluster.node("cedar").kill();
+        await_alert(cluster, "host_down", "cedar")?;
+
+        cluster.operate("disk recover db --as kept --from birch")?;
+        assert_eq!(read_mark(cluster, "kept", "birch")?, 1);
+        cluster.operate("disk recover db --as newest")?;
+        assert_eq!(read_mark(cluster, "newest", "birch")?, 2);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_lost_owner_is_recovered_from_a_stale_copy_beside_an_older_kept_one() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
