@@ -20,6 +20,9 @@ pub const AT_THE_SWITCH: &str = "at the switch";
 /// The output of [`Task::AwaitIdle`] for a domain that libvirt has ended because its migration succeeded.
 pub const MIGRATED: &str = "migrated";
 
+/// The output of [`Task::Receive`] for a domain whose guest has been booted there, and so has no memory from the source.
+pub const BOOTED: &str = "booted";
+
 /// The progress of a [`Task::Migrate`] that waits for the registry to learn that the domain is marked for autostart.
 pub const MARKED: &str = "marked for autostart";
 /// The same for a domain that is not.

@@ -8,6 +8,9 @@ use tidewater_device::BlockDevice;
 /// second word is for the [`Disk`]'s own use, and may differ from host to host.
 pub type WriteSessionId = [u64; 2];
 
+/// Identifies a guest on one host, from one reset of its device to the next. It outlasts the server.
+pub type GuestId = u64;
+
 /// What a server needs in order to tell a guest that has migrated here from one that was fenced elsewhere.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Provenance {
@@ -75,6 +78,15 @@ pub trait Disk: 'static {
     /// The device must fail requests with `MustDisconnect` or `Fenced` once that session has ended.
     /// From then on the server gives the guest nothing but errors, until it reboots.
     fn open(&self, write_session: WriteSessionId) -> Self::Device;
+
+    /// Notes a guest that `is_new` and has just been bound, or that an earlier connection has bound. Returns false if
+    /// another guest has written since. The server then gives this one nothing but errors, until it reboots.
+    fn admit(&self, _guest: GuestId, _is_new: bool) -> bool {
+        true
+    }
+
+    /// Notes that the guest's first write on this connection has succeeded.
+    fn note_write(&self, _guest: GuestId) {}
 
     /// Lets the device submit its I/O and take what has finished, without blocking. A busy server calls
     /// this, so that neither has to wait for a turn of the runtime.

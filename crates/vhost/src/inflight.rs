@@ -12,12 +12,14 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{MmapRegion, VolatileMemory};
 
-use crate::disk::WriteSessionId;
+use crate::disk::{GuestId, WriteSessionId};
 use crate::faults::{FaultGuard, contains};
 use crate::memory;
 
@@ -45,6 +47,8 @@ pub(crate) enum SessionState {
 
 /// A mapping of the inflight region.
 pub(crate) struct InflightRegion {
+    /// A guest keeps one region, so the identity of its file stands for that guest.
+    pub guest: GuestId,
     mapping: MmapRegion,
     faults: FaultGuard,
 }
@@ -62,7 +66,14 @@ impl InflightRegion {
 
     /// Maps a region that the hypervisor has handed over.
     pub(crate) fn open(file: File, offset: u64, faults: FaultGuard) -> io::Result<Self> {
+        // The numbers of inodes begin again at a reboot. Linux 5.18 and later also give the time of creation.
+        let metadata = file.metadata()?;
+        let created = metadata.created().unwrap_or(UNIX_EPOCH);
+        let nanoseconds = created
+            .duration_since(UNIX_EPOCH)
+            .map_or(0, |it| it.subsec_nanos());
         Ok(Self {
+            guest: metadata.ino() ^ u64::from(nanoseconds) << 32,
             mapping: memory::map(file, offset, REGION_BYTES)?,
             faults,
         })

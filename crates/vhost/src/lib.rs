@@ -43,5 +43,5 @@ mod ring;
 mod session;
 mod setup;
 
-pub use disk::{Disk, GuestState, Provenance, WriteSessionId};
+pub use disk::{Disk, GuestId, GuestState, Provenance, WriteSessionId};
 pub use session::serve;

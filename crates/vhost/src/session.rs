@@ -22,7 +22,7 @@ use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
-use crate::disk::{Disk, GuestState, WriteSessionId};
+use crate::disk::{Disk, GuestId, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
@@ -64,6 +64,7 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         polling: Polling::default(),
         guest_state: GuestState::Stopped,
         size_notifier: SizeNotifier::default(),
+        writer: None,
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.set_guest_state(GuestState::Stopped);
@@ -95,6 +96,8 @@ struct Session<'a, D: Disk> {
     /// The state that the disk was last told of.
     guest_state: GuestState,
     size_notifier: SizeNotifier,
+    /// The guest of whose write the disk was last told.
+    writer: Option<GuestId>,
 }
 
 /// A request that has finished, and its result.
@@ -105,6 +108,7 @@ struct Job {
     ring: usize,
     head: u16,
     writable: Buffers,
+    is_write: bool,
     /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
@@ -174,6 +178,9 @@ impl<'a, D: Disk> Session<'a, D> {
                         Err(ProtocolError::Disconnected) => return Ok(()),
                         handled => handled.map_err(io::Error::other)?,
                     }
+                    if message == Some(FrontendReq::SET_INFLIGHT_FD) {
+                        self.readmit();
+                    }
                     self.refresh_provenance();
                 }
                 size_bytes = &mut grown => {
@@ -206,6 +213,17 @@ impl<'a, D: Disk> Session<'a, D> {
         setup.check_inherited(SessionState::Bound(write_session));
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
+            self.disk.admit(inflight.guest, true);
+        }
+    }
+
+    /// Gives errors to a guest that is bound already, if another has written while it was not connected.
+    fn readmit(&self) {
+        if let Some(inflight) = &self.setup().inflight
+            && matches!(inflight.session_state(), SessionState::Bound(_))
+            && !self.disk.admit(inflight.guest, false)
+        {
+            inflight.mark_writes_lost("another guest has written through its socket");
         }
     }
 
@@ -333,6 +351,7 @@ impl<'a, D: Disk> Session<'a, D> {
             ring,
             head,
             writable: chain.writable,
+            is_write: matches!(&command, Ok(Command::Disk(request)) if request.is_write()),
             held_bytes,
         };
         let outcome = match (command, self.device(setup.session_state())) {
@@ -373,6 +392,12 @@ impl<'a, D: Disk> Session<'a, D> {
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
             let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
+            if let (true, Outcome::Done(_), Some(inflight)) =
+                (job.is_write, &outcome, &setup.inflight)
+                && self.writer.replace(inflight.guest) != Some(inflight.guest)
+            {
+                self.disk.note_write(inflight.guest);
+            }
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let code = setup.code();

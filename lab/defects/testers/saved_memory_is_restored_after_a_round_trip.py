@@ -4,6 +4,7 @@ The memory is libvirt's managed save, which `virsh migrate --offline` leaves beh
 The guest is paused for its migration, and stands for one that does not write until that has ended.
 
     file      the memory goes to a file with `virsh save`, the VM leaves by `vm move`, and the last step is `virsh restore`
+    refusal   the restore must be refused, and it is not enough that its guest gets only errors
     control   the VM is stopped on birch, and comes back while it is shut off"""
 from machines_rig import *
 NAME, IS_FILE = f'db{os.getpid()}', 'file' in sys.argv
@@ -26,4 +27,4 @@ attempt('ash', f'virsh destroy {NAME}')
 check = shell('ash', f'e2fsck -fn {must(f"disk show {NAME}")["copies"][0]["path"]} 2>&1 | tail -n 12 || true') if is_restored else ''
 print(check, *re.findall(r'.*(?:FAILED|EXT4-fs error).*', vm.console())[:3], sep='\n')
 state = f'the memory was saved at version {saved}, and the VM has since synced {last}. The memory is restored: {is_restored}. The guest then syncs {later[:1]} to {later[-1:]}'
-verdict(is_restored, state, state)
+verdict(is_restored if 'refusal' in sys.argv else later and later[0] <= last, state, state)

@@ -14,6 +14,7 @@ mod own_copy;
 pub(crate) mod owner_proxy;
 mod silence;
 pub(crate) mod snapshot;
+mod socket_guests;
 mod unix;
 mod vhost;
 

@@ -22,7 +22,7 @@ use tidewater_ownership::{
     WriteSession,
 };
 use tidewater_transport::check_open;
-use tidewater_vhost::{GuestState, Provenance, WriteSessionId};
+use tidewater_vhost::{GuestId, GuestState, Provenance, WriteSessionId};
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
@@ -34,6 +34,7 @@ use super::connections::Ordered;
 use super::nbd::Exports;
 use super::one_disk::OneDisk;
 use super::owner_proxy::{Follower, OwnerProxy};
+use super::socket_guests::{self, SocketGuests};
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry, RETURN_TIMEOUT, RecordCache};
 use crate::host::Host;
@@ -56,7 +57,7 @@ const ARRIVAL_READ: Request = Request::Read {
 /// agent's next run that a guest may return.
 struct Socket {
     disk: DiskName,
-    listening: [AbortHandle; 2],
+    listening: [AbortHandle; 3],
 }
 
 impl Drop for Socket {
@@ -129,8 +130,11 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             let is_listening = sockets.values().any(|socket| socket.disk == *disk);
             if let Ok(path) = state
                 && !is_listening
-                && let Err(error) =
-                    fs::remove_file(path).and(fs::remove_file(path.with_extension(NBD_EXTENSION)))
+                && let Err(error) = fs::remove_file(path)
+                    .and(fs::remove_file(path.with_extension(NBD_EXTENSION)))
+                    .and(fs::remove_file(
+                        path.with_extension(socket_guests::EXTENSION),
+                    ))
             {
                 tracing::debug!(path = %path.display(), %error, "cannot remove a socket");
             }
@@ -164,6 +168,8 @@ fn open(disk: Arc<AttachedDisk>, path: &Path, is_inherited: bool) -> io::Result<
     });
     let security = disk.host.context.security.clone();
     let serving_nbd = tokio::spawn(tidewater_nbd::serve(nbd_listener, security, exports));
+    let (guests, storing) = SocketGuests::load(path);
+    let storing = tokio::spawn(storing);
     let listening = tokio::spawn(async move {
         let mut predecessor = match is_inherited || returning.is_some() {
             true => Predecessor::CutOff,
@@ -172,8 +178,9 @@ fn open(disk: Arc<AttachedDisk>, path: &Path, is_inherited: bool) -> io::Result<
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
             let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
-            let serving =
-                accepted.map(|socket| serve_hypervisor(socket, Arc::clone(&disk), predecessor));
+            let serving = accepted.map(|socket| {
+                serve_hypervisor(socket, Arc::clone(&disk), guests.clone(), predecessor)
+            });
             drop(returning.take());
             let Ok(serving) = serving else { continue };
             let ended = serving.await;
@@ -188,7 +195,11 @@ fn open(disk: Arc<AttachedDisk>, path: &Path, is_inherited: bool) -> io::Result<
     });
     Ok(Socket {
         disk: name,
-        listening: [listening.abort_handle(), serving_nbd.abort_handle()],
+        listening: [
+            listening.abort_handle(),
+            serving_nbd.abort_handle(),
+            storing.abort_handle(),
+        ],
     })
 }
 
@@ -213,6 +224,7 @@ async fn accept(listener: &UnixListener) -> UnixStream {
 fn serve_hypervisor(
     socket: UnixStream,
     disk: Arc<AttachedDisk>,
+    socket_guests: SocketGuests,
     predecessor: Predecessor,
 ) -> impl Future<Output = io::Result<()>> {
     let name = disk.record().name.clone();
@@ -226,6 +238,7 @@ fn serve_hypervisor(
             guest: disk.host.context.guests.add(disk.record().id, &name, None),
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
+            socket_guests,
             stated_size_bytes: watch::Sender::new(0),
             may_be_second_boot: (predecessor == Predecessor::CutOff).into(),
             announcing: None.into(),
@@ -312,6 +325,7 @@ impl AttachedDisk {
 struct Hypervisor {
     disk: Arc<AttachedDisk>,
     socket: Arc<OwnedFd>,
+    socket_guests: SocketGuests,
     guest: GuestEntry,
     /// The size that the owner has stated. It exceeds the record's if this host has missed a resize.
     stated_size_bytes: watch::Sender<u64>,
@@ -437,6 +451,14 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
         device.start();
         device
+    }
+
+    fn admit(&self, guest: GuestId, is_new: bool) -> bool {
+        self.socket_guests.admit(guest, is_new)
+    }
+
+    fn note_write(&self, guest: GuestId) {
+        self.socket_guests.note_write(guest);
     }
 
     fn poll_drive(&self) {

@@ -1,6 +1,8 @@
 //! Domains that share a name, or a disk's label, with the VM `web`. The tests play the part of the hosts' libvirt services.
 
-use tidewater_api::libvirt::{Admission, Domain, DomainState, Report, TaskState};
+use tidewater_api::libvirt::{
+    Admission, BOOTED, Domain, DomainState, PAST_THE_SWITCH, Report, TaskState,
+};
 use tidewater_api::{MachineState, MoveVm};
 
 use crate::cluster::{Cluster, assert_refused, name, until};
@@ -9,6 +11,8 @@ on_both_registries!(
     a_host_with_a_namesake_is_no_destination,
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
+    a_boot_just_after_an_offline_migration_is_kept,
+    a_boot_bars_the_memory_that_was_saved_before_an_offline_migration,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
     a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
@@ -50,10 +54,21 @@ async fn report_bypassed(
     domains: &[(&str, &Domain)],
     bypassed: &[&str],
 ) {
+    report_saying(cluster, host, domains, bypassed, "").await;
+}
+
+/// Each task's output is `said`.
+async fn report_saying(
+    cluster: &Cluster,
+    host: &str,
+    domains: &[(&str, &Domain)],
+    bypassed: &[&str],
+    said: &str,
+) {
     let (client, host) = (&cluster.client, name(host));
     until(async || {
         let orders = client.libvirt_orders(&host, None).await.ok()?;
-        let done = (orders.tasks.keys()).map(|id| (*id, TaskState::Done(Ok(String::new()))));
+        let done = (orders.tasks.keys()).map(|id| (*id, TaskState::Done(Ok(said.to_owned()))));
         let report = Report {
             incarnation: fastrand::u64(..),
             surveyed_after: orders.mark,
@@ -134,6 +149,56 @@ async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) 
     })
     .await;
     assert_eq!(client.vm("web").await.unwrap().host, Some(name("ash")));
+}
+
+/// Migrates `web`, which is shut off on ash, to birch. Returns the host that the verdict chooses, if birch has
+/// the domain in `state` and answers with `said`.
+async fn migrate_offline(cluster: &Cluster, state: DomainState, said: &str) -> String {
+    let web = make_vm(cluster).await;
+    attach(cluster, "root", "ash").await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let migration = admission(&web, true);
+    tokio::select! {
+        _ = until(async || client.admit_domain(&birch, &migration).await.ok()) => {}
+        _ = until(async || client.vm("web").await.ok()?.machine?.migrating_to) => {}
+    }
+    let arrived = Domain { state, ..web };
+    until(async || {
+        report_saying(cluster, "ash", &[], &[], PAST_THE_SWITCH).await;
+        report_saying(cluster, "birch", &[("web", &arrived)], &[], said).await;
+        let shown = client.vm("web").await.ok()?;
+        let host = shown.host?.to_string();
+        shown.machine?.migrating_to.is_none().then_some(host)
+    })
+    .await
+}
+
+async fn a_boot_just_after_an_offline_migration_is_kept(cluster: Cluster) {
+    let host = migrate_offline(&cluster, DomainState::Running, BOOTED).await;
+    assert_eq!(host, "birch");
+    await_bar(&cluster).await;
+}
+
+async fn a_boot_bars_the_memory_that_was_saved_before_an_offline_migration(cluster: Cluster) {
+    let host = migrate_offline(&cluster, DomainState::ShutOff, "").await;
+    assert_eq!(host, "birch");
+    let (client, birch) = (&cluster.client, name("birch"));
+    let boot = admission(&domain(1, DomainState::ShutOff, &["root"]), false);
+    tokio::select! {
+        _ = until(async || client.admit_domain(&birch, &boot).await.ok()) => {}
+        () = await_bar(&cluster) => {}
+    }
+}
+
+/// Waits until no guest of an ended attachment of `root` could come to the next one that is made.
+async fn await_bar(cluster: &Cluster) {
+    until(async || {
+        let record = cluster.record("root").await;
+        let (lineage, writer) = (record.lineage.clone()?, record.attachments.writer()?);
+        let has_none = lineage.ancestors(writer, &record.attachments).is_empty();
+        (has_none || lineage.has_only_replaced()).then_some(())
+    })
+    .await;
 }
 
 async fn the_hook_refuses_a_namesake(cluster: Cluster) {

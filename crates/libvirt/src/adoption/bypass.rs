@@ -31,7 +31,7 @@ use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};
 
 /// libvirt rewrites a running domain's file in this directory whenever the domain changes.
-const STATUS_DIRECTORY: &str = "/run/libvirt/qemu";
+pub(crate) const STATUS_DIRECTORY: &str = "/run/libvirt/qemu";
 /// How often those files are looked at. Until then the controllers know nothing of a snapshot.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a domain is read if it has no such file, or if it could not be read. It is a judgement.

@@ -12,14 +12,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{
-    AT_THE_SWITCH, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED,
-    Task, UNMARKED,
+    AT_THE_SWITCH, BOOTED, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING,
+    SUSPENDED, Task, UNMARKED,
 };
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
+use crate::adoption::bypass::STATUS_DIRECTORY;
 use crate::starts;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
@@ -256,9 +257,14 @@ pub(super) async fn await_end(run: &Run, vm: &str) -> Outcome<()> {
 
 /// Waits until libvirt is neither starting `vm` nor migrating it, in either direction.
 pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
+    await_no_job(virsh, vm, "migration").await
+}
+
+/// Waits until libvirt is neither starting `vm`, nor has a job for it whose name has `operation` in it.
+async fn await_no_job(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<()> {
     // A question about the domain fails if that has just gone. The next listing shows whether it has.
     while virsh.state(vm).await?.is_some_and(DomainState::is_active) {
-        if is_busy(virsh, vm).await == Ok(false) {
+        if is_busy(virsh, vm, operation).await == Ok(false) {
             break;
         }
         sleep(POLL_INTERVAL).await;
@@ -363,28 +369,50 @@ fn is_stopped_for_switch(state: &str) -> bool {
     state.contains("(migrating)") || state.contains("(post-copy")
 }
 
-async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {
+async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
     let state = virsh.on(vm, "domstate", &["--reason"]).await?;
     if state.contains("starting up") {
         return Ok(true);
     }
     // libvirt refuses this question at the destination of a migration that is under way.
     let job = virsh.on(vm, "domjobinfo", &[]).await?;
-    let is_migration = field(&job, "Operation").is_none_or(|name| name.contains("migration"));
-    Ok(field(&job, "Job type") != Some("None") && is_migration)
+    let is_awaited = field(&job, "Operation").is_none_or(|name| name.contains(operation));
+    Ok(field(&job, "Job type") != Some("None") && is_awaited)
 }
 
-/// Waits for the end of a migration to this host, and marks the domain for autostart if it has come.
+/// Waits for the end of a migration to this host, and marks the domain for autostart if it has come. It does not wait
+/// for a migration onward, whose hook waits for the verdict on this one.
 pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
-    await_idle(virsh, vm).await?;
+    await_no_job(virsh, vm, "Incoming migration").await?;
     keep(virsh, vm, autostart).await
+}
+
+/// Says whether the guest of `vm` has been booted on this host. The hook cannot tell that from a migration, and
+/// libvirt's reason for a guest's state is replaced when that is paused. The hypervisor's arguments last.
+pub(super) async fn judge_arrival(vm: &str) -> String {
+    let arguments = async {
+        let pid = tokio::fs::read_to_string(format!("{STATUS_DIRECTORY}/{vm}.pid")).await;
+        let pid: u32 = pid.ok()?.trim().parse().ok()?;
+        tokio::fs::read(format!("/proc/{pid}/cmdline")).await.ok()
+    };
+    match arguments.await.is_some_and(|it| is_boot(vm, &it)) {
+        true => BOOTED.to_owned(),
+        false => String::new(),
+    }
+}
+
+/// Whether `arguments`, each of which ends with a zero byte, are those of a QEMU that boots `vm`.
+fn is_boot(vm: &str, arguments: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(arguments);
+    text.contains(&format!("\0-name\0guest={vm},")) && !text.contains("\0-incoming\0")
 }
 
 /// Like [`receive`], once the other host has been detached. libvirt leaves a guest paused if it cannot tell
 /// whether that runs elsewhere, and now it is known not to. A guest that an operator has paused stays so.
 /// One that `is_held` was made to arrive paused, which libvirt shows as an operator's pause.
 pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool, is_held: bool) -> Outcome<()> {
-    receive(virsh, vm, autostart).await?;
+    await_idle(virsh, vm).await?;
+    keep(virsh, vm, autostart).await?;
     if virsh.state(vm).await? == Some(DomainState::Paused)
         && (is_held || (virsh.on(vm, "domstate", &["--reason"]).await?).contains("(migrating)"))
     {
@@ -416,6 +444,17 @@ pub(super) async fn keep(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hypervisor_boots_its_guest_unless_it_is_given_memory() {
+        let boot = "qemu\0-name\0guest=web,debug-threads=on\0-S\0";
+        assert!(is_boot("web", boot.as_bytes()));
+        assert!(!is_boot(
+            "web",
+            format!("{boot}-incoming\0defer\0").as_bytes()
+        ));
+        assert!(!is_boot("db", boot.as_bytes()) && !is_boot("web", b""));
+    }
 
     #[tokio::test]
     async fn only_the_end_of_the_latest_hypervisor_counts() {

@@ -146,7 +146,8 @@ impl Run {
                 migration::judge_end(self, vm).await
             }
             Task::Receive { vm, autostart } => {
-                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
+                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await?;
+                Ok(migration::judge_arrival(vm).await)
             }
             Task::Settle {
                 vm,

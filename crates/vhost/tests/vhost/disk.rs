@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_vhost::{Disk, Provenance, WriteSessionId};
+use tidewater_vhost::{Disk, GuestId, Provenance, WriteSessionId};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -26,6 +26,8 @@ pub(crate) struct State {
     /// Whether such a request is never answered.
     pub holds_arrivals: bool,
     pub has_no_lineage: bool,
+    /// The guests that have been bound since another last wrote, if the test has the disk list them.
+    pub current_guests: Option<Vec<GuestId>>,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
     pub is_hung_up: bool,
@@ -113,6 +115,23 @@ impl Disk for Ram {
             ancestors: (state.first_attachment..attachment).collect(),
             is_carried: !state.has_no_lineage,
             needs_attachment: state.first_attachment > 0,
+        }
+    }
+
+    fn admit(&self, guest: GuestId, is_new: bool) -> bool {
+        self.state
+            .lock()
+            .current_guests
+            .as_mut()
+            .is_none_or(|guests| {
+                guests.extend(is_new.then_some(guest));
+                guests.contains(&guest)
+            })
+    }
+
+    fn note_write(&self, guest: GuestId) {
+        if let Some(guests) = &mut self.state.lock().current_guests {
+            guests.retain(|it| *it == guest);
         }
     }
 

@@ -119,12 +119,15 @@ pub(crate) fn admit(
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
         .note(format!("{vm} is admitted to {host} ({mode:?})"));
-    let is_home = entry.is_some_and(|it| it.host == *host);
+    // libvirt calls the hook twice for a restore, and the first call has noted that the machine runs.
+    let may_resume =
+        entry.is_some_and(|it| it.host == *host && (request.is_restore || it.is_running));
     for record in records {
-        // A guest that starts where its machine already is replaces nobody. It may be resumed from memory that
-        // still names the attachment which it has migrated from, and only this mode keeps that in the lineage.
+        // A guest that is resumed where its machine already is replaces nobody. Its memory may still name the
+        // attachment which it has migrated from, and only this mode keeps that in the lineage. A boot must not
+        // keep it, because memory may have been saved there.
         let mode = match (mode, record.attachments.live()) {
-            (AttachMode::Exclusive, [_]) if is_home => AttachMode::Migrating,
+            (AttachMode::Exclusive, [_]) if may_resume => AttachMode::Migrating,
             _ => mode,
         };
         let mut changes = vec![Change::Attach(host.clone(), mode)];

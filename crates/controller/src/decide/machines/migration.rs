@@ -5,7 +5,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::libvirt::{
-    DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
+    BOOTED, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
 };
 use tidewater_ownership::{DiskRecord, HostName, NewcomerStage};
 use tidewater_version::Version;
@@ -248,15 +248,26 @@ fn evidence(
     let has_migrated = matches!(said, Some(Ok(said)) if said == MIGRATED);
     // The service of an earlier version says nothing, and is believed as it always was.
     let has_ended_well = has_migrated || matches!(said, Some(Ok(said)) if said.is_empty());
+    let has_memory = !has_booted(cluster, vm, from, migration);
     Some(Evidence {
         source,
-        may_have_resumed: !has_ended_well && !migration.is_confirmed(),
+        may_have_resumed: has_memory && !has_ended_well && !migration.is_confirmed(),
         destination: seen(to, Stage::Receiving)?,
         fence: fence(cluster, from, migration),
         is_confirmed: migration.is_confirmed(),
         is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
-        has_failed: matches!(migration.result, Some(Err(_))) && !has_migrated,
+        has_failed: has_memory && matches!(migration.result, Some(Err(_))) && !has_migrated,
     })
+}
+
+/// Whether the destination's guest is a boot that may have the disks, as one is that follows `virsh migrate --offline`
+/// at once. It has no memory from a switch, so it does not matter how the source's guest has ended.
+fn has_booted(cluster: &Cluster, vm: &str, from: &HostName, migration: &Migration) -> bool {
+    let status = cluster.libvirt(&migration.to);
+    let said = status.and_then(|it| it.outcome(migration.task(Stage::Receiving)));
+    matches!(said, Some(Ok(said)) if said == BOOTED)
+        && fence(cluster, from, migration) != Fence::Lost
+        && !cluster.domain(from, vm).is_some_and(|it| it.is_saved)
 }
 
 /// The update that ends the migration, once there is a verdict.
@@ -280,13 +291,18 @@ fn conclude(
         resume,
     };
     let was_held = entry.settling.is_some_and(|it| it.resume);
+    let is_boot = verdict == Verdict::Arrived && has_booted(cluster, vm, from, migration);
     let (loser, may_linger) = match verdict {
         Verdict::Arrived => {
             ended.host = to.clone();
             ended.wants_disks = true;
             ended.failure = None;
+            if is_boot {
+                ended.found.clear();
+                ended.is_running = true;
+            }
             // The guest may save its memory before its new host next reports it as running.
-            if entry.is_running && !migration.disks.is_empty() {
+            if ended.is_running && !migration.disks.is_empty() {
                 let records = cluster.catalog.records(&migration.disks);
                 saved_memory::note_disks(cluster, &mut ended, records);
             }
@@ -334,7 +350,7 @@ fn conclude(
             false => loser,
         }
     };
-    detach(cluster, update, vm, loser_of).ok()
+    detach(cluster, update, vm, loser_of, is_boot).ok()
 }
 
 /// What the attachments of the migration's disks say about the guest at its destination.

@@ -71,25 +71,22 @@ fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
 
 /// Adds to `update` the end of the attachment that each disk of `vm` has to the host `host_of` it. The update then
 /// also fails if any of those disks has changed, as it does when a guest takes one over. A disk that
-/// another guest uses there is left alone.
+/// another guest uses there is left alone. If `is_barred`, no memory from that attachment may go on under a later one.
 fn detach<'a>(
     cluster: &Cluster,
     mut update: RegistryUpdate,
     vm: &str,
     host_of: impl Fn(&DiskRecord) -> &'a HostName,
+    is_barred: bool,
 ) -> ApiResult<RegistryUpdate> {
     for record in cluster.catalog.of_vm(vm) {
         let host = host_of(record);
         if !record.attached.contains(host) || assess::is_lent(cluster, vm, record, host) {
             continue;
         }
-        update = revise_within(
-            cluster,
-            update,
-            record,
-            &[Change::Detach(host.clone())],
-            None,
-        )?;
+        let fence = is_barred.then(|| Change::Fence(host.clone()));
+        let changes = Vec::from_iter(fence.into_iter().chain([Change::Detach(host.clone())]));
+        update = revise_within(cluster, update, record, &changes, None)?;
     }
     Ok(update)
 }

@@ -214,7 +214,7 @@ fn clear_leftover(
     }
     status.outcome(task)?.as_ref().ok()?;
     let update = update.note(format!("the leftover of {vm} on {host} is removed"));
-    detach(cluster, update, vm, |_| host).ok()
+    detach(cluster, update, vm, |_| host, false).ok()
 }
 
 /// Makes an entry for a domain that has none, or moves the entry to the host that really runs the domain.

@@ -95,8 +95,9 @@ impl Evidence {
             _ if self.is_arrival_outdated() => Some(Stayed),
             // At most one host has the machine.
             (ShutOff | Absent, Running | Paused, _) | (Absent, ShutOff, _) => Some(Arrived),
+            // The guest has arrived and has then stopped, perhaps with its memory saved.
+            (ShutOff | Absent | Unknown, ShutOff | Absent, _) if self.is_confirmed => Some(Arrived),
             (Running | Paused | ShutOff | Absent, ShutOff | Absent, _) => Some(Stayed),
-            (Unknown, ShutOff | Absent, _) if self.is_confirmed => Some(Arrived),
             (Unknown, ShutOff | Absent, _) => self.is_overdue.then_some(Stayed),
             (ShutOff | Absent, Unknown, _) if self.is_confirmed => Some(Arrived),
             // The destination has been failed over. If it is given the machine, a failover restarts that.
@@ -174,6 +175,15 @@ mod tests {
         let cases = every_case().filter(|it| it.destination == Unknown && it.source != Running);
         for case in cases.filter(|it| it.fence != Fence::Lost) {
             assert_ne!(case.verdict(), Some(Verdict::Stayed), "{case:?}");
+        }
+    }
+
+    #[test]
+    fn a_guest_that_has_stopped_after_a_confirmed_migration_belongs_on_its_new_host() {
+        let has_stopped =
+            |it: &Evidence| !it.source.may_be_active() && !it.destination.may_be_active();
+        for case in every_case().filter(|it| it.is_confirmed && has_stopped(it)) {
+            assert_eq!(case.verdict(), Some(Verdict::Arrived), "{case:?}");
         }
     }
 

@@ -346,6 +346,18 @@ fn a_guest_that_its_source_has_not_resumed_is_resumed_by_its_new_host() -> Resul
 }
 
 #[test]
+fn a_migration_onward_does_not_hold_up_the_verdict_on_the_one_before() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        // The domain has the job of its next migration as soon as it has arrived.
+        std::fs::create_dir_all(libvirt.path("birch", "web"))?;
+        libvirt.set("birch", "web/outgoing", true)?;
+        libvirt.migrate("web", "ash", "birch")?;
+        libvirt.await_vm("web", "birch", "running").map(drop)
+    })
+}
+
+#[test]
 fn a_guest_that_was_paused_just_before_its_move_stays_paused() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
