@@ -39,3 +39,8 @@ guest's memory file, which is a store that nobody logs. The agent was killed and
 | the control page | no | no |
 
 QEMU 7.2.22 and 10.0.2 both gave this result, with both delays. A store outside the used ring belongs to a request that has not been completed, and the destination runs that again. Other hypervisors were not tried.
+
+## Data that was appended to an imported file
+
+A tester saw such data appear after `disk resize`, where P67 promises zeroes. This was left as it is. P65 promises that an imported disk has its file's contents, and only whoever
+owns the file can put data there. Zeroing it would destroy that data, and after a rollback of the copy's other files it could be a guest's flushed writes. docs/disks.md now says so.

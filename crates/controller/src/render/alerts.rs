@@ -584,7 +584,8 @@ fn check_standby(
     let awaits_siblings = lacks_common_point && assess::is_unit_seeding(cluster, record);
     let is_seeded = !assess::is_seeding(cluster, record, standby) && !awaits_siblings;
     let has_lost_point = assess::has_lost_point(cluster, record, standby);
-    if has_lost_point {
+    // A copy on a missing drive raises `copy_error`, and has its point again once that is back.
+    if has_lost_point && !assess::may_be_on_missing_drive(cluster, standby) {
         let message = format!(
             "the standby of {disk} on {host} has lost its point, and protects nothing until it \
              is seeded again. Find out what happened to that host's storage"

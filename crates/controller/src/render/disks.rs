@@ -90,7 +90,13 @@ fn copy(
         Role::Incoming => (CopyRole::Incoming, record.epoch),
         Role::Standby => (CopyRole::Standby, record.epoch),
         Role::Retired if cluster.is_gone(location) => return None,
-        Role::Retired => (CopyRole::Stale, record.retired_copy(location.copy)?.owned?),
+        Role::Retired => {
+            let retired = record.retired_copy(location.copy)?;
+            // A replica that never owned the disk is listed only if it is kept.
+            let reported = cluster.copy_report(location).map(|copy| copy.durable.epoch);
+            let kept = retired.kept.map(|_| reported.unwrap_or(record.epoch));
+            (CopyRole::Stale, retired.owned.or(kept)?)
+        }
         Role::Discarded => return None,
     };
     if *location == record.owner && cluster.is_owner_placeholder(record) {

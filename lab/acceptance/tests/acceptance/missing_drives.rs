@@ -290,6 +290,19 @@ fn an_owner_in_doubt_waits_for_a_standby_whose_drive_is_missing() -> Result<()> 
 }
 
 #[test]
+fn a_standby_on_a_missing_drive_is_not_said_to_have_lost_its_point() -> Result<()> {
+    with_drive(|cluster, drive| {
+        drive.make_standby()?;
+        drive.restart_unmounted()?;
+        await_alert(cluster, "copy_error", "db")?;
+        await_alert(cluster, "standby_lag", "db")?;
+        let firing = cluster.alert_kinds()?;
+        ensure!(!firing.contains(&"standby_reseeding".into()), "{firing:?}");
+        Ok(())
+    })
+}
+
+#[test]
 fn a_standby_on_a_missing_drive_is_not_made_anew_even_if_the_index_is_lost() -> Result<()> {
     with_drive(|cluster, drive| {
         drive.make_standby()?;

@@ -253,6 +253,10 @@ fn a_lost_owner_is_recovered_from_a_stale_copy_beside_an_older_kept_one() -> Res
         cluster.refusal("disk verify db")?;
         cluster.operate("standby remove db")?;
         await_alert(cluster, "copy_kept", "birch")?;
+        ensure!(
+            cluster.cli().disk("db")?.copy_on("birch").is_some(),
+            "it is not shown"
+        );
         cluster.operate("move start db --to birch --wait")?;
         write_mark(cluster, "db", "birch", 2)?;
         cluster.operate("move start db --to cedar --wait")?;
