@@ -255,4 +255,5 @@ Stories that are no part of the check broke these promises at the same commit:
 | P20, P29, P31, P34 | Two evacuations share a VM. One that is prepared, held or paused hands its disk over, or a plain one never ends. |
 | P38, P111 | A protected VM of one disk gains a second, and has no point for `vm recover --partial` until that is seeded. |
 | P84 | `evacuation cancel` drops the new standbys of a `vm protect --to` that has exited 0. |
-| P21, P86 | A move whose source's drive hangs under an idle guest does not end, and raises no alert. |
+| P87 | A move stands still with no alert, because its source's drive hangs under an idle guest. |
+| P29, P108, P109 | A return that waits for its host holds up other evacuations and `vm move`. |

@@ -307,6 +307,11 @@ impl LocalCopy {
         looks
     }
 
+    /// Returns whether this copy is the source of a move that has not handed over.
+    pub(crate) fn is_being_moved(&self) -> bool {
+        (self.status.borrow().outgoing_move.as_ref()).is_some_and(|it| it.handed_over.is_none())
+    }
+
     /// Returns the counters of the requests that this copy has served since it was opened.
     pub(crate) fn io_stats(&self) -> IoStats {
         self.io_counters.sample(self.limiter.waited())

@@ -29,6 +29,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A request that has waited through this many looks has waited for [`HUNG_AFTER`].
 const HUNG_LOOKS: u32 = 10;
+/// A drive that a move is leaving is probed once in this many looks. The value is a judgement.
+const MOVE_LOOKS: u32 = 5;
 /// The number of the path of `--data`.
 const DATA: usize = 0;
 
@@ -89,9 +91,9 @@ pub(crate) async fn watch(host: Arc<Host>, mount: usize) {
 
 /// Notices the guests' requests that the drive's copies leave waiting. That may be the fault of the drive or
 /// of an imported image's volume, so it sets `is_slow`, which has the drive itself probed. So does a copy
-/// that is slow to be made.
+/// that is slow to be made, and now and then a move, which may be stuck while no guest waits.
 async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
-    let mut was_making = false;
+    let (mut was_making, mut move_looks) = (false, 0);
     loop {
         sleep(INTERVAL).await;
         let Some(drive) = host.context.drives.attached_at(mount) else {
@@ -100,12 +102,20 @@ async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
         let is_making = Arc::strong_count(&drive.making) > 1;
         is_slow.fetch_or(is_making && was_making, Ordering::Relaxed);
         was_making = is_making;
+        let mut has_move = false;
         for disk in host.disks() {
             let copies = disk.copies.borrow().clone();
             for copy in copies.values().filter(|it| Arc::ptr_eq(&it.drive, &drive)) {
                 is_slow.fetch_or(copy.look_for_stall(HUNG_LOOKS) > 0, Ordering::Relaxed);
+                has_move |= copy.is_being_moved();
             }
         }
+        move_looks = if has_move {
+            move_looks % MOVE_LOOKS + 1
+        } else {
+            0
+        };
+        is_slow.fetch_or(move_looks == MOVE_LOOKS, Ordering::Relaxed);
     }
 }
 

@@ -124,15 +124,18 @@ pub(crate) fn order_return(
 
 /// For each disk that some return wants to change, that return and its destinations.
 ///
-/// An evacuation that is emptying the owner's host comes first. Two returns can want one disk, if it was
-/// evacuated twice. They then take turns, the later evacuation's first, so that the disk ends where it
-/// began.
+/// An evacuation that is emptying the owner's host comes first, and the move of the disk's VM next. Two
+/// returns can want one disk, if it was evacuated twice. They then take turns, the later evacuation's
+/// first, so that the disk ends where it began.
 pub(crate) fn returning_disks<'a>(
     cluster: &'a Cluster,
 ) -> BTreeMap<DiskId, (&'a Versioned<EvacuationEntry>, Home)> {
     let catalog = &cluster.catalog;
     let mut returns = Vec::from_iter(catalog.active_evacuations().filter(|it| it.is_return()));
-    returns.sort_by_key(|it| Some(catalog.evacuations.get(it.returns.as_ref()?)?.started_at));
+    returns.sort_by_key(|it| {
+        let original = (it.returns.as_ref()).and_then(|id| catalog.evacuations.get(id));
+        (it.vm.is_some(), original.map(|it| it.started_at))
+    });
     let mut disks = BTreeMap::new();
     for entry in returns {
         for (disk, mut to) in assess::destinations(cluster, entry) {
@@ -167,6 +170,12 @@ pub(super) fn add_returns(cluster: &Cluster, disks: &mut BTreeMap<DiskId, Disk>)
             .as_ref()
             .is_some_and(|vm| waiting_vms.contains(vm));
         let has_begun = record.moving.as_ref().is_some_and(|job| job.is_return);
+        let next_host = to.owner.as_ref().or(to.standby.as_ref());
+        let is_stalled = paused || next_host.is_some_and(|host| cluster.is_known_down(host));
+        // Such a return may wait for days, so it leaves the disk to any evacuation that has work for it.
+        if is_stalled && !has_begun && (disk.order.is_some() || disk.standby_must_leave) {
+            continue;
+        }
         if to.owner.is_none() || sends_standby_ahead(record, to) {
             // A standby whose host is being emptied must not wait for its own host.
             let standby = disk.standby.as_ref();

@@ -350,9 +350,10 @@ async fn cancel_evacuation(
         let standbys = assess::remaining_work(cluster, cluster.evacuation_entry(&id)?)
             .standbys
             .into_values();
-        // The request may be a repeat, and a later evacuation may want the standby to leave.
+        // The request may be a repeat, and a later evacuation or `vm protect` may want the standby to leave.
         let may_stay = |standby: &Standby| {
             standby.replacement.is_some()
+                && !standby.ordered_replacement
                 && cluster
                     .catalog
                     .evacuation_of(&standby.location.host)

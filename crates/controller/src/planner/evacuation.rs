@@ -28,7 +28,7 @@ const CROWDED_REDIRECT_SECONDS_MIN: f64 = 60.0;
 const TRANSACTION_DISKS_MAX: usize = 24;
 
 /// Indexes into [`Round::disks`] of disks that go to one host, and are admitted and released
-/// together. A group is either the disks of one VM or a single disk.
+/// together. A group is either the disks of one VM whose orders agree, or a single disk.
 pub(super) type Group = Vec<usize>;
 
 /// The working state of a round. [`Round::apply`] keeps `sites`, `disks` and `links` as they will
@@ -108,13 +108,17 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
 }
 
 impl Round {
-    /// Groups the disks whose moves the planner steers.
+    /// Groups the disks whose moves the planner steers. A VM on several hosts may be part of several
+    /// evacuations, and none of them may start or release a move that another keeps waiting.
     fn groups(&self) -> Vec<Group> {
         let mut groups = BTreeMap::<_, Group>::new();
         for (index, disk) in self.disks.iter().enumerate() {
-            if disk.order.is_some() && disk.job.as_ref().is_none_or(|job| job.planned) {
+            if let Some(order) = disk.order
+                && disk.job.as_ref().is_none_or(|job| job.planned)
+            {
+                let waits = (order.is_preparing, order.hold, order.paused);
                 groups
-                    .entry((disk.vm.as_deref().ok_or(disk.id), &disk.home))
+                    .entry((disk.vm.as_deref().ok_or(disk.id), &disk.home, waits))
                     .or_default()
                     .push(index);
             }

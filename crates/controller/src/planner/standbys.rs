@@ -274,9 +274,13 @@ impl Round {
             && (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host))
     }
 
-    /// Whether the disk moves before its standby does. A move that is only prepared may not start for hours.
+    /// Whether the disk moves before its standby does. A move may not start for hours if it is only prepared,
+    /// is paused, or must go to a host that is down.
     fn moves_first(&self, disk: &Disk) -> bool {
-        (disk.order).is_some_and(|it| !it.is_preparing || self.prepares_standby(disk))
+        let is_up = |host| self.sites.hosts.get(host).is_some_and(|site| site.up);
+        disk.home.as_ref().is_none_or(is_up)
+            && (disk.order)
+                .is_some_and(|it| !it.paused && (!it.is_preparing || self.prepares_standby(disk)))
     }
 
     /// Whether `host` has no drawback for the next standby of `disk`. A VM's standbys stay together if

@@ -13,6 +13,7 @@ on_both_registries! {
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
     standbys_that_never_catch_up_take_over_once_their_common_point_is_the_newer,
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
+    a_vm_whose_second_disk_is_being_seeded_is_recovered_in_part,
     a_repeated_recovery_names_the_point_of_its_disks,
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
     a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby,
@@ -155,6 +156,37 @@ async fn a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_m
     cluster.agents["beech"].script(with_common_point);
     let has_arrived = |standby: &Standby| standby.host.as_str() == "beech";
     cluster.standby_until(DISKS[0], has_arrived).await;
+}
+
+async fn a_vm_whose_second_disk_is_being_seeded_is_recovered_in_part(cluster: Cluster) {
+    // The VM gains the older disk, which is the first wherever its disks are listed.
+    let gained = cluster.create("gained", "ash").await.id;
+    cluster.create_for(Some("web"), "root", "ash").await;
+    protect(&cluster, "birch").await;
+    let is_current = |standby: &Standby| standby.state == StandbyState::Current;
+    cluster.standby_until("root", is_current).await;
+    cluster.agents["ash"].script(move |report| report.standbys.retain(|it| it.disk != gained));
+    cluster.agents["birch"].script(move |report| {
+        for copy in report.copies.iter_mut().filter(|it| it.disk == gained) {
+            copy.point_taken_at = None;
+        }
+    });
+    let label = cluster.request(reqwest::Method::PUT, "/v1/disks/gained/vm");
+    let label = label.json(&SetVm {
+        vm: Some("web".to_owned()),
+    });
+    label.send().await.unwrap().error_for_status().unwrap();
+    protect(&cluster, "birch").await;
+
+    let request = |partial| RecoverVm {
+        new_name: name("new"),
+        partial,
+    };
+    let whole = cluster.client.recover_vm("web", &request(false)).await;
+    assert_refused(whole, "cannot recover web");
+    // It is refused until birch has reported the new standby.
+    let recover = async || cluster.client.recover_vm("web", &request(true)).await.ok();
+    assert_eq!(until(recover).await.disks, [name("new-root")]);
 }
 
 async fn a_repeated_recovery_names_the_point_of_its_disks(cluster: Cluster) {

@@ -22,6 +22,8 @@ on_both_registries! {
     a_dead_standby_is_replaced_although_a_move_waits_for_it,
     a_return_takes_along_a_disk_that_its_vm_has_gained,
     a_return_takes_along_a_standby_that_its_unit_has_gained,
+    a_return_that_waits_for_its_host_holds_up_no_other_order,
+    a_cancelled_evacuation_leaves_the_standbys_that_an_operator_is_moving,
     an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned,
     a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected,
     a_dry_run_adds_up_the_standbys_that_leave_after_their_disks,
@@ -238,6 +240,38 @@ async fn a_return_takes_along_a_disk_that_its_vm_has_gained(cluster: Cluster) {
     .await;
     for disk in ["root", "logs"] {
         assert_eq!(cluster.record(disk).await.owner.host.as_str(), "ash");
+    }
+}
+
+async fn a_return_that_waits_for_its_host_holds_up_no_other_order(mut cluster: Cluster) {
+    cluster.create_for(Some("web"), "root", "ash").await;
+    let id = until_completed(&cluster, cluster.client.evacuate(&of("ash")).await).await;
+    cluster.stop_until_down("ash").await;
+    let returning = cluster.client.return_evacuation(&id, &RETURN).await;
+
+    let request = MoveVm::default();
+    until_completed(&cluster, cluster.client.move_vm("web", &request).await).await;
+    let request = StartEvacuation {
+        prepare: true,
+        ..of(cluster.record("root").await.owner.host.as_str())
+    };
+    cluster.client.evacuate(&request).await.unwrap();
+    let prepared = until(async || cluster.record("root").await.moving).await;
+    assert!(prepared.background);
+
+    cluster.agent("ash").start();
+    until_completed(&cluster, returning).await;
+    assert_eq!(cluster.record("root").await.owner.host.as_str(), "ash");
+}
+
+async fn a_cancelled_evacuation_leaves_the_standbys_that_an_operator_is_moving(cluster: Cluster) {
+    protected_vm(&cluster).await;
+    let id = cluster.client.evacuate(&of("birch")).await.unwrap().id;
+    protect(&cluster, "beech").await;
+    cluster.client.cancel_evacuation(&id).await.unwrap();
+    for disk in DISKS {
+        let standby = cluster.standby_until(disk, |_| true).await;
+        assert_eq!(standby.moving_to, Some(name("beech")));
     }
 }
 

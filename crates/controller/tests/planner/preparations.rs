@@ -129,3 +129,26 @@ fn a_standby_returns_at_once_although_its_host_is_being_prepared() {
         assert_eq!(decisions[0][0].steps, [Step::RehomeStandby(host("home"))]);
     }
 }
+
+#[test]
+fn the_disks_of_a_vm_on_two_hosts_each_keep_to_their_own_evacuation() {
+    let changes: [fn(&mut Order); 3] = [
+        |order| order.is_preparing = true,
+        |order| order.hold = true,
+        |order| order.paused = true,
+    ];
+    for (change, waiting) in changes.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut all = [disks("s", 0..1), disks("s2", 1..2)].concat();
+        all.iter_mut().for_each(|it| it.vm = Some("web".to_owned()));
+        change(all[waiting].order.as_mut().unwrap());
+        for _ in 0..2 {
+            all = plan(sites(["s", "s2", "a"]), all).disks;
+            let jobs = all.iter_mut().filter_map(|disk| disk.job.as_mut());
+            for job in jobs.filter(|job| job.stage != MoveStage::Queued) {
+                job.stage = MoveStage::Ready;
+            }
+        }
+        let hands_over = jobs(&all).map(|job| job.stage == MoveStage::Ready && !job.held);
+        assert_eq!(Vec::from_iter(hands_over), [waiting != 0, waiting != 1]);
+    }
+}

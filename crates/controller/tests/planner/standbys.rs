@@ -197,3 +197,18 @@ fn a_vm_too_large_for_one_transaction_goes_to_one_host_and_hands_over_together()
     }
     assert!(plan(sites, all).decisions.is_empty());
 }
+
+#[test]
+fn a_standby_does_not_wait_for_a_move_that_is_paused_or_whose_only_destination_is_down() {
+    let mut sites = sites(["s", "a", "b", "c", "home"]);
+    sites.hosts.get_mut(&host("home")).unwrap().up = false;
+    for (paused, home) in [(true, None), (false, Some(host("home")))] {
+        let mut all = disks("a", 0..1);
+        (all[0].standby, all[0].standby_must_leave) = (Some(host("s")), true);
+        all[0].home = home;
+        all[0].order.as_mut().unwrap().paused = paused;
+        let decisions = plan(sites.clone(), all).decisions;
+        let mut steps = decisions.iter().flatten().flat_map(|it| &it.steps);
+        assert!(steps.any(|step| matches!(step, Step::RehomeStandby(_))));
+    }
+}

@@ -234,3 +234,19 @@ fn a_drive_that_hangs_while_a_disk_is_made_on_it_raises_an_alert() -> Result<()>
         alerted
     })
 }
+
+#[test]
+fn a_drive_that_hangs_under_a_move_and_an_idle_guest_raises_an_alert() -> Result<()> {
+    on_two_file_systems("ash", |cluster, drive| {
+        import(cluster, "db", "ash", &drive.with_file_name("db"), MIB)?;
+        cluster.hold("db", "birch")?;
+        hang_drive(cluster)?;
+
+        let alerted = wait_until("the alert", TIMEOUT, || {
+            Ok((cluster.alert_kinds()?.iter()).any(|kind| kind == "drive_unavailable"))
+        });
+
+        cluster.node("ash").set_import_volume_fault(None)?;
+        alerted
+    })
+}

@@ -51,9 +51,9 @@ pub(in crate::decide) fn add_machines(
 ) -> MachineInput {
     let active = cluster.catalog.active_evacuations().map(|it| &it.value);
     let mut evacuations = Vec::from_iter(active.chain(proposed));
-    // If several want one machine, the last counts: emptying a host comes before a return, and that before
-    // a preparation.
-    evacuations.sort_by_key(|it| (!it.is_preparing, !it.is_return()));
+    // If several want one machine, the last counts: emptying a host comes before the move of that VM,
+    // that before a return, and that before a preparation.
+    evacuations.sort_by_key(|it| (!it.is_preparing, !it.is_return(), it.vm.is_some()));
     let mut wanted = BTreeMap::new();
     for evacuation in evacuations {
         let left = assess::machines_left(cluster, evacuation).into_iter();
@@ -98,7 +98,10 @@ pub(in crate::decide) fn add_machines(
 /// Whether an evacuation moves `disk` in a way that `machine` can follow.
 fn goes_with(disk: &Disk, machine: &Machine) -> bool {
     disk.home == machine.home
-        && (disk.order).is_some_and(|it| !it.hold && it.is_preparing == machine.order.is_preparing)
+        && (disk.order).is_some_and(|it| {
+            let order = machine.order;
+            !it.hold && (it.is_preparing, it.paused) == (order.is_preparing, order.paused)
+        })
 }
 
 fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &EvacuationEntry) -> Machine {

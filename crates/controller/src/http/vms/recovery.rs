@@ -61,6 +61,15 @@ pub(super) async fn recover_vm(
         }
         let age_seconds = assess::measured_lag(cluster, record, standby);
         let taken_at = assess::point_taken_at(cluster, standby);
+        // A VM of one disk takes no cuts, so it has only that disk's point while a second disk is seeded.
+        if request.partial && is_only_point(cluster, record, standby) {
+            return Ok((
+                standby.host.clone(),
+                vec![standby.copy],
+                age_seconds,
+                taken_at,
+            ));
+        }
         let copies = assess::standbys_on(cluster, record, &standby.host).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
             let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
@@ -73,7 +82,7 @@ pub(super) async fn recover_vm(
     let prepared = async {
         let (host, standbys, age_seconds, own_point_taken_at) = source.await?;
         let held = match standbys.len() > 1 {
-            true => Some(hold_common_point(&controller, &vm, &host, standbys).await?),
+            true => Some(hold_common_point(&controller, &vm, &host, standbys.clone()).await?),
             false => None,
         };
         let cut_taken_at = (held.as_ref()).map(|(_, cut)| clock::from_unix_millis(cut.taken_at));
@@ -85,14 +94,14 @@ pub(super) async fn recover_vm(
             is_unfinished: false,
             may_be_overtaken: false,
         };
-        ApiResult::Ok((held, from))
+        ApiResult::Ok((held, from, standbys))
     };
     let prepared = prepared.await;
     // A repeated request gets the first one's disks and point, whatever it has found itself.
     let decision = controller.decide(&caller, |cluster| {
-        let (held, from) = prepared.as_ref().map_err(Clone::clone)?;
+        let (held, from, standbys) = prepared.as_ref().map_err(Clone::clone)?;
         let cut = held.as_ref().map(|(_, cut)| cut);
-        let (update, disks) = new_disks(cluster, &vm, &request, &from.host, cut)?;
+        let (update, disks) = new_disks(cluster, &vm, &request, &from.host, standbys, cut)?;
         Ok((update, (disks, from.clone())))
     });
     let (disks, from) = decision.await?;
@@ -179,9 +188,24 @@ fn choose_standby<'a>(
     let best = standbys.min_by_key(|(record, at)| {
         let has_point =
             (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
-        (assess::lacks_common_point(cluster, record, at), !has_point)
+        let is_seeded = assess::is_seeded(cluster, record, at);
+        (
+            assess::lacks_common_point(cluster, record, at),
+            !has_point,
+            !is_seeded,
+        )
     });
     best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))
+}
+
+/// Whether `standby` has no part in a common point, and no other disk of its unit has a point on its host.
+fn is_only_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    let has_point_there = |other: &DiskRecord| {
+        let mut standbys = other.standby_locations();
+        standbys.any(|at| at.host == standby.host && assess::is_seeded(cluster, other, at))
+    };
+    assess::lacks_common_point(cluster, record, standby)
+        && assess::unit(cluster, record).all(|it| it.id == record.id || !has_point_there(it))
 }
 
 /// Has `host` hold the common point of its `standbys` open, until the returned handle is dropped.
@@ -220,13 +244,14 @@ async fn hold_common_point<'a>(
     Ok((task, cut))
 }
 
-/// Decides the update that creates a new disk from each copy on `host` that has a part in `cut`. A unit
-/// of one disk has no cut, and is recovered from its standby's newest point.
+/// Decides the update that creates a new disk from each copy on `host` that has a part in `cut`. If there
+/// is only one of `standbys`, it needs no cut, and is recovered from its newest point.
 fn new_disks(
     cluster: &Cluster,
     vm: &str,
     RecoverVm { new_name, partial }: &RecoverVm,
     host: &HostName,
+    standbys: &[CopyId],
     cut: Option<&Cut>,
 ) -> ApiResult<(RegistryUpdate, Vec<(DiskId, DiskName)>)> {
     if cluster.catalog.of_vm(new_name.as_str()).next().is_some() {
@@ -237,10 +262,12 @@ fn new_disks(
     let mut update = cluster.new_update();
     let mut disks = Vec::new();
     for old in cluster.catalog.of_vm(vm) {
-        let is_in_point = !old.protected_with.is_empty()
-            && cut.map_or(disks.is_empty(), |cut| cut.disks.contains(&old.id));
-        let source = holder(cluster, old, host)
-            .filter(|at| cut.is_some() || old.standby_locations().any(|it| it == *at));
+        let is_in_point =
+            !old.protected_with.is_empty() && cut.is_none_or(|cut| cut.disks.contains(&old.id));
+        let is_chosen = |at: &CopyLocation| {
+            standbys.contains(&at.copy) && old.standby_locations().any(|it| it == at)
+        };
+        let source = holder(cluster, old, host).filter(|at| cut.is_some() || is_chosen(at));
         let Some(source) = source.filter(|_| is_in_point) else {
             if *partial {
                 continue;
