@@ -1,15 +1,17 @@
 """A standby's drive is not mounted when its agent starts. `standby_reseeding` then says that the standby has lost its point and must be seeded again, although it has not (P87).
 
     control   the drive is there"""
-from operator_rig import *
-drive = f'{ROOT}/second'; os.mkdir(drive)
-start_controller(); start_agent('ash'); start_agent('birch', '--drive', drive); hosts_up('ash', 'birch')
+import glob, os, sys
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../promises'))
+from hosts import *
+
+ctl = Host('ctl', 'controller', '64M'); ash, birch = Host('ash', size='128M'), Host('birch', size='256M', drives=1)
+drive = birch.mounts[1]
+sh(f'fallocate -l 64M {birch.dir}/ballast'); start_all()
 assert until(lambda: [d['id'] is not None for d in tw('host drives birch')] == [True, True], 20), tw('host drives birch')
-for disk in 'abcdefghijklmnopqrst':
-    tw(f'disk create {disk} --size 1G --host ash'); put(disk, b'\1' * (16 << 20)); protect(disk, 'birch')
-    if glob.glob(f'{drive}/copies/*/image.raw'): break
-assert glob.glob(f'{drive}/copies/*/image.raw'), 'no standby is on the second drive'
-kill('birch')
-if not CONTROL: os.rename(drive, f'{drive}.away'); os.mkdir(drive)
-start_agent('birch')
-verdict(until(lambda: 'standby_reseeding' in alerts(), 10, 0.2), 'the standby is said to have lost its point', f'these fire: {alerts()}')
+tw('disk create db --size 4M --host ash'); assert ash.write(OLD, export='db', wait=20); protect(birch)
+assert glob.glob(f'{drive}/tidewater/copies/*/image.raw'), 'the standby is not on the second drive'
+birch.kill()
+if 'control' not in sys.argv: sh(f'umount -l {drive}')
+birch.start()
+verdict(until(lambda: 'standby_reseeding' in alerts(), 10), 'the standby is said to have lost its point', f'these fire: {alerts()}')
