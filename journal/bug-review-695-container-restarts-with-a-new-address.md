@@ -12,7 +12,7 @@ Only a network card could show that a data directory was not a copy whose origin
 
 ## Fix
 
-An agent keeps its data directory locked. It now reports a hash of the kernel's boot id, and of the device and inode of that directory. An agent with the same hash as the last one that was heard holds the same lock, so that one has ended. It keeps the name, whatever its address and cards are.
+An agent keeps its data directory locked. It now reports a hash of the kernel's boot id, and of the device and inode of that directory. An agent with the same hash as the last one that was heard holds the same lock, so that one has ended. It keeps the name, whatever its address is. Since [review 730](bug-review-730-clone-of-a-running-host.md), a host that had network cards must still have one of them.
 
 The leader keeps the hash only in memory. Storing it would make every host's first report after a reboot wait for a write to the registry.
 

@@ -4,7 +4,7 @@ Date: 2027-01-06. Finding: review 696. Status: open. Found by the fixer of [revi
 
 ## How it shows
 
-As in review 620, but the clone has the MAC address of one of its original's cards, or the original has no card. While the original is cut off, both confirm writes.
+As in review 620, but the clone has the MAC address of one of its original's cards, or the original has no card. While the original is cut off, both confirm writes. If such a clone was made with its original's memory and has not rebooted, it passes at any address.
 
 ## Why no fix is possible
 

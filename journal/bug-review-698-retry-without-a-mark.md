@@ -20,4 +20,4 @@ Its first try is now taken to be as old as the registry, as it already was for c
 
 ## Cost
 
-Once any result has expired, such a client cannot retry a change whose first try never arrived. It is told that the outcome is unknown. The command line sends the mark.
+Once any result has expired, such a client cannot retry a change whose first try never arrived. It is told that the outcome is unknown. The same goes for its first try, if a controller has to forward that twice because the leader has changed. The command line sends the mark.

@@ -12,7 +12,7 @@ Nothing looked at the open file's links. A close stored the time of whatever fil
 
 ## Fix
 
-Every five seconds an owner checks that its image still has a name, and raises `copy_error` with the advice to move the disk if it has none. A close stores the time of the open file, so a replacement that lacks later writes is quarantined.
+Every five seconds an owner checks that its image still has a name, and raises `copy_error` with the advice to move the disk if it has none. A close stores the time of the open file, so a replacement that lacks later writes is quarantined. An image that had kept another name was [review 731](bug-review-731-renamed-image-is-replaced.md).
 
 If the agent crashes before the operator acts, a replacement is noticed only as far as [review 141](bug-review-141-untracked-image-is-overwritten.md) says.
 

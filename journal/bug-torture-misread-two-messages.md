@@ -14,3 +14,5 @@ The limits, the timing and the workload are unchanged.
 ## The check of endings, made strict again
 
 The mended check let a host's shared alert stand for all of that host's disks. It now does so only if the alert counts as many disks as are blocked there. `a_shared_alert_stands_only_for_as_many_disks_as_it_counts` tests that.
+
+Its second reader saw that an evacuation also lists a disk whose move was aborted, which no alert ever counts. Such a disk could have made a true count look too low, so it is left out. That was found by reading, and no run has shown it.

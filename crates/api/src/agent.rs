@@ -64,7 +64,7 @@ pub struct AgentId {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub cards: BTreeSet<u64>,
     /// A hash of this boot, and of the device and inode of the data directory. An agent keeps that directory
-    /// locked, so two agents with the same value cannot run at once.
+    /// locked, so two agents with the same value cannot run at once on one machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lock: Option<u64>,
 }

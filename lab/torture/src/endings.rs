@@ -51,7 +51,8 @@ fn ensure_ended(harness: &Harness) -> Result<()> {
     }
     let is_blocked_by = |evacuation: &Evacuation, disk: &Disk| {
         let mut blocked = evacuation.other["blocked"].as_array().into_iter().flatten();
-        blocked.any(|it| it["disk"] == disk.name)
+        // A disk whose move was aborted is listed too. It stays on purpose, so no alert counts it.
+        blocked.any(|it| it["disk"] == disk.name && it["reason"] != "its move was aborted")
     };
     let is_being_replaced = |disk: &Disk| {
         disk.standby.as_ref().is_some_and(|standby| {

@@ -11,9 +11,11 @@ use crate::store::{HostEntry, RegistryUpdate};
 pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
     let has_died_with_guests =
         !entry.cordoned && can_note(cluster) && cluster.may_have_died_with_guests(host);
+    // The guests of a host that is down may have been started elsewhere since they were noted.
+    let is_note_current = entry.cordoned || cluster.is_up(host);
     HostEntry {
         cordoned: true,
-        has_guests: entry.has_guests || has_died_with_guests,
+        has_guests: (entry.has_guests && is_note_current) || has_died_with_guests,
         ..entry.clone()
     }
 }

@@ -335,10 +335,11 @@ fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: 
             let has_its_lock = last_heard.is_some_and(|last| {
                 last.directory == agent.directory && last.lock.is_some() && last.lock == agent.lock
             });
-            // A clone has all of a host's files and may have its address, but it lacks its network cards.
-            // One card is enough, because others may be added, fail or be replaced.
+            // A clone has all of a host's files and may have its address. If the host's memory was cloned too,
+            // it even seems to have that lock. But it lacks the network cards. One card is enough, because
+            // others may be added, fail or be replaced.
             let has_its_card = entry.cards.is_empty() || !entry.cards.is_disjoint(&agent.cards);
-            has_its_lock || (has_its_card && is_same_place(old, new))
+            has_its_card && (has_its_lock || is_same_place(old, new))
         }
         None => is_same_place(old, new),
     }

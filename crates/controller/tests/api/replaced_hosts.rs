@@ -23,6 +23,8 @@ on_both_registries!(
     a_host_keeps_its_name_while_it_has_one_of_its_network_cards,
     an_agent_that_holds_the_lock_of_the_last_one_keeps_the_name_at_a_new_address,
     a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests,
+    a_clone_of_a_running_machine_is_turned_away_although_it_has_the_same_lock,
+    a_dead_host_with_no_attachment_left_counts_as_off_on_purpose_once_it_is_cordoned,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
@@ -372,12 +374,15 @@ async fn an_agent_that_holds_the_lock_of_the_last_one_keeps_the_name_at_a_new_ad
     expect_superseded(&clone).await;
 }
 
-async fn a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests(
-    mut cluster: Cluster,
+async fn a_clone_of_a_running_machine_is_turned_away_although_it_has_the_same_lock(
+    cluster: Cluster,
 ) {
-    install_on(&mut cluster, Some(1), 1).await;
-    cluster.agent("elm").stop().await;
-    install_on(&mut cluster, Some(1), 2).await;
+    let (original, clone) = (with_cards(&[1], 1), with_cards(&[2], 1));
+    expect_superseded(&restart_as(&cluster, original, clone, "elsewhere:7001").await).await;
+}
+
+/// Gives `elm`, which has the directory 2 on the machine 1, a guest whose disk is elsewhere. Then stops it.
+async fn fall_silent_with_a_guest(cluster: &mut Cluster) {
     cluster.create("db", "ash").await;
     cluster.agents["elm"].script(|report| {
         report.guests.insert(name("db"), 1);
@@ -394,6 +399,27 @@ async fn a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests(
     })
     .await;
     cluster.stop_until_down("elm").await;
+}
+
+async fn a_dead_host_with_no_attachment_left_counts_as_off_on_purpose_once_it_is_cordoned(
+    mut cluster: Cluster,
+) {
+    install_on(&mut cluster, Some(1), 2).await;
+    fall_silent_with_a_guest(&mut cluster).await;
+    let kind = tidewater_api::AlertKind::HostDown;
+    until(async || cluster.alert(kind).await).await;
+
+    cluster.client.cordon_host(&name("elm")).await.unwrap();
+    until(async || cluster.alert(kind).await.is_none().then_some(())).await;
+}
+
+async fn a_clone_does_not_take_the_name_back_from_a_successor_that_has_guests(
+    mut cluster: Cluster,
+) {
+    install_on(&mut cluster, Some(1), 1).await;
+    cluster.agent("elm").stop().await;
+    install_on(&mut cluster, Some(1), 2).await;
+    fall_silent_with_a_guest(&mut cluster).await;
 
     expect_superseded(&start_on(&cluster, Some(1), 1, "elm:7001")).await;
 }

@@ -51,11 +51,13 @@ pub(super) fn last_write_if_deleted(
     image: &Image,
 ) -> Option<FileTime> {
     let open = rustix::fs::fstat(image.file().descriptor()?).ok()?;
-    // Some file systems count no links at all.
-    let is_at_its_path =
-        || (directory.metadata(&identity.image)).is_some_and(|named| named.inode == open.st_ino);
+    let is_deleted = match directory.metadata(&identity.image) {
+        // A replaced file may still have another name, and some file systems count no links at all.
+        Some(named) => named.inode != open.st_ino,
+        None => open.st_nlink == 0,
+    };
     let modified = (open.st_mtime, open.st_mtime_nsec.try_into().ok()?);
-    (open.st_nlink == 0 && !is_at_its_path()).then_some(modified)
+    is_deleted.then_some(modified)
 }
 
 /// Describes the image of a copy that has been closed. Nothing may write to it any more.

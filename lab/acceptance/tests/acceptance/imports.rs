@@ -74,6 +74,23 @@ fn an_image_that_is_deleted_or_replaced_under_its_agent_is_not_lost_in_silence()
 }
 
 #[test]
+fn an_image_that_is_renamed_and_replaced_under_its_agent_is_not_served_from_the_replacement()
+-> Result<()> {
+    with_cluster(|cluster| {
+        let path = empty_image(cluster)?;
+        let renamed = path.with_extension("old");
+        cluster.operate(&import("renamed", &path, "ash"))?;
+        fs::rename(&path, &renamed)?;
+        fs::copy(&renamed, &path)?;
+        await_alert(cluster, "copy_error", "deleted or replaced")?;
+        write_mark(cluster, "renamed", "ash", 1)?;
+        cluster.node("ash").stop()?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_quarantined", "of renamed on ash")
+    })
+}
+
+#[test]
 fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -> Result<()> {
     with_cluster(|cluster| {
         let directory = cluster.node("ash").import_dir();
