@@ -225,6 +225,19 @@ fn the_example_succeeds_at_once_for_a_vm_that_it_has_migrated_already() -> Resul
 }
 
 #[test]
+fn the_example_starts_no_vm_twice_and_leaves_a_paused_one_paused() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let _guest = start(cluster, "ash", "db")?;
+        qmp(cluster, "ash", "stop")?;
+        ensure!(migrate(cluster, "ash", "birch")?);
+        ensure!(qmp(cluster, "birch", "query-status")?["status"] == "paused");
+        ensure!(!succeeds(spawn(cluster, "qemu-vm start web birch db")?)?);
+        ensure!(qmp(cluster, "birch", "query-status")?["status"] == "paused");
+        Ok(())
+    })
+}
+
+#[test]
 fn the_example_does_not_resume_a_copy_whose_source_has_ended() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let _guest = start(cluster, "cedar", DISK)?;
