@@ -83,7 +83,7 @@ impl CopyTask {
             // Nothing waits for this, because the copy may have been replaced for a device that hangs.
             let volume = Arc::clone(&self.copy.volume);
             let was_watched = self.copy.local_role() != LocalRole::Unknown;
-            tokio::task::spawn_blocking(move || {
+            let releasing = tokio::task::spawn_blocking(move || {
                 if let Err(error) = volume.track_only(&[]) {
                     tracing::debug!(%error, "cannot remove the logs of a stale copy");
                 } else if let Err(error) = volume.release_import(was_watched) {
@@ -94,6 +94,15 @@ impl CopyTask {
                 }
             });
             self.copy.read_import_in_background().await;
+            // A copy without a final checkpoint has nothing to read until its file has been released.
+            let copy = Arc::downgrade(&self.copy);
+            tokio::spawn(async move {
+                if releasing.await.is_ok()
+                    && let Some(copy) = copy.upgrade()
+                {
+                    copy.read_import_in_background().await;
+                }
+            });
         }
         (self.copy.status).send_modify(|status| status.is_retiring = false);
         self.copy.context.report_due.notify_one();

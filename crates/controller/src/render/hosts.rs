@@ -80,7 +80,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             }
             Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
             Obstacle::Digest => {
-                format!("it is reading the imported file of {disks}, so that a return can use it")
+                format!(
+                    "it is reading the imported file of {disks}, for a later return or recovery"
+                )
             }
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),

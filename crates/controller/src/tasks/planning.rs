@@ -251,7 +251,17 @@ fn carry_out(
     }
     // A move would have no answer from its destination until that comparison has ended, and might give up.
     let is_comparing = |at| (cluster.copy_report(at)).is_some_and(|it| it.is_comparing_import);
-    let compared = record.retired.iter().find(|it| is_comparing(&it.location));
+    let is_destination = |host| {
+        decision.steps.iter().any(|step| match step {
+            Step::Start { to, .. } | Step::RehomeStandby(to) | Step::PrepareReplacement(to) => {
+                to == host
+            }
+            _ => false,
+        })
+    };
+    let mut retired = record.retired.iter();
+    let compared =
+        retired.find(|it| is_destination(&it.location.host) && is_comparing(&it.location));
     if let Some(retired) = compared.filter(|_| returning.is_some() && record.moving.is_none()) {
         return Err(ApiError::conflict(format!(
             "{} is checking whether the imported file has changed",

@@ -1,8 +1,8 @@
 //! Tells by its contents whether a retired copy's imported file is as the disk left it.
 //!
-//! The final checkpoint goes by the file's time of change. A power cut can undo that time and keep another
+//! A return and a recovery go by the file's time of change. A power cut can undo that time and keep another
 //! program's write, so it counts only within one mount. The copy therefore reads the file once it is retired, and
-//! stores a digest. After a reboot it reads the file again, and a return may write to it only if the digests agree.
+//! stores a digest. After a reboot it reads the file again, and neither uses it unless the digests agree.
 
 use std::io;
 use std::path::Path;
@@ -31,7 +31,7 @@ struct ImportDigest {
 /// Why a retired copy is reading its imported file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ImportReading {
-    /// It is taking the digest, without which no return uses the file after a reboot.
+    /// It is taking the digest, without which no return or recovery uses the file after a reboot.
     Digest,
     /// It is comparing the file with the digest.
     Comparison,
@@ -60,6 +60,11 @@ impl ImportCheck {
     pub(super) fn trust_times(&self) {
         *self.are_times_true.lock() = Some(true);
     }
+
+    fn advancing_reading(&self, now: Instant) -> Option<ImportReading> {
+        let (reading, advanced_at) = (*self.progress.lock())?;
+        (now.saturating_duration_since(advanced_at) < STALL_TIME).then_some(reading)
+    }
 }
 
 impl Volume {
@@ -81,11 +86,10 @@ impl Volume {
 
     /// Returns the reading that is under way and advancing, if any. This never blocks.
     pub fn import_reading(&self) -> Option<ImportReading> {
-        let (reading, advanced_at) = (*self.import_check.progress.lock())?;
-        (advanced_at.elapsed() < STALL_TIME).then_some(reading)
+        self.import_check.advancing_reading(Instant::now())
     }
 
-    /// Returns whether [`Volume::final_checkpoint`] would show any edit of the imported file. After a reboot
+    /// Returns whether the imported file's time of change would show any edit of it. After a reboot
     /// this waits for the comparison, and a file that cannot be compared counts as edited.
     pub fn would_import_show_edits(&self) -> bool {
         let known = || *self.import_check.are_times_true.lock();
@@ -97,8 +101,13 @@ impl Volume {
         known() == Some(true)
     }
 
+    /// Whether a return or a recovery could use the imported file, to judge by its times.
+    fn is_import_usable(&self) -> bool {
+        self.is_import_as_released() || self.final_checkpoint().is_some()
+    }
+
     fn due_reading(&self) -> Option<ImportReading> {
-        if self.identity.image.is_relative() || self.final_checkpoint().is_none() {
+        if self.identity.image.is_relative() || !self.is_import_usable() {
             return None;
         }
         let has_digest = self.directory.metadata(Path::new(DIGEST_FILE)).is_some();
@@ -124,7 +133,7 @@ impl Volume {
         let _switching = self.switching.lock();
         self.state.check_open()?;
         // The file may have been edited while it was read.
-        if self.final_checkpoint().is_some() {
+        if self.is_import_usable() {
             Slot::create(directory, name, &ImportDigest { checksum })?;
         }
         Ok(())
@@ -151,5 +160,21 @@ impl Volume {
             end = extent.end;
         }
         Ok(digest.finalize())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_waits_for_a_reading_that_has_stalled() {
+        let (check, start) = (ImportCheck::new(true), Instant::now());
+        for reading in [ImportReading::Digest, ImportReading::Comparison] {
+            *check.progress.lock() = Some((reading, start));
+            let shown_after = |time| check.advancing_reading(start + time);
+            assert_eq!(shown_after(STALL_TIME / 2), Some(reading));
+            assert_eq!(shown_after(STALL_TIME), None);
+        }
     }
 }

@@ -3,7 +3,8 @@
 //! The file is its operator's again from then on, but a disk can still be recovered from it. So the copy
 //! stores which file it has left, and when that was last changed. Unlike the time of the last write, that
 //! time cannot be put back. A copy may learn late that it is stale, so it watches the file for as long as
-//! the disk can leave without its knowledge, which is whenever it is not serving guests.
+//! the disk can leave without its knowledge, which is whenever it is not serving guests. A power cut can undo
+//! that time, so after a reboot the file must also have [its digest](super::import_digest).
 
 use std::io;
 use std::path::Path;
@@ -68,11 +69,14 @@ impl Volume {
             changed: file.changed,
             was_watched: was_watched && self.is_import_unedited(),
         };
+        if released.was_watched {
+            self.import_check.trust_times();
+        }
         Slot::create(&*self.directory, Path::new(RELEASED_FILE), &released).map(drop)
     }
 
     /// Returns whether the imported file may have been changed, replaced or removed since the disk left it.
-    /// It blocks.
+    /// It blocks, and after a reboot may read the whole file.
     pub fn may_import_be_reused(&self) -> io::Result<bool> {
         // The file of a kept copy was never given back to its operator.
         let is_kept = self.notes.get().kept.is_some();
@@ -80,10 +84,19 @@ impl Volume {
             let is_stale = self.epochs().validity == Validity::Stale;
             return Ok(is_stale && !is_kept && !self.is_import_unedited());
         };
-        let was_right = then.was_watched || is_kept;
-        let is_same = (self.directory.metadata(&self.identity.image))
-            .is_some_and(|now| now.inode == then.inode && is_same_time(now.changed, then.changed));
-        Ok(!was_right || !is_same)
+        let is_same = self.has_times_of(&then)
+            && (is_kept || (then.was_watched && self.would_import_show_edits()));
+        Ok(!is_same)
+    }
+
+    /// Whether the imported file is as the disk left it, to judge by its times.
+    pub(super) fn is_import_as_released(&self) -> bool {
+        matches!(self.released_import(), Ok(Some(then)) if then.was_watched && self.has_times_of(&then))
+    }
+
+    fn has_times_of(&self, then: &ReleasedImport) -> bool {
+        (self.directory.metadata(&self.identity.image))
+            .is_some_and(|now| now.inode == then.inode && is_same_time(now.changed, then.changed))
     }
 
     fn released_import(&self) -> io::Result<Option<ReleasedImport>> {

@@ -430,6 +430,32 @@ fn after_a_power_cut_a_disk_returns_into_its_file_only_if_that_has_the_same_cont
 }
 
 #[test]
+fn after_a_power_cut_a_disk_is_recovered_from_its_file_only_if_that_has_the_same_contents()
+-> Result<()> {
+    with_devices(|cluster| {
+        let path = import_without_holes(cluster)?;
+        let directory = cluster.node("ash").data_dir().join("copies");
+        cluster.operate("move start db --to birch --wait")?;
+        wait_for("the digest", TIMEOUT, || {
+            let mut copies = fs::read_dir(&directory)?.flatten();
+            ensure!(copies.any(|copy| copy.path().join("digest").exists()));
+            Ok(())
+        })?;
+        cluster.node("ash").stop()?;
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("ash").start()?;
+        cluster.wait_until_up()?;
+        cluster.operate("disk recover db --as sound --from ash")?;
+        ensure!(fs::read(cluster.image("sound", "ash")?)? == vec![1; 4 << 20]);
+
+        edit_before_power_cut(cluster, &path)?;
+        let refusal = cluster.refusal("disk recover db --as edited --from ash")?;
+        ensure!(refusal.contains("has been changed"), refusal);
+        Ok(())
+    })
+}
+
+#[test]
 fn an_edit_of_an_imported_file_that_a_power_cut_has_hidden_reaches_the_standby() -> Result<()> {
     with_devices(|cluster| {
         let path = import_without_holes(cluster)?;
