@@ -70,7 +70,8 @@ The missing rule is that **a response counts only once a majority has answered o
 
 A probe succeeds if a majority report the confirmed term and leader on kept connections. Those members have forgotten nothing, and any other
 leader would have needed one of them. If a probe fails or takes 200 ms, a round decides. Callers that wait together share one probe, and an
-etcd of one member needs none.
+etcd of one member needs none. Since [review 701](bug-review-701-etcd-member-votes-and-vanishes.md), a member counts only once it has applied
+what the response showed. The figures below are from before that.
 
 These figures are from a debug build with three members on loopback, at a load average of about 60 on 32 cores. Each case ran twice.
 
@@ -121,11 +122,11 @@ that. This is why a closed connection starts a round at once, and why rounds are
 
 ## What the rules cannot see
 
-These were found by reasoning. Only the first has been reproduced, as [review 701](bug-review-701-etcd-member-votes-and-vanishes.md).
+These were found by reasoning. Only the first has been reproduced, as [review 740](bug-review-740-etcd-snapshot-overwrites-a-commit.md).
 
 - **A voter that no round finds.** A member comes back with old data, votes, and is gone again or unreachable when the client polls. To the
-  client this is an ordinary election. A commit is lost unnoticed only if the member that still held it had not heard that it was committed,
-  or is overwritten by a snapshot. Otherwise that member refuses the new leader's log, and never reports the new term.
+  client this is an ordinary election. A commit is lost unnoticed only if the member that still held it is overwritten by a snapshot.
+  Otherwise that member refuses the new leader's log, and never reports the new term.
 - **A whole term that passes unseen,** under rule 4. The absent member would have to lead, commit, go back and vote, between two confirmations.
 - **A member that is restored with its memory,** or a proxy that keeps a client's connection open while the member behind it restarts.
 - **Anything since the client's last response.** `status` covers the reads and commits before it, and is otherwise as old as the last round.

@@ -7,8 +7,8 @@
 //!
 //! One member's response proves nothing about the others, which may have restarted since the last
 //! round. So a response counts only after a later round, or after a later *probe*. A probe is
-//! cheaper than a round: it asks each member for its term and leader, and ends with the first
-//! majority that answers on kept connections.
+//! cheaper than a round: it asks each member for its term, leader and revision, and ends with the
+//! first majority that answers on kept connections and has applied what the response showed.
 //!
 //! A run is a chain of overlapping sessions, of any clients. Its name is stored in etcd. A client
 //! that begins a session does not know what happened before, so it writes a *question*. A client
@@ -60,6 +60,8 @@ pub(super) struct ProbeAnswer {
     pub connection: Option<u64>,
     pub term: u64,
     pub leader: u64,
+    /// The revision that the member has applied.
+    pub revision: u64,
 }
 
 /// What the client must do after a round.
@@ -94,6 +96,8 @@ pub(super) struct RunMachine {
     revision: u64,
     /// What `revision` was when the open round began. No answer in the round may be below it.
     revision_before_round: u64,
+    /// What `revision` was when the latest probe began.
+    revision_before_probe: u64,
     /// A run that has certainly lost commits, so that nobody's word for it counts.
     refuted: Option<String>,
     /// How many responses have called for a probe.
@@ -151,6 +155,18 @@ impl RunMachine {
         self.probed_responses >= responses
     }
 
+    /// Must be called before any request of a probe is sent. Returns how many responses it follows.
+    pub(super) fn begin_probe(&mut self) -> u64 {
+        self.revision_before_probe = self.revision;
+        self.responses
+    }
+
+    /// Whether the member has yet to apply a commit that the probe follows. It may have stored that
+    /// commit, but until it knows it to be committed, it would let another leader overwrite it.
+    pub(super) fn is_behind(&self, answer: &ProbeAnswer) -> bool {
+        answer.revision < self.revision_before_probe
+    }
+
     /// Whether a probe asks on this connection. It does if that took part in the last confirmation.
     pub(super) fn probes(&self, connection: u64) -> bool {
         self.session.as_ref().is_some_and(|session| {
@@ -160,12 +176,14 @@ impl RunMachine {
     }
 
     /// Whether a majority has neither restarted nor seen an election since the last confirmation,
-    /// given at most one answer on each connection. No other leader can then have committed anything.
+    /// and is not behind, given at most one answer on each connection. No other leader can then have
+    /// committed anything.
     pub(super) fn is_probe_successful(&self, answers: &[ProbeAnswer]) -> bool {
         self.session.as_ref().is_some_and(|session| {
             let is_unchanged = |answer: &&ProbeAnswer| {
                 answer.connection.is_some_and(|number| self.probes(number))
                     && (answer.term, answer.leader) == (session.term, session.leader)
+                    && !self.is_behind(answer)
             };
             answers.iter().filter(is_unchanged).count() > session.voters / 2
         })

@@ -39,6 +39,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a probe waits for a majority, before it leaves the decision to a round.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The pause before a probe asks a member again that was behind.
+const PROBE_RETRY_PAUSE: Duration = Duration::from_millis(1);
 /// The time allowed for naming the run, and for a write. It is the same as for any other request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "it cannot be confirmed with a majority of etcd's members that no commit \
@@ -108,7 +110,11 @@ impl RunMonitor {
         if machine.borrow().has_probed(needed) {
             return;
         }
-        let responses = machine.borrow().responses();
+        let mut responses = 0;
+        machine.send_if_modified(|machine| {
+            responses = machine.begin_probe();
+            false
+        });
         let answers = self.poller.probe_members().await;
         machine.send_if_modified(|machine| {
             machine.end_probe(responses, &answers);
@@ -211,16 +217,27 @@ impl Poller {
         let deadline = Instant::now() + PROBE_TIMEOUT;
         // The slowest call finishes in its own task. Cancelling it would reset an HTTP/2 stream in
         // every probe, and HTTP/2 libraries close a connection that has too many resets.
+        let ask = |member: Arc<Member>, is_retry: bool| {
+            tokio::spawn(timeout(ROUND_TIMEOUT, async move {
+                if is_retry {
+                    sleep(PROBE_RETRY_PAUSE).await;
+                }
+                probe(&member).await.map(|answer| (member, answer))
+            }))
+        };
         let mut calls: FuturesUnordered<_> = (self.members().into_iter())
             .filter(|member| self.machine.borrow().probes(member.connection()))
-            .map(|member| tokio::spawn(timeout(ROUND_TIMEOUT, probe(member))))
+            .map(|member| ask(member, false))
             .collect();
         let mut answers = Vec::new();
         while !self.machine.borrow().is_probe_successful(&answers)
             && let Ok(Some(result)) = timeout_at(deadline, calls.next()).await
         {
             match result {
-                Ok(Ok(Ok(answer))) => answers.push(answer),
+                Ok(Ok(Ok((member, answer)))) if self.machine.borrow().is_behind(&answer) => {
+                    calls.push(ask(member, true));
+                }
+                Ok(Ok(Ok((_, answer)))) => answers.push(answer),
                 failure => tracing::trace!(?failure, "a member of etcd is absent from a probe"),
             }
         }
@@ -302,14 +319,15 @@ async fn poll(member: &Member) -> Result<(Answer, Vec<SocketAddr>), Failure> {
     Ok((answer, advertised.collect()))
 }
 
-/// Asks a member for its term and leader, which it knows without asking any other member.
-async fn probe(member: Arc<Member>) -> Result<ProbeAnswer, Failure> {
+/// Asks a member for its term, leader and revision, which it knows without asking any other member.
+async fn probe(member: &Member) -> Result<ProbeAnswer, Failure> {
     let call = member.call(MemberStatus {});
     let (connection, status) = member.on_one_connection(call).await?;
     Ok(ProbeAnswer {
         connection,
         term: status.header.term,
         leader: status.leader,
+        revision: status.header.revision,
     })
 }
 

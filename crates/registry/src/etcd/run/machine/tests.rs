@@ -83,6 +83,7 @@ impl Story {
             connection: Some(connection),
             term: self.term,
             leader: self.leader,
+            revision: self.revision,
         };
         connections.iter().map(answer).collect()
     }
@@ -90,7 +91,8 @@ impl Story {
     /// Runs a probe in which these connections answer.
     fn probe(&mut self, connections: &[u64]) {
         let answers = self.probe_answers(connections);
-        self.machine.end_probe(self.machine.responses(), &answers);
+        let responses = self.machine.begin_probe();
+        self.machine.end_probe(responses, &answers);
     }
 
     fn is_probed(&self) -> bool {
@@ -195,6 +197,23 @@ fn a_probe_does_not_cover_a_response_that_arrives_during_it() {
     story.machine.observe(&story.response(1));
     story.machine.end_probe(responses, &answers);
     assert!(!story.is_probed());
+}
+
+#[test]
+fn a_commit_counts_only_once_a_majority_has_applied_it() {
+    for (applied_by, name) in [(1, None), (2, Some("old"))] {
+        let mut story = Story::vouched();
+        let mut answers = story.probe_answers(&[1, 2, 3]);
+        story.revision += 1;
+        (answers.iter_mut().take(applied_by)).for_each(|answer| answer.revision += 1);
+        story.machine.observe(&story.response(1));
+        let responses = story.machine.begin_probe();
+        // The probe need not wait for a commit that follows its beginning.
+        story.revision += 1;
+        story.machine.observe(&story.response(1));
+        story.machine.end_probe(responses, &answers);
+        assert_eq!(story.name(), name);
+    }
 }
 
 #[test]
