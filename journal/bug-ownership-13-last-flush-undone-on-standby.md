@@ -34,5 +34,8 @@ The handshake between agents has the new request `Point`, and the response `NoPo
 A move's destination has no recovery point, and its blocks carry no positions. So nothing says whether its version of a block is newer or older than the one that the owner has flushed, and taking it
 could undo a flushed write after an ordinary power cut. That is review 123. Keeping the destination whenever the owner had unsynced writes would need an operator after every such power cut.
 
+That was tried in session 4. The destination lent its image at its durable position, and the owner took its interrupted blocks from there. The story of review 123 then passed.
+But with a move that was still copying, the first of four ordinary power cuts replaced a flushed block with the destination's zeroes. A destination's position does not say which blocks it has. The change was taken out.
+
 For the same reason a block stays as the owner has it if the owner has logged a later write to it than the standby has. That loses a write only if the snapshot fell after that later write, and before the end of a flush that had begun before it.
-A checksum of each write in the intent log would settle both cases, at a price on every write and a new format of that log. So this is no proof that a fix is impossible: that one is left to try.
+A checksum of each write in the intent log would settle both cases, at a price on every write and a new format of that log. So this is no proof that a fix is impossible: that one was not built.

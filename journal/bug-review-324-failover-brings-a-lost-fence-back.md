@@ -14,5 +14,13 @@ A copy never gives up a fence. While the owner serves, such a standby is replace
 
 Refusing the failover would leave the disk down, which is worse than a guest that must boot again.
 
-The standby could instead drop whatever a confirmed record lacks, just before it takes the disk. That was not built. It would be the only way in which a copy gives up a fence, and a registry that has gone back unnoticed looks the same to the standby. The standby may then be the last witness of a fence that was confirmed, and dropping it would let a fenced guest write. It needs the model of roll calls to show that this cannot happen.
-So a fix is not shown to be impossible, and that one is left to try.
+## The attempt that failed
+
+In session 4, a standby that won a failover was made to replace its attachments with those of the record that granted it the disk. The story then passed. But a second experiment on the same build let a fenced guest write:
+
+1. `disk attach --force` exits 0, and the owner dies.
+2. The registry is restored from before the fence. The owner and the standby are both silent, and are waived.
+3. The standby returns, and is promoted. It is the last witness of the fence.
+
+Without the change the old guest stayed fenced, and with it that guest's write was acknowledged. That is worse than a guest that must boot again, so the change was taken out.
+The standby has the same list in both cases. To tell them apart, the record would have to say that the owner itself had answered the roll call without that fence. That was not built.

@@ -1,6 +1,6 @@
 # `disk create` never ended while a second drive hung
 
-Date: 2027-01-06. Finding: review 699. Status: fixed, but for [review 700](bug-review-700-fill-waits-for-a-second-drive.md). Found by the fixer of [review 444](bug-review-444-commands-wait-for-a-hung-drive.md), by reading, and reproduced in session 4.
+Date: 2027-01-06. Finding: review 699. Status: fixed, and for fills as [review 700](bug-review-700-fill-waits-for-a-second-drive.md). Found by the fixer of [review 444](bug-review-444-commands-wait-for-a-hung-drive.md), by reading, and reproduced in session 4.
 
 ## How it showed
 

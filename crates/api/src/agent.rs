@@ -243,6 +243,10 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub fillings: BTreeMap<DiskId, crate::Filling>,
+    /// The drive that has been chosen for each of those disks, if one has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub filled_drives: BTreeMap<DiskId, DriveId>,
     /// The traffic of guests' requests that are forwarded to or from other hosts.
     pub forwarded_bytes_per_second: u64,
     /// The bytes a second that this host wants to send to each host for forwarded guests.

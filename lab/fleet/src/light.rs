@@ -229,6 +229,7 @@ impl Agent {
             longest_socket_name: None,
             attachments: Default::default(),
             fillings: BTreeMap::new(),
+            filled_drives: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
             changed_since: (!is_full).then(|| number - 1),

@@ -290,6 +290,7 @@ impl Reporter {
             longest_socket_name: Some(longest_socket_name(host)),
             attachments: host.attachment_numbers(),
             fillings: BTreeMap::new(),
+            filled_drives: BTreeMap::new(),
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
@@ -324,6 +325,8 @@ impl Reporter {
             {
                 let filling = disk.filling.lock().clone().unwrap_or_default();
                 report.fillings.insert(record.id, filling);
+                let drive = *disk.chosen_drive.lock();
+                report.filled_drives.extend(drive.map(|it| (record.id, it)));
             }
         }
         self.lag_bounds.retain(&report.copies);

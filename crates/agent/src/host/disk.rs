@@ -11,7 +11,9 @@ use std::{fs, io};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewater_api::Filling;
-use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Retired, Role};
+use tidewater_ownership::{
+    Change, CopyId, DiskRecord, DriveId, Epoch, Origin, Position, Retired, Role,
+};
 use tidewater_volume::storage::failed_flushes;
 use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
@@ -72,6 +74,8 @@ pub(crate) struct Disk {
     pub unopened: Mutex<Vec<Identity>>,
     /// The progress of a new disk whose first contents are being copied.
     pub filling: Arc<Mutex<Option<Filling>>>,
+    /// The drive on which a copy was last begun.
+    pub chosen_drive: Mutex<Option<DriveId>>,
     /// The last replica on this host to which the owner has tried to open a stream.
     called: Mutex<Option<CopyId>>,
     /// Notified when a copy's storage has failed, so that the copy is opened again, or when a replica
@@ -94,6 +98,7 @@ impl Disk {
             missing: Mutex::default(),
             unopened: Mutex::default(),
             filling: Arc::default(),
+            chosen_drive: Mutex::default(),
             called: Mutex::default(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
@@ -521,6 +526,7 @@ impl Disk {
         make: impl FnOnce(CopyStore) -> Result<Volume, StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
         let store = CopyStore::new(&self.context, &drive);
+        *self.chosen_drive.lock() = drive.id();
         let _making = Arc::clone(&drive.making);
         let volume = unblock(move || make(store)).await?;
         Ok(Stored { volume, drive })

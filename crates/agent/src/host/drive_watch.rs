@@ -91,9 +91,11 @@ pub(crate) async fn watch(host: Arc<Host>, mount: usize) {
 
 /// Notices the guests' requests that the drive's copies leave waiting. That may be the fault of the drive or
 /// of an imported image's volume, so it sets `is_slow`, which has the drive itself probed. So does a copy
-/// that is slow to be made, and now and then a move, which may be stuck while no guest waits.
+/// that is slow to be made, a fill that makes no progress, and now and then a move, which may be stuck while
+/// no guest waits.
 async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
     let (mut was_making, mut move_looks) = (false, 0);
+    let mut earlier_fills = Vec::new();
     loop {
         sleep(INTERVAL).await;
         let Some(drive) = host.context.drives.attached_at(mount) else {
@@ -103,7 +105,11 @@ async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
         is_slow.fetch_or(is_making && was_making, Ordering::Relaxed);
         was_making = is_making;
         let mut has_move = false;
+        let mut fills = Vec::new();
         for disk in host.disks() {
+            if *disk.chosen_drive.lock() == drive.id() {
+                fills.extend(disk.filling.lock().clone());
+            }
             let copies = disk.copies.borrow().clone();
             for copy in copies.values().filter(|it| Arc::ptr_eq(&it.drive, &drive)) {
                 is_slow.fetch_or(copy.look_for_stall(HUNG_LOOKS) > 0, Ordering::Relaxed);
@@ -116,6 +122,9 @@ async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
             0
         };
         is_slow.fetch_or(move_looks == MOVE_LOOKS, Ordering::Relaxed);
+        let is_stuck = !fills.is_empty() && fills.iter().all(|it| earlier_fills.contains(it));
+        is_slow.fetch_or(is_stuck, Ordering::Relaxed);
+        earlier_fills = fills;
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidewater_api::drives::{DriveReport, HUNG};
-use tidewater_ownership::{CopyLocation, DriveId, HostName};
+use tidewater_ownership::{CopyLocation, DiskRecord, DriveId, HostName};
 
 use crate::cluster::Cluster;
 
@@ -45,6 +45,14 @@ pub(crate) fn hung_drive_of_unmade(cluster: &Cluster, location: &CopyLocation) -
     let is_unmade = (cluster.copy_report(location)).is_none_or(|copy| copy.drive.is_none());
     let mut drives = reported_drives(cluster, host).iter().filter(|_| is_unmade);
     drives.find_map(|drive| describe_if_hung(cluster, host, drive))
+}
+
+/// Says so if the drive that its host has chosen for the new disk of `record` hangs.
+pub(crate) fn hung_drive_of_fill(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    let host = &record.owner.host;
+    let id = *cluster.host_status(host)?.filled_drives.get(&record.id)?;
+    let drive = (reported_drives(cluster, host).iter()).find(|it| it.id == Some(id))?;
+    describe_if_hung(cluster, host, drive)
 }
 
 fn describe_if_hung(cluster: &Cluster, host: &HostName, drive: &DriveReport) -> Option<String> {

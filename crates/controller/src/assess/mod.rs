@@ -15,8 +15,8 @@ mod standbys;
 mod vms;
 
 pub(crate) use drives::{
-    has_drives, hung_drive, hung_drive_of_unmade, lacks_index, may_be_on_missing_drive,
-    missing_drives, reported_drives,
+    has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
+    may_be_on_missing_drive, missing_drives, reported_drives,
 };
 pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
 pub(crate) use moves::{

@@ -9,7 +9,7 @@ use tidewater_api::agent::{
 };
 use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{
-    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, HostName, MoveId,
+    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId,
 };
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
@@ -67,6 +67,8 @@ pub(crate) struct HostStatus {
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
     pub fillings: BTreeMap<DiskId, Filling>,
+    /// The drive that the host has chosen for each new disk.
+    pub filled_drives: BTreeMap<DiskId, DriveId>,
     pub forwarded_bytes_per_second: u64,
     pub forwarding_demand: BTreeMap<HostName, u64>,
     /// All of the host's copies, including those that the latest report left out as unchanged.
@@ -147,6 +149,7 @@ impl HostStatus {
             longest_socket_name: report.longest_socket_name,
             attachments: report.attachments,
             fillings: report.fillings,
+            filled_drives: report.filled_drives,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             forwarding_demand: report.forwarding_demand,
             differing: report.differing,

@@ -462,6 +462,7 @@ impl State {
             drives: Vec::new(),
             guests: BTreeMap::new(),
             fillings: BTreeMap::new(),
+            filled_drives: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             mute_guests: Default::default(),

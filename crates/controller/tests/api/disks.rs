@@ -2,7 +2,7 @@
 
 use tidewater_api::agent::{Comparison, Verified};
 use tidewater_api::*;
-use tidewater_ownership::{Change, Epoch, Position, Sequence};
+use tidewater_ownership::{Change, DriveId, Epoch, Position, Sequence};
 
 use crate::agent::{Agent, claim};
 use crate::cluster::{Cluster, assert_refused, name, until};
@@ -12,6 +12,7 @@ on_both_registries! {
     a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown,
     no_request_waits_for_a_drive_that_hangs,
     a_creation_does_not_wait_for_a_second_drive_that_hangs,
+    a_fill_does_not_wait_for_its_drive_if_that_hangs,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
     a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch,
@@ -116,6 +117,32 @@ async fn a_creation_does_not_wait_for_a_second_drive_that_hangs(mut cluster: Clu
 
     let text = answer.await.unwrap().text().await.unwrap();
     assert!(text.contains("/second on ash does not respond"), "{text}");
+}
+
+async fn a_fill_does_not_wait_for_its_drive_if_that_hangs(mut cluster: Cluster) {
+    cluster.create("template", "birch").await;
+    cluster.agents["ash"].state.lock().declines = true;
+    let request = cluster.request(reqwest::Method::POST, "/v1/disks");
+    let disk = serde_json::json!({ "name": "db", "from": "template", "host": "ash" });
+    let answer = tokio::spawn(request.json(&disk).send());
+    until(async || cluster.client.disk(&name("db")).await.ok()).await;
+
+    let id = cluster.record("db").await.id;
+    cluster.agent("ash").script(move |report| {
+        let drive = |(id, problem): (u64, Option<&str>)| drives::DriveReport {
+            path: format!("/drive{id}").into(),
+            id: Some(DriveId(id)),
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            problem: problem.map(str::to_owned),
+        };
+        let drives = [(1, None), (2, Some(drives::HUNG)), (3, Some(drives::HUNG))];
+        report.drives = drives.map(drive).into();
+        report.filled_drives = [(id, DriveId(3))].into();
+    });
+
+    let text = answer.await.unwrap().unwrap().text().await.unwrap();
+    assert!(text.contains("/drive3 on ash does not respond"), "{text}");
 }
 
 async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cluster) {

@@ -73,6 +73,7 @@ impl Disk {
             store: CopyStore::new(&self.context, &drive),
             progress: Arc::clone(&self.filling),
         };
+        *self.chosen_drive.lock() = drive.id();
         filler.update_progress(|_| {});
         let (mut records, deleted) = (self.record_cache.subscribe(), self.deleted.clone());
         let filled = threads::FILL.run(drive.device, async move || {

@@ -183,6 +183,7 @@ pub(in crate::http) async fn await_created(
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => decide::expect_responsive(cluster, &record.owner)
             .err()
+            .or_else(|| assess::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {
                 let is_quick = matches!(record.origin, Origin::Zeroes | Origin::Import { .. });
                 (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;

@@ -44,6 +44,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         attachments: Default::default(),
         sockets: Default::default(),
         fillings: Default::default(),
+        filled_drives: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),
