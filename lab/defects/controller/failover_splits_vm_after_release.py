@@ -1,7 +1,7 @@
-"""A VM's disks fail over all or none, unless a standby's host dies in the last tenth of a second. Here ash dies and is failed over. The
+"""A VM's disks fail over all or none. Here ash dies and is failed over. The
 requests with which birch and cedar ask for their disks are slow, though their reports are not. The leader releases both promotions, and
 cedar dies. A whole second later birch's request arrives, and birch gets its disk although the other can no longer follow.
-With the argument `alive`, ash does not die, and so hands its disks over one by one."""
+With the argument `alive`, ash does not die, and so hands its disks over."""
 from cluster import *
 start('ash')
 relays, direct = {}, ENV['TIDEWATER_CONTROLLER']

@@ -219,11 +219,13 @@ async fn swap_each(
 /// Whether `request` must wait for those of other standbys, which only the leader collects. The answer may be
 /// out of date, and the agent then asks again.
 pub(super) fn needs_leader(controller: &Controller, request: &CasRequest) -> bool {
-    matches!(request.change, Change::Failover { .. })
-        && controller.read_briefly(|cluster| {
-            let record = cluster.catalog.disks.get(&request.disk);
-            record.is_some_and(|it| !companions(cluster, it, &request.change).is_empty())
-        })
+    matches!(
+        request.change,
+        Change::Failover { .. } | Change::Commit { .. }
+    ) && controller.read_briefly(|cluster| {
+        let record = cluster.catalog.disks.get(&request.disk);
+        record.is_some_and(|it| !companions(cluster, it, &request.change).is_empty())
+    })
 }
 
 /// Whether the standbys that must win their disks together have all asked.
@@ -242,7 +244,13 @@ async fn gather(
     record: &Versioned<DiskRecord>,
     updates: &mut Vec<RegistryUpdate>,
 ) -> ApiResult<Gathered> {
-    if record.vm.is_none() || !matches!(request.change, Change::Failover { .. }) {
+    let may_have_companions = match request.change {
+        Change::Failover { .. } => true,
+        // An ordinary handoff has a guest paused, so it must not wait for this controller to catch up.
+        Change::Commit { .. } => needs_leader(controller, request),
+        _ => false,
+    };
+    if record.vm.is_none() || !may_have_companions {
         return Ok(Gathered::All(Vec::new()));
     }
     controller.reach(record.version).await?;

@@ -4,7 +4,7 @@
 use reqwest::Method;
 use tidewater_api::agent::{CopyReport, Report};
 use tidewater_api::*;
-use tidewater_ownership::{Change, DiskRecord};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, MoveId};
 
 use crate::agent::ALLOCATED_BYTES;
 use crate::cluster::{Cluster, move_to, name, until};
@@ -35,6 +35,7 @@ on_both_registries! {
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
     a_vm_with_a_disk_on_every_host_is_brought_together_on_one,
     the_standbys_of_a_vm_win_their_disks_in_one_transaction,
+    a_failover_of_a_live_host_commits_its_handoffs_in_one_transaction,
 }
 
 const RETURN: ReturnEvacuation = ReturnEvacuation { hold: false };
@@ -456,6 +457,29 @@ async fn a_queued_move_of_a_vm_gives_up_on_a_dead_host(mut cluster: Cluster) {
 }
 
 async fn the_standbys_of_a_vm_win_their_disks_in_one_transaction(cluster: Cluster) {
+    assert_no_standby_wins_alone(cluster, |copy, from, id| Change::Failover {
+        copy,
+        from,
+        id,
+        lost_writes: false,
+    })
+    .await;
+}
+
+async fn a_failover_of_a_live_host_commits_its_handoffs_in_one_transaction(cluster: Cluster) {
+    assert_no_standby_wins_alone(cluster, |copy, from, id| Change::Commit {
+        copy,
+        from,
+        id,
+        move_stats: Default::default(),
+    })
+    .await;
+}
+
+async fn assert_no_standby_wins_alone(
+    cluster: Cluster,
+    change: fn(CopyId, Epoch, MoveId) -> Change,
+) {
     let disks = [("root", "birch"), ("data", "beech")];
     for (disk, standby) in disks {
         cluster.create_for(Some("web"), disk, "ash").await;
@@ -469,12 +493,7 @@ async fn the_standbys_of_a_vm_win_their_disks_in_one_transaction(cluster: Cluste
         let is_released = |it: &DiskRecord| it.moving.as_ref().is_some_and(|job| !job.held);
         let record = until(async || Some(cluster.record(disk).await).filter(is_released)).await;
         let job = record.moving.as_ref().unwrap();
-        let change = Change::Failover {
-            copy: job.to.copy,
-            from: record.epoch,
-            id: job.id,
-            lost_writes: false,
-        };
+        let change = change(job.to.copy, record.epoch, job.id);
         (cluster.agents[standby].compare_and_swap(&record, change)).await
     };
     assert!(ask(disks[0]).await.is_err());

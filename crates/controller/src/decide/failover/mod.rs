@@ -18,8 +18,8 @@
 //! 4. **Done.** Every disk is served, and its owner enforces the guest's fence. If libvirt had the VM's
 //!    machine on the failed host, the same transaction has it restarted on another (`restart`).
 //!
-//! An owner that is alive hands its disks over one by one, so a standby's host that dies meanwhile can still leave
-//! a group half promoted. No write is lost by that, and the rest of the group is listed as refused. `journal/host-failover.md` has the reasons.
+//! An owner that is alive hands its disks over, and the leader collects the commits of those handoffs in the
+//! same way. `journal/host-failover.md` has the reasons.
 
 mod choice;
 mod restart;

@@ -12,7 +12,7 @@ pub(crate) fn companions<'a>(
     record: &DiskRecord,
     change: &Change,
 ) -> Vec<&'a Versioned<DiskRecord>> {
-    let Change::Failover { id, .. } = change else {
+    let (Change::Failover { id, .. } | Change::Commit { id, .. }) = change else {
         return Vec::new();
     };
     let host = &record.owner.host;
