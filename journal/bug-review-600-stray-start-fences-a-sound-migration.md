@@ -31,3 +31,11 @@ The note is in the registry and not in an agent's memory, so that it outlasts a 
 
 The record has one more field and one more kind of change, in the unreleased version 9. Until `upgrade finish` the old rule applies. A boot makes one compare-and-swap where it made one for each newcomer.
 Copies do not store the note, so a restore of the registry between such a boot and its first write forgets it.
+That was [review 752](bug-review-752-restore-forgets-a-second-boot.md). The fix also caused [review 754](bug-review-754-stray-start-bars-a-paused-vm.md).
+
+## What stays open (review 755)
+
+Found by a tester of this fix, in session 4. A boot on the writer's attachment marks a later newcomer at once, since the owner would otherwise let that boot write. If the VM is on an attachment in between and has no connection there,
+the newcomer that is marked is its next destination, and the VM's own write then bars that. The disk stays consistent.
+
+No fix has been built. The attachment in between could be marked although it has no guest. But a second boot there could then take the disk without barring a VM that has migrated, which trades lost memory for a corrupt file system.

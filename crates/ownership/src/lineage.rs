@@ -91,6 +91,11 @@ impl Lineage {
         self.boots.dedup();
     }
 
+    /// The pairs of an attachment with a new boot, and a newcomer that a write of that boot would outdate.
+    pub fn boots(&self) -> &[(AttachmentNumber, AttachmentNumber)] {
+        &self.boots
+    }
+
     /// Whether some boot's write would outdate `newcomer`, which has not read.
     pub(crate) fn is_exposed(&self, newcomer: AttachmentNumber) -> bool {
         self.boots.iter().any(|(_, it)| *it == newcomer)
@@ -138,7 +143,7 @@ impl Lineage {
         let latest = going_on.filter(|number| before.has_issued(*number)).last();
         // A write through an older attachment outdates what a guest has read on a later one that has ended. So
         // that one counts only for as long as such a write has to pass through the registry.
-        let unwatched = unwatched_writer(before, after);
+        let unwatched = unwatched_writer(before, after, ending);
         for list in [&mut self.sources, &mut self.replaced] {
             list.retain(|number| Some(*number) < latest && unwatched.is_none_or(|it| *number < it));
             list.sort_unstable();
@@ -149,10 +154,16 @@ impl Lineage {
 
 /// The attachment that may have written during a change from `before` to `after`, or may now write, without the
 /// registry hearing of it.
-fn unwatched_writer(before: &Attachments, after: &Attachments) -> Option<AttachmentNumber> {
+fn unwatched_writer(
+    before: &Attachments,
+    after: &Attachments,
+    ending: Ending,
+) -> Option<AttachmentNumber> {
     let is_reading = |attachment: &Attachment| attachment.stage == NewcomerStage::Reading;
     let mut reading = after.newcomers().iter().filter(|it| is_reading(it));
-    let is_watched = reading.any(|it| before.get(it.number).is_some_and(is_reading));
+    // A detach of one newcomer that has read may make `watch_boots` mark another, with no moment in between.
+    let was_watched = ending == Ending::Left && before.reading_newcomer().is_some();
+    let is_watched = reading.any(|it| was_watched || before.get(it.number).is_some_and(is_reading));
     let oldest = after.live().first()?;
     (oldest.stage == NewcomerStage::Writer && !is_watched).then_some(oldest.number)
 }

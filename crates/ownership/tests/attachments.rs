@@ -508,6 +508,21 @@ fn a_guest_may_come_from_a_detached_host_until_an_older_attachment_writes() {
 }
 
 #[test]
+fn a_boot_that_has_not_written_does_not_bar_a_guest_whose_source_is_detached() {
+    let boot = Change::Boot {
+        copy: OWNER,
+        attachment: AttachmentNumber(1),
+        beside: vec![AttachmentNumber(3)],
+    };
+    let read = step(2, NewcomerStep::MarkReading);
+    let mut history = vec![migrate("birch"), read, migrate("cedar"), boot];
+    history.push(Change::Detach(host("birch")));
+    assert_eq!(ancestors(&history), [1, 2]);
+    history.extend([migrate("dogwood"), step(3, NewcomerStep::MarkSecondBoot)]);
+    assert_eq!(ancestors(&history), [1]);
+}
+
+#[test]
 fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
     let stops = [
         attach("ash", AttachMode::Force),

@@ -4,7 +4,9 @@
 //! that has migrated and is idle has read nothing, but its memory is just as outdated by such a write. Only the
 //! hosts' reports show that it has arrived: its source has gone, and it is connected.
 
-use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, NewcomerStage, NewcomerStep};
+use tidewater_ownership::{
+    Attachment, Change, DiskName, DiskRecord, HostName, NewcomerStage, NewcomerStep,
+};
 
 use super::revise::revise;
 use crate::cluster::Cluster;
@@ -17,11 +19,9 @@ const VACANT_SECONDS_MIN: Seconds = 15.0;
 
 /// The updates that treat each newcomer whose source has gone as one that has read.
 pub(crate) fn note_arrivals(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let hosts = (cluster.fleet.hosts.iter()).filter(|(host, _)| cluster.is_up(host));
-    let vacant = hosts.flat_map(|(host, status)| {
-        let disks = (status.vacant_since.iter())
-            .filter(|(_, since)| status.received - **since >= VACANT_SECONDS_MIN);
-        disks.filter_map(move |(disk, _)| Some((host, cluster.catalog.named(disk)?)))
+    let vacant = cluster.fleet.hosts.iter().flat_map(|(host, status)| {
+        let disks = (status.vacant_since.keys()).filter(|disk| is_vacant(cluster, host, disk));
+        disks.filter_map(move |disk| Some((host, cluster.catalog.named(disk)?)))
     });
     let updates = vacant.filter_map(|(host, record)| {
         revise(cluster, record, &[arrival(cluster, record, host)?]).ok()
@@ -29,17 +29,29 @@ pub(crate) fn note_arrivals(cluster: &Cluster) -> Vec<RegistryUpdate> {
     updates.collect()
 }
 
+/// Whether `host` has had no guest of `disk` for so long that none is on its way back.
+fn is_vacant(cluster: &Cluster, host: &HostName, disk: &DiskName) -> bool {
+    cluster.host_status(host).is_some_and(|status| {
+        let since = status.vacant_since.get(disk);
+        since.is_some_and(|since| status.received - *since >= VACANT_SECONDS_MIN)
+            && cluster.is_up(host)
+    })
+}
+
 /// The change that marks a newcomer which has a guest, if the writer is on the host that is `vacant`.
+///
+/// The VM may be on any attachment that it has not left, and be migrating on from there. So only the oldest of those is marked.
 fn arrival(cluster: &Cluster, record: &DiskRecord, vacant: &HostName) -> Option<Change> {
-    let (writer, newcomers) = record.attachments.live().split_first()?;
-    let newcomer = newcomers
-        .last()
-        .filter(|it| it.stage == NewcomerStage::Unread)?;
+    let attachments = record.attachments.live();
+    attachments.first().filter(|it| it.host == *vacant)?;
+    let has_left = |it: &&Attachment| {
+        it.stage == NewcomerStage::SecondBoot
+            || (is_vacant(cluster, &it.host, &record.name)
+                && !may_have_domain(cluster, record, &it.host))
+    };
+    let newcomer = attachments.iter().find(|it| !has_left(it))?;
     let has_guest = (cluster.host_status(&newcomer.host)?.guests).contains_key(&record.name);
-    // The VM may have migrated past an attachment that was left behind, and be migrating on from there.
-    let has_left =
-        writer.host == *vacant && newcomers.len() == 1 && !may_have_domain(cluster, record, vacant);
-    (has_left && has_guest).then_some(Change::Newcomer {
+    (newcomer.stage == NewcomerStage::Unread && has_guest).then_some(Change::Newcomer {
         copy: record.owner.copy,
         attachment: newcomer.number,
         step: NewcomerStep::MarkReading,

@@ -59,7 +59,7 @@ pub(crate) struct HostStatus {
     pub absent_guests: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
-    /// say so arrived.
+    /// say so arrived. A new attachment begins that time anew, because its guest has yet to come.
     pub vacant_since: BTreeMap<DiskName, Seconds>,
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
@@ -105,7 +105,11 @@ impl HostStatus {
         let undated_since = (previous.as_ref())
             .filter(|previous| previous.is_up(received))
             .and_then(|previous| previous.undated_since);
-        let since = |disk: &DiskName| previous.as_ref()?.vacant_since.get(disk).copied();
+        let since = |disk: &DiskName| {
+            let previous = previous.as_ref()?;
+            let is_new = report.attachments.get(disk) > previous.attachments.get(disk);
+            previous.vacant_since.get(disk).copied().filter(|_| !is_new)
+        };
         let vacant_since = (report.sockets.keys())
             .filter(|disk| !report.guests.contains_key(disk))
             .map(|disk| (disk.clone(), since(disk).unwrap_or(received)))

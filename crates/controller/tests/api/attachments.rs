@@ -19,6 +19,7 @@ on_both_registries! {
     an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
     a_repeated_attach_does_not_believe_a_report_from_before_it,
     a_newcomer_whose_source_has_gone_counts_as_having_read,
+    an_abandoned_migration_does_not_hide_that_a_newcomers_source_has_gone,
     a_vm_that_has_passed_through_a_host_can_go_on_after_that_is_detached,
     a_repeated_attach_does_not_bar_a_guest_that_is_connected,
     a_restored_registry_gives_an_async_standby_time_to_report_its_fences,
@@ -160,6 +161,19 @@ async fn set_guest(cluster: &Cluster, host: &str, is_connected: bool) {
         report.attachments.insert(name("db"), AttachmentNumber(2));
         report.guests.extend(is_connected.then(|| (name("db"), 1)));
     });
+}
+
+async fn an_abandoned_migration_does_not_hide_that_a_newcomers_source_has_gone(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    attach(&cluster, "ash", 1).await.abort();
+    attach(&cluster, "birch?mode=migrating", 2).await.abort();
+    attach(&cluster, "beech?mode=migrating", 3).await.abort();
+    attach(&cluster, "birch?mode=migrating", 4).await.abort();
+    for (host, is_connected) in [("ash", false), ("birch", false), ("beech", true)] {
+        set_guest(&cluster, host, is_connected).await;
+    }
+    let marked = until(async || cluster.record("db").await.attachments.reading_newcomer());
+    assert_eq!(marked.await, AttachmentNumber(3));
 }
 
 async fn detach(cluster: &Cluster, host: &str) {

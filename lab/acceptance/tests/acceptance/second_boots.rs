@@ -17,6 +17,7 @@ use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
 
 use crate::attachments::{NEW, OLD, attach, ensure_cannot_write, ensure_holds, first_guest};
 use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster, words};
+use crate::registries::back_up;
 use crate::relay::relay;
 
 /// Connects and reads what a hypervisor reads when it starts, whether or not its guest runs.
@@ -136,6 +137,22 @@ fn a_boot_on_a_third_attachment_bars_a_migrated_guest_only_if_it_takes_the_disk(
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn a_restored_registry_is_told_again_of_a_boot_on_a_third_attachment() -> Result<()> {
+    with_cluster(|cluster| {
+        drop(first_guest(cluster, "ash")?);
+        let third = attach(cluster, "--host birch --migrating")?;
+        leave(cluster, "birch", start_hypervisor(&third)?)?;
+        let migrated = start_hypervisor(&attach(cluster, "--host cedar --migrating")?)?;
+        let restore = back_up(cluster)?;
+        let second = boot(&third)?;
+        restore()?;
+        cluster.node("controller-0").start()?;
+        cluster.wait_until_up()?;
+        ensure_keeps_disk(cluster, &second, &migrated)
+    })
 }
 
 fn socket_on(cluster: &Cluster, host: &str) -> PathBuf {
