@@ -21,4 +21,4 @@ A connection through an attachment's export is answered only once the list has b
 ## Cost
 
 A new guest's first connection waits for two syncs of the data directory. If that drive is full, or hangs for a second, the guest is served regardless, because its disk may be on another drive or host.
-An agent that is killed before the drive has recovered then still awaits that guest for only 20 s.
+An agent that is killed before the drive has recovered then still awaited that guest for only 20 s, which was [review 773](bug-review-773-guest-is-forgotten-on-a-full-drive.md).

@@ -21,5 +21,5 @@ When the hook admits a start, it notes the log's inode and length in the run dir
 
 ## Cost
 
-While the log cannot be written, a plain `virsh migrate --undefinesource` may end with a boot of the VM, because nothing shows that it succeeded. The note does not outlast a reboot of the source, and the hook knows
-only libvirt's usual directory for logs. In both cases the whole log is read, as before.
+While the log cannot be written, a plain `virsh migrate --undefinesource` may end with a boot of the VM, because nothing shows that it succeeded. The note did not outlast a reboot of the source, and the hook knew
+only libvirt's usual directory for logs. That was [review 772](bug-review-772-note-of-a-start-is-missing.md).

@@ -169,10 +169,8 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    let guests = GuestsFile::load(
-        Arc::clone(&host),
-        host.context.config.data.join(GUESTS_FILE),
-    );
+    let run_dir = (host.context.config.run_dir.as_ref()).unwrap_or(&host.context.config.data);
+    let guests = GuestsFile::load(Arc::clone(&host), run_dir.join(GUESTS_FILE));
     services.spawn(Arc::clone(&guests).keep_current());
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(tidewater_nbd::serve(

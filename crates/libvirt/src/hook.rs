@@ -111,7 +111,8 @@ async fn handle<E: ToString>(
     }
     if outcome.is_ok() && operation == "prepare" {
         // A domain that has never run here has no log.
-        let _absent = starts::note(&config.host.run_dir, starts::LOG_DIRECTORY.as_ref(), vm);
+        let log_dir = starts::log_directory(&config.host);
+        let _absent = starts::note(&config.host.run_dir, &log_dir, vm);
     }
     if let Ok(Some(edited)) = &outcome {
         bypass::note_renaming(&config.host, vm, edited).map_err(refused)?;

@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::survey::Survey;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
-use crate::{adoption, deferred, definitions, tasks};
+use crate::{adoption, deferred, definitions, starts, tasks};
 
 /// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +54,9 @@ pub(crate) struct Service {
 /// migration that has begun, and the next run finds out how that ended.
 pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
+    if let Err(error) = starts::publish_log_directory(&config.host, &config.log_dir) {
+        tracing::warn!(%error, "cannot tell the hook where the domains' logs are");
+    }
     let service = Arc::new(Service::new(config, client));
     adoption::bypass::note_unseen_changes(&service.config.host);
     tokio::spawn(adoption::finish_interrupted_switches(Arc::clone(&service)));

@@ -144,7 +144,16 @@ pub(super) async fn end_renaming(host: &Host, virsh: &Virsh, vm: &str, xml: &str
         return Ok(true);
     }
     let (running, stored) = (Definition::parse(xml)?, Definition::parse(&stored)?);
-    renamed::retain(host, vm, |target, _| !running.agrees_with(&stored, target))
+    // A snapshot that came just after it has changed both, and so has bypassed nothing.
+    let is_shared = |target: &str| running.shares_overlay_with(&stored, target);
+    for (target, disk) in renamed::read(host, vm)? {
+        if is_shared(&target) {
+            mark(host, &disk).clear()?;
+        }
+    }
+    renamed::retain(host, vm, |target, _| {
+        !running.agrees_with(&stored, target) && !is_shared(target)
+    })
 }
 
 /// Handles a domain that is about to start. It has adopted disks if it migrates here, or is restored.

@@ -245,6 +245,16 @@ impl<'a> Definition<'a> {
         nbd_disk_of(disk).is_some() && export_of(disk) == stored.disk(target).and_then(export_of)
     }
 
+    /// Whether this running domain and `stored` have both been put on the same file or device at `target`.
+    pub(super) fn shares_overlay_with(&self, stored: &Self, target: &str) -> bool {
+        let path = |domain: &Self| {
+            let source = child(domain.disk(target)?, "source")?;
+            let path = source.attribute("file").or(source.attribute("dev"));
+            path.map(str::to_owned)
+        };
+        path(self).is_some_and(|running| path(stored) == Some(running))
+    }
+
     /// Each disk that is adopted or `renamed` and whose target is still there, with the storage that has taken its
     /// place, if any has.
     pub(super) fn bypasses(&self, renamed: &Renamed) -> Vec<(DiskName, Option<String>)> {

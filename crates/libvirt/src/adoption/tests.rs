@@ -236,3 +236,25 @@ async fn a_renamed_export_is_watched_until_the_stored_definition_has_it() {
         assert_eq!(bypass::marked_disks(host).len(), usize::from(is_watched));
     }
 }
+
+#[tokio::test]
+async fn a_snapshot_that_the_stored_definition_has_too_bypasses_no_renamed_export() {
+    let other = ORIGINAL.replace("web.qcow2", "other.qcow2");
+    for (stored, is_bypassed) in [(ORIGINAL, false), (other.as_str(), true), (SWITCHED, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let service = service(&directory);
+        let (host, virsh) = (&service.config.host, &service.virsh);
+        let show = async |running| {
+            set_domain(&directory, running, stored);
+            running_xml(virsh, "web").await.unwrap()
+        };
+        bypass::note_renaming(host, "web", &show(SWITCHED).await).unwrap();
+        let xml = show(ORIGINAL).await;
+        bypass::note_switch(host, virsh, "web").await.unwrap();
+        assert_eq!(bypass::marked_disks(host).len(), 1);
+
+        (bypass::end_renaming(host, virsh, "web", &xml).await).unwrap();
+        bypass::note_stop(host, "web", &xml).unwrap();
+        assert_eq!(bypass::marked_disks(host).len(), usize::from(is_bypassed));
+    }
+}

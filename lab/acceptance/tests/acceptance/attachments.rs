@@ -679,6 +679,31 @@ fn a_guest_that_connected_just_before_its_agent_was_killed_is_awaited() -> Resul
 }
 
 #[test]
+fn a_guest_is_awaited_although_it_could_not_be_listed_in_the_data_directory() -> Result<()> {
+    let run = tempfile::tempdir()?;
+    let run_dir = run.path().to_string_lossy();
+    let hosts = three_hosts()?.env("birch", "TIDEWATER_AGENT_RUN_DIR", &run_dir);
+    run_scenario(hosts.tls(false), |cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let uri = attach(cluster, "--host birch")?;
+        let birch = cluster.node("birch");
+        // The list's draft cannot be written there now.
+        std::fs::create_dir(birch.data_dir().join("guests.new"))?;
+        let _idle = Connection::open(&uri)?;
+        wait_until("the guest to be listed", TIMEOUT, || {
+            Ok(run.path().join("guests.json").exists())
+        })?;
+        birch.kill();
+        birch.start()?;
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        wait_until("the guest to be awaited", TIMEOUT, || {
+            let address = controller.listen_address();
+            Ok(http(address, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
+        })
+    })
+}
+
+#[test]
 fn a_socket_is_named_by_the_data_directory_as_written_although_that_is_a_link() -> Result<()> {
     crate::harness::with_cluster(|cluster| {
         let (ash, elsewhere) = (cluster.node("ash"), cluster.sandbox().path("elsewhere"));

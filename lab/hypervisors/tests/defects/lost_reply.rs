@@ -297,11 +297,22 @@ fn a_move_whose_source_resumed_unwatched_is_not_taken_for_a_success() -> Result<
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn an_earlier_migration_in_a_full_log_is_not_taken_for_a_success() -> Result<()> {
-    let fill = "mount -t tmpfs -o size=4k logs /var/log/libvirt/qemu
-        printf '%4034s\\n2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\\n' '' \\
-            >/var/log/libvirt/qemu/web.log";
-    resume_unwatched_after(fill, migrate_by_hand)
+    resume_unwatched_after(FILL_LOGS, migrate_by_hand)
 }
+
+/// The same, but the service has lost its run directory when it is back, as it has after a reboot.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn an_earlier_migration_in_a_full_log_is_not_taken_for_a_success_after_a_reboot() -> Result<()> {
+    let forget = "unit=/etc/systemd/system/tidewater-libvirt.service.d; mkdir -p $unit
+        printf '[Service]\\nExecStopPost=/bin/rm -rf /run/tidewater-libvirt\\n' >$unit/forget.conf
+        systemctl daemon-reload";
+    resume_unwatched_after(&format!("{FILL_LOGS}\n{forget}"), migrate_by_hand)
+}
+
+const FILL_LOGS: &str = "mount -t tmpfs -o size=4k logs /var/log/libvirt/qemu
+    printf '%4034s\\n2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\\n' '' \\
+        >/var/log/libvirt/qemu/web.log";
 
 fn resume_unwatched(migrate: fn(&Site) -> Result<()>) -> Result<()> {
     resume_unwatched_after("true", migrate)

@@ -97,7 +97,9 @@ pub(crate) fn admit(
     }
     next.disks.extend(records.iter().map(|record| record.id));
     let mode = if is_arriving(entry, request) && next.host != *host {
-        let state = last_state(cluster, vm, &next);
+        // The latest report may be from before a restore, and the entry knows of that.
+        let state = next.may_be_paused.then_some(DomainState::Paused);
+        let state = state.or(cluster.domain_state(&next.host, vm));
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
             ..announced(next.migration.take(), host, &records, state)
@@ -302,8 +304,7 @@ fn check_entry(
 fn last_state(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<DomainState> {
     match cluster.libvirt(&entry.host) {
         Some(_) => cluster.domain_state(&entry.host, vm),
-        None if !entry.is_running => Some(DomainState::ShutOff),
-        None => entry.may_be_paused.then_some(DomainState::Paused),
+        None => (!entry.is_running).then_some(DomainState::ShutOff),
     }
 }
 

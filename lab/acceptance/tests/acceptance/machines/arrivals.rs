@@ -492,6 +492,30 @@ fn a_restored_guest_stays_paused_after_a_failed_migration_that_nobody_watched() 
 }
 
 #[test]
+fn a_guest_that_was_restored_since_the_latest_report_stays_paused_after_a_failed_migration()
+-> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.define("later", "ash", &["later"], "ash")?;
+        // The last report, which has the guest as running, is believed for some seconds more.
+        libvirt.kill_service("ash");
+        libvirt.set("ash", "web/saved", true)?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.set("ash", "web/stopped", true)?;
+        libvirt.set("ash", "fail", true)?;
+        ensure!(libvirt.migrate("web", "ash", "birch").is_err());
+
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.await_shown("web", |shown| shown["machine"]["error"].is_string())?;
+        // The service is given this order after any that resumes a guest.
+        cluster.operate("vm move later --to birch --wait")?;
+        ensure!(libvirt.has("web", "ash", "stopped"), "it was resumed");
+        Ok(())
+    })
+}
+
+#[test]
 fn an_idle_source_without_a_connection_may_write_during_its_migration() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.define("web", "ash", &["web"], "ash")?;
@@ -571,6 +595,19 @@ fn a_guest_that_was_put_on_an_overlay_as_it_arrived_does_not_boot_without_that()
         let refusal = libvirt.virsh("birch", "start --domain web").err();
         let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
         ensure!(refusal.contains("web lacks the guest's"), "{refusal}");
+        Ok(())
+    })
+}
+
+#[test]
+fn the_hook_notes_a_start_in_the_log_directory_that_the_service_was_given() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.define("web", "ash", &["web"], "ash")?;
+        std::fs::create_dir_all(libvirt.path("ash", "logs"))?;
+        std::fs::write(libvirt.path("ash", "logs/web.log"), "earlier\n")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        let note = std::fs::read_to_string(libvirt.path("ash", "run/starts/web"))?;
+        ensure!(note.ends_with(" 8"), "{note}");
         Ok(())
     })
 }
