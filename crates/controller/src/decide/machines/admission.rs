@@ -314,6 +314,22 @@ fn expect_no_other_guest(cluster: &Cluster, entry: &VmEntry, request: &Admission
     let (vm, source) = (&request.vm, &entry.host);
     let status = (cluster.host_status(source))
         .filter(|_| last_state(cluster, vm, entry) == Some(DomainState::ShutOff));
+    // A guest that has yet to reconnect may have been this VM's own, and surely was if no other VM runs there.
+    let is_absent = |disk: &&DiskName| status.is_some_and(|it| it.absent_guests.contains(*disk));
+    let has_other_vm = cluster
+        .libvirt(source)
+        .is_none_or(|it| (it.report.domains.values()).any(|domain| domain.state.is_active()));
+    if let Some(disk) = request
+        .disks
+        .iter()
+        .find(is_absent)
+        .filter(|_| has_other_vm)
+    {
+        return Err(ApiError::unavailable(format!(
+            "{vm} is shut off, but a guest that used {disk} on {source} before its agent restarted may be idle \
+             there. If no other VM uses that disk, run `tidewater disk detach {disk} --host {source}`"
+        )));
+    }
     let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(*disk));
     request.disks.iter().find(has_guest).map_or(Ok(()), |disk| {
         Err(ApiError::unavailable(format!(

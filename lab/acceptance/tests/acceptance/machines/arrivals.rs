@@ -611,3 +611,27 @@ fn the_hook_notes_a_start_in_the_log_directory_that_the_service_was_given() -> R
         Ok(())
     })
 }
+
+#[test]
+fn a_vm_that_is_shut_off_takes_no_disk_from_a_guest_that_has_yet_to_reconnect() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        for vm in ["web", "other"] {
+            libvirt.boot(vm, "ash", &[vm], "ash")?;
+        }
+        // This stands for a connection that the other VM has to the disk.
+        let _idle = libvirt.connect("web", "ash")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.await_vm("web", "ash", "shut_off")?;
+        cluster.node("ash").kill();
+        cluster.node("ash").start()?;
+
+        // libvirt asks the destination's hook about a domain that is shut off too.
+        let mut hook = std::process::Command::new("sh");
+        (hook.arg(libvirt.path("birch", "hook"))).args(["web", "migrate", "begin", "-"]);
+        wait_until("the hook to name the idle guest", TIMEOUT, || {
+            let stored = std::fs::File::open(libvirt.path("ash", "web/stored"))?;
+            let output = hook.stdin(stored).output()?;
+            Ok(String::from_utf8_lossy(&output.stderr).contains("may be idle"))
+        })
+    })
+}
