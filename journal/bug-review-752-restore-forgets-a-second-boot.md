@@ -8,21 +8,16 @@ A VM had passed through birch and was idle on cedar. It was booted again on birc
 
 ## Cause
 
-Before [review 600](bug-review-600-stray-start-fences-a-sound-migration.md) was fixed, such a boot changed the list of attachments, which copies store. Since then it is noted only in the record's lineage.
+Such a boot changes the list of attachments, which copies store. With the fix of [review 600](bug-review-600-stray-start-fences-a-sound-migration.md) it was noted only in the record's lineage.
 
 ## Fix
 
-Every open copy remembers the boots that its records have listed. The owner has the registry record those that still matter again before each step of a newcomer (`repeat_boots` in `copy/attachments.rs`).
+That fix was undone. The owner was first made to remember such boots and to repeat them to the registry, but a restart of its agent then still lost them (the story `restart`).
 
 ## Test
 
-`a_restored_registry_is_told_again_of_a_boot_on_a_third_attachment` in the acceptance tests, which was seen to fail without the fix.
+`a_restored_registry_does_not_forget_a_boot_on_a_third_attachment` in the acceptance tests, which was seen to fail with the fix of review 600.
 
 ## Cost
 
-While such a boot is pending, each step of a newcomer makes one more compare-and-swap for it. Other disks make none.
-
-## What stays open (review 753)
-
-The copy's memory does not outlast its agent, so a restore together with a restart of the owner's agent still forgets the boot. No fix has been built. The boots would have to be stored and merged with the attachments, which changes a copy's files.
-The fix of review 600 stays, because the bug that it fixed needed no fault, and this one needs two between a second boot and its first write.
+Review 600 is open again.

@@ -9,16 +9,16 @@ A VM on vhost-user had read on birch, and had arrived paused on cedar. A hypervi
 ## Cause
 
 The lineage keeps a detached source only while no write can have passed the registry unseen. It demanded that the same newcomer had read before and after the change.
-Since [review 600](bug-review-600-stray-start-fences-a-sound-migration.md), cedar is marked only in the change that detaches birch.
+With the fix of [review 600](bug-review-600-stray-start-fences-a-sound-migration.md), cedar was marked only in the change that detaches birch.
 
 ## Fix
 
-For a detach it is enough that some newcomer has read before it, and some newcomer after it (`unwatched_writer` in `ownership/lineage.rs`).
+That fix was undone.
 
 ## Test
 
-`a_boot_that_has_not_written_does_not_bar_a_guest_whose_source_is_detached` in `ownership`. The story failed without the fix.
+Only the story, since the code at fault is gone.
 
 ## Cost
 
-None.
+Review 600 is open again.

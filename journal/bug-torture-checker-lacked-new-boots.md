@@ -58,10 +58,10 @@ So the new checker is not yet as strict as the document, and this reading has no
 This was done with the fix of review 600, in session 4. No limit, timing, workload or seed has changed.
 
 - A vacancy excuses a fence only after a write through the attachment that was vacant.
-- A new boot excuses it after a write through that attachment. A write through another counts only if the boot's attachment may have been the writer, and the other is not older.
+- A new boot excuses it after a write through that attachment. Since the fix of review 600 was undone, a write through any other older attachment counts again too.
 - A write excuses nothing if its attachment was known to be fenced, or to be a second boot.
 - A forced start or a waiver excuses nothing if the attachment is printed again afterwards, or if the write session is the same just before and just after it. The attachment that replaces one is checked from when it is first printed with no flag. Before, it was never checked.
 
-Four tests in `check/tests/fences.rs` cover these, and replace the one that expected the fourth row to be excused.
+Four tests in `check/tests/fences.rs` cover these.
 
 Two excuses stay wider than the documents, because a history does not show more. A waiver counts for every disk. And an overruling counts if no later command prints an export.

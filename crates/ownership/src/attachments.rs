@@ -220,14 +220,8 @@ impl Attachments {
         self.merge(other) == *self
     }
 
-    /// Attaches the disk to `host`. Only a migration can give a host a second attachment. A newcomer
-    /// `is_exposed` if another guest's write would outdate it although it has not read.
-    pub(crate) fn attach(
-        &mut self,
-        host: &HostName,
-        mode: AttachMode,
-        is_exposed: impl Fn(AttachmentNumber) -> bool,
-    ) -> Result<(), Refusal> {
+    /// Attaches the disk to `host`. Only a migration can give a host a second attachment.
+    pub(crate) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.keep_only(|other| other.host != *host || other.stage != NewcomerStage::SecondBoot);
         if mode == AttachMode::Force {
             let survivor = self.last_used_on(host);
@@ -240,10 +234,8 @@ impl Attachments {
         }
         // Only the newest attachment can fence all the others, and a newcomer that has read would
         // be taken for a second boot as soon as the migration's source writes.
-        let suits_migration = |newest: &Attachment| {
-            self.live.len() == 1
-                || (newest.stage == NewcomerStage::Unread && !is_exposed(newest.number))
-        };
+        let suits_migration =
+            |newest: &Attachment| self.live.len() == 1 || newest.stage == NewcomerStage::Unread;
         let is_reusable = |newest: &Attachment| {
             newest.host == *host && (mode != AttachMode::Migrating || suits_migration(newest))
         };

@@ -244,17 +244,6 @@ pub enum Change {
     /// Fences one attachment, and leaves its host's others.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     FenceAttachment(AttachmentNumber),
-    /// The owner records that a guest has been booted beside later newcomers which had guests. A write of that
-    /// boot outdates their caches, even if they have read nothing.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
-    Boot {
-        /// The owner's copy.
-        copy: CopyId,
-        /// The attachment of the guest that has been booted.
-        attachment: AttachmentNumber,
-        /// The newcomers.
-        beside: Vec<AttachmentNumber>,
-    },
 }
 
 impl Change {
@@ -268,7 +257,6 @@ impl Change {
             | Self::PromoteRebuilt { copy, .. }
             | Self::MarkInSync { copy, .. }
             | Self::Newcomer { copy, .. }
-            | Self::Boot { copy, .. }
             | Self::Release { copy } => Some(*copy),
             _ => None,
         }

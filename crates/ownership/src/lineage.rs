@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage, NewcomerStep};
+use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage};
 
 /// A lineage keeps this many of the latest sources. A VM needs more than one only if it is migrated again
 /// before it has run.
@@ -29,10 +29,6 @@ pub struct Lineage {
     /// There is none if a guest that had been fenced by then may still exist, because its memory would look the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     founder: Option<AttachmentNumber>,
-    /// Pairs of an attachment on which a guest has been booted, and a later newcomer that had a guest then and has
-    /// not read. The VM may have migrated to that newcomer, so the boot's first write would outdate its cache.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    boots: Vec<(AttachmentNumber, AttachmentNumber)>,
 }
 
 /// What a change of the attachments says of the guests of those that it ends.
@@ -84,42 +80,6 @@ impl Lineage {
         self.replaced.clear();
     }
 
-    /// Notes that a write through `boot` would outdate each of `newcomers`.
-    pub(crate) fn expose(&mut self, boot: AttachmentNumber, newcomers: Vec<AttachmentNumber>) {
-        (self.boots).extend(newcomers.into_iter().map(|newcomer| (boot, newcomer)));
-        self.boots.sort_unstable();
-        self.boots.dedup();
-    }
-
-    /// The pairs of an attachment with a new boot, and a newcomer that a write of that boot would outdate.
-    pub fn boots(&self) -> &[(AttachmentNumber, AttachmentNumber)] {
-        &self.boots
-    }
-
-    /// Whether some boot's write would outdate `newcomer`, which has not read.
-    pub(crate) fn is_exposed(&self, newcomer: AttachmentNumber) -> bool {
-        self.boots.iter().any(|(_, it)| *it == newcomer)
-    }
-
-    /// Counts an exposed newcomer as having read, once the boot could otherwise write without the registry hearing of
-    /// it. That is put off for as long as possible, because any older guest's write then bars the newcomer.
-    pub(crate) fn watch_boots(&mut self, attachments: &mut Attachments) {
-        let stage = |list: &Attachments, number| list.get(number).map(|it| it.stage);
-        let is_unread = |list: &Attachments, it| stage(list, it) == Some(NewcomerStage::Unread);
-        let due = self.boots.iter().find(|(boot, newcomer)| {
-            stage(attachments, *boot) == Some(NewcomerStage::Writer)
-                && attachments.reading_newcomer().is_none()
-                && is_unread(attachments, *newcomer)
-        });
-        if let Some((_, newcomer)) = due {
-            let marked = attachments.advance(*newcomer, NewcomerStep::MarkReading);
-            marked.expect("the newcomer is live");
-        }
-        self.boots.retain(|(boot, newcomer)| {
-            attachments.get(*boot).is_some() && is_unread(attachments, *newcomer)
-        });
-    }
-
     /// Follows a change of the attachments from `before` to `after`.
     pub(crate) fn follow(&mut self, before: &Attachments, after: &Attachments, ending: Ending) {
         let has_lost_to_older = |attachment: &Attachment| {
@@ -143,7 +103,7 @@ impl Lineage {
         let latest = going_on.filter(|number| before.has_issued(*number)).last();
         // A write through an older attachment outdates what a guest has read on a later one that has ended. So
         // that one counts only for as long as such a write has to pass through the registry.
-        let unwatched = unwatched_writer(before, after, ending);
+        let unwatched = unwatched_writer(before, after);
         for list in [&mut self.sources, &mut self.replaced] {
             list.retain(|number| Some(*number) < latest && unwatched.is_none_or(|it| *number < it));
             list.sort_unstable();
@@ -154,16 +114,10 @@ impl Lineage {
 
 /// The attachment that may have written during a change from `before` to `after`, or may now write, without the
 /// registry hearing of it.
-fn unwatched_writer(
-    before: &Attachments,
-    after: &Attachments,
-    ending: Ending,
-) -> Option<AttachmentNumber> {
+fn unwatched_writer(before: &Attachments, after: &Attachments) -> Option<AttachmentNumber> {
     let is_reading = |attachment: &Attachment| attachment.stage == NewcomerStage::Reading;
     let mut reading = after.newcomers().iter().filter(|it| is_reading(it));
-    // A detach of one newcomer that has read may make `watch_boots` mark another, with no moment in between.
-    let was_watched = ending == Ending::Left && before.reading_newcomer().is_some();
-    let is_watched = reading.any(|it| was_watched || before.get(it.number).is_some_and(is_reading));
+    let is_watched = reading.any(|it| before.get(it.number).is_some_and(is_reading));
     let oldest = after.live().first()?;
     (oldest.stage == NewcomerStage::Writer && !is_watched).then_some(oldest.number)
 }

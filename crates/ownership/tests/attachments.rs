@@ -2,8 +2,8 @@
 
 use tidewater_ownership::{
     ATTACHED_MAX, Access, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
-    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, NewcomerStage, NewcomerStep,
-    Origin, Refusal, Requester,
+    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, NewcomerStep, Origin, Refusal,
+    Requester,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -395,46 +395,6 @@ fn a_newcomer_that_a_detach_leaves_alone_writes_without_asking() {
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
 }
 
-/// The stage of the last of three attachments after `changes`. A guest has been booted on the attachment `boot`,
-/// `beside` those of later ones.
-fn stage_after_boot(boot: u32, beside: &[u32], changes: &[Change]) -> NewcomerStage {
-    let boot = Change::Boot {
-        copy: OWNER,
-        attachment: AttachmentNumber(boot),
-        beside: beside.iter().copied().map(AttachmentNumber).collect(),
-    };
-    let booted = [
-        Change::KeepLineage,
-        migrate("birch"),
-        migrate("cedar"),
-        boot,
-    ];
-    let record = apply(after(&booted).unwrap(), changes).unwrap();
-    record.attachments.on(&host("cedar")).unwrap().stage
-}
-
-#[test]
-fn a_boot_counts_against_a_later_guest_only_once_it_could_write_unseen() {
-    use NewcomerStage::{Reading, Unread};
-    let detach = |name| Change::Detach(host(name));
-    let bar = || step(2, NewcomerStep::MarkSecondBoot);
-    assert_eq!(stage_after_boot(2, &[3], &[]), Unread);
-    assert_eq!(stage_after_boot(2, &[3], &[detach("ash")]), Unread);
-    assert_eq!(stage_after_boot(2, &[3], &[bar(), take_over(2)]), Unread);
-    assert_eq!(stage_after_boot(2, &[3], &[take_over(2)]), Reading);
-    assert_eq!(stage_after_boot(2, &[], &[take_over(2)]), Unread);
-
-    // The writer needs one newcomer that has read, and the VM may still be on that one.
-    assert_eq!(stage_after_boot(1, &[3], &[]), Reading);
-    assert_eq!(stage_after_boot(1, &[2, 3], &[take_over(2)]), Unread);
-    assert_eq!(stage_after_boot(1, &[2, 3], &[bar()]), Reading);
-    assert_eq!(stage_after_boot(1, &[2, 3], &[detach("birch")]), Reading);
-
-    // The guest that has been booted gets a new attachment for a migration of its own.
-    let migrated = [migrate("cedar"), take_over(2)];
-    assert_eq!(stage_after_boot(2, &[3], &migrated), Unread);
-}
-
 /// The attachments from which a guest may come to the newest one after `changes`.
 fn ancestors(changes: &[Change]) -> Vec<u32> {
     let record = apply(after(&[Change::KeepLineage]).unwrap(), changes).unwrap();
@@ -504,21 +464,6 @@ fn a_guest_may_come_from_a_detached_host_until_an_older_attachment_writes() {
     history.extend([detach("birch"), migrate("dogwood")]);
     assert_eq!(ancestors(&history), [1, 2, 3]);
     history.push(step(3, NewcomerStep::MarkSecondBoot));
-    assert_eq!(ancestors(&history), [1]);
-}
-
-#[test]
-fn a_boot_that_has_not_written_does_not_bar_a_guest_whose_source_is_detached() {
-    let boot = Change::Boot {
-        copy: OWNER,
-        attachment: AttachmentNumber(1),
-        beside: vec![AttachmentNumber(3)],
-    };
-    let read = step(2, NewcomerStep::MarkReading);
-    let mut history = vec![migrate("birch"), read, migrate("cedar"), boot];
-    history.push(Change::Detach(host("birch")));
-    assert_eq!(ancestors(&history), [1, 2]);
-    history.extend([migrate("dogwood"), step(3, NewcomerStep::MarkSecondBoot)]);
     assert_eq!(ancestors(&history), [1]);
 }
 

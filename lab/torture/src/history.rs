@@ -50,14 +50,6 @@ impl Span {
         self.start <= other.end && other.start <= self.end
     }
 
-    /// The period that is only the moment `time`.
-    pub fn at(time: Time) -> Self {
-        Self {
-            start: time,
-            end: time,
-        }
-    }
-
     /// Whether all of `other` lies within this period.
     pub fn contains(self, other: Self) -> bool {
         self.start <= other.start && other.end <= self.end

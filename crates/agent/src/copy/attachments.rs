@@ -3,15 +3,12 @@
 //! Replicas store the disk's attachments too. That keeps the sync out of a handoff's pause, and lets
 //! any copy correct a registry that was restored from a backup.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tidewater_ownership::{
-    Attachment, AttachmentNumber, Attachments, Change, CopyLocation, NewcomerStage, Requester,
-};
+use tidewater_ownership::{Attachment, Attachments, CopyLocation};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
@@ -25,24 +22,6 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// How long a newcomer's request waits for another guest's host to say whether that guest is
 /// running. It is a judgement: a VM that has migrated away from a silent host pauses for this long.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The boots that the disk's records have listed, each with a newcomer that its write would outdate. They are not
-/// stored with the attachments, so only this can tell a restored registry of them.
-#[derive(Debug, Default)]
-pub(super) struct Boots(parking_lot::Mutex<BTreeSet<(AttachmentNumber, AttachmentNumber)>>);
-
-impl Boots {
-    /// Those that still matter, given the copy's `attachments`. The others are forgotten.
-    fn pending(&self, attachments: &Attachments) -> Vec<(AttachmentNumber, AttachmentNumber)> {
-        let mut boots = self.0.lock();
-        boots.retain(|&(boot, newcomer)| {
-            !attachments.is_fenced(boot)
-                && !attachments.is_fenced(newcomer)
-                && (attachments.get(newcomer)).is_none_or(|it| it.stage == NewcomerStage::Unread)
-        });
-        boots.iter().copied().collect()
-    }
-}
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
 pub(super) async fn keep_enforced(copy: &LocalCopy) {
@@ -60,8 +39,6 @@ async fn learn_from_records(copy: &LocalCopy) {
     loop {
         if let Some(record) = copy.record_cache.record() {
             copy.volume.gate().learn_attachments(&record.attachments);
-            let boots = record.lineage.iter().flat_map(|it| it.boots());
-            copy.boots.0.lock().extend(boots);
         }
         if records.changed().await.is_err() {
             return;
@@ -147,11 +124,6 @@ async fn record_newcomer_steps(copy: &LocalCopy) {
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {
         let request = copy.volume.gate().newcomer_request().await;
-        // Boots are rare, so this future is kept out of that of every copy.
-        if !Box::pin(repeat_boots(copy)).await {
-            backoff.pause().await;
-            continue;
-        }
         let answers = join_all(request.rivals.iter().map(|rival| is_running(copy, rival))).await;
         // The writer may have sent a write meanwhile, and its step goes first.
         if copy
@@ -188,59 +160,6 @@ async fn record_newcomer_steps(copy: &LocalCopy) {
             backoff.pause().await;
         }
     }
-}
-
-/// Has the registry record each pending boot again, because it may have been restored since. Returns whether it has.
-async fn repeat_boots(copy: &LocalCopy) -> bool {
-    let pending = (copy.boots).pending(&copy.volume.gate().enforced_attachments());
-    for (boot, newcomer) in pending {
-        if !swap_boot(copy, boot, vec![newcomer]).await {
-            return false;
-        }
-    }
-    true
-}
-
-/// Has the registry record a new boot through `attachment`, `beside` newcomers that have guests and have not read.
-/// Returns false if the copy is not the owner.
-pub(crate) async fn record_boot(
-    copy: &LocalCopy,
-    attachment: AttachmentNumber,
-    beside: Vec<AttachmentNumber>,
-) -> bool {
-    let gate = copy.volume.gate();
-    // A record has a lineage only in a cluster whose controllers all understand the change.
-    if (copy.record_cache.record()).is_none_or(|it| it.lineage.is_none()) {
-        let marks = (beside.into_iter()).map(|it| gate.count_as_read(Requester::Attached(it)));
-        return !join_all(marks).await.contains(&false);
-    }
-    swap_boot(copy, attachment, beside).await
-}
-
-/// Returns whether the registry has recorded the boot, or has no need to.
-async fn swap_boot(
-    copy: &LocalCopy,
-    attachment: AttachmentNumber,
-    beside: Vec<AttachmentNumber>,
-) -> bool {
-    let newest = beside.iter().copied().max().unwrap_or(attachment);
-    let change = Change::Boot {
-        copy: copy.id(),
-        attachment,
-        beside,
-    };
-    let (disk, position) = (copy.volume.identity().disk, copy.volume.durable_position());
-    let swap = copy.context.compare_and_swap(disk, change, position, true);
-    let Some(outcome) = swap.await else {
-        return false;
-    };
-    let attachments = &outcome.cached_record.record.attachments;
-    copy.volume.gate().learn_attachments(attachments);
-    // A restored record may have yet to learn of a newcomer.
-    let is_settled =
-        (outcome.won && attachments.has_issued(newest)) || attachments.is_fenced(attachment);
-    copy.record_cache.learn(outcome.cached_record);
-    is_settled
 }
 
 /// Whether the attachment's host says that its guest is running.

@@ -63,7 +63,6 @@ pub(crate) struct LocalCopy {
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,
-    pub(super) boots: super::attachments::Boots,
     /// How often this owner has given up a roll call's approval.
     pub(super) doubts_renewed: AtomicU64,
     /// Tells the task to shut the copy down.

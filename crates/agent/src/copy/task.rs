@@ -131,7 +131,6 @@ pub(crate) fn start(
         standby_seed: SeedSlot::default(),
         backups: OpenBackups::default(),
         shared_attachments: Default::default(),
-        boots: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),

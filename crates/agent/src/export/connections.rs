@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::copy::{LocalCopy, may_have_hypervisor, record_boot};
+use crate::copy::{LocalCopy, may_have_hypervisor};
 use crate::peer::handshake::Standing;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
@@ -160,8 +160,8 @@ impl Connections {
     }
 
     /// Prepares the owner `copy` for a new boot through the attachment `boot`. A VM that has migrated from there
-    /// has a cache which that boot's first write outdates, even if it has read nothing. So the registry must know
-    /// of each later newcomer that has a guest. Returns false if the copy is not the owner.
+    /// has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer
+    /// that has a guest counts as having read. Returns false if the copy is not the owner.
     pub(crate) async fn note_boot(
         &self,
         copy: &LocalCopy,
@@ -169,9 +169,10 @@ impl Connections {
         is_vhost_user: bool,
     ) -> bool {
         let later = self.later_guests(copy, boot, is_vhost_user).await;
-        let unread = later.iter().filter(|it| it.stage == NewcomerStage::Unread);
-        let unread = Vec::from_iter(unread.map(|it| it.number));
-        unread.is_empty() || record_boot(copy, boot, unread).await
+        let gate = copy.volume.gate();
+        let marks = (later.iter()).map(|it| gate.count_as_read(Requester::Attached(it.number)));
+        let marks = Vec::from_iter(marks);
+        !join_all(marks).await.contains(&false)
     }
 
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign

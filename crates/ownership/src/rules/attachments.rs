@@ -12,8 +12,7 @@ impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
         let mut after = self.attachments.clone();
-        let is_exposed = |number| (self.lineage.as_ref()).is_some_and(|it| it.is_exposed(number));
-        after.attach(host, mode, is_exposed)?;
+        after.attach(host, mode)?;
         // Only the silent owner knows which numbers have been issued since the record's backup.
         require(
             self.provisional.is_none() || mode == AttachMode::Force || self.attachments == after,
@@ -41,30 +40,9 @@ impl DiskRecord {
         let before = self.attachments.clone();
         let result = change(&mut self.attachments);
         if let Some(lineage) = &mut self.lineage {
-            lineage.watch_boots(&mut self.attachments);
             lineage.follow(&before, &self.attachments, ending);
         }
         result
-    }
-
-    pub(super) fn note_boot(
-        &mut self,
-        copy: CopyId,
-        boot: AttachmentNumber,
-        beside: &[AttachmentNumber],
-    ) -> Result<(), Refusal> {
-        require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        require(self.attachments.get(boot).is_some(), Refusal::Fenced(boot))?;
-        let later = self.attachments.live().iter().map(|it| it.number);
-        let later = Vec::from_iter(later.filter(|it| *it > boot && beside.contains(it)));
-        // A record that has been restored from a backup may have no lineage.
-        let Some(lineage) = &mut self.lineage else {
-            let mark = |number| self.attachments.advance(number, NewcomerStep::MarkReading);
-            return later.into_iter().try_for_each(mark);
-        };
-        lineage.expose(boot, later);
-        self.change_attachments(Ending::Fenced, |_| ());
-        Ok(())
     }
 
     pub(super) fn keep_lineage(&mut self) {

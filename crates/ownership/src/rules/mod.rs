@@ -172,11 +172,6 @@ impl DiskRecord {
                 attachment,
                 step,
             } => self.advance_newcomer(*copy, *attachment, *step)?,
-            Change::Boot {
-                copy,
-                attachment,
-                beside,
-            } => self.note_boot(*copy, *attachment, beside)?,
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)

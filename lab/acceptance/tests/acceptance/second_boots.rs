@@ -120,27 +120,7 @@ fn leave<G>(cluster: &Cluster, host: &str, guest: G) -> Result<()> {
 }
 
 #[test]
-fn a_boot_on_a_third_attachment_bars_a_migrated_guest_only_if_it_takes_the_disk() -> Result<()> {
-    for has_migrated in [false, true] {
-        with_cluster(|cluster| {
-            let (_, source) = first_guest(cluster, "ash")?;
-            let third = attach(cluster, "--host birch --migrating")?;
-            leave(cluster, "birch", start_hypervisor(&third)?)?;
-            let destination = start_hypervisor(&attach(cluster, "--host cedar --migrating")?)?;
-            let stray = boot(&third)?;
-            if has_migrated {
-                return ensure_keeps_disk(cluster, &stray, &destination);
-            }
-            ensure_keeps_disk(cluster, &source, &stray)?;
-            destination.write(0, &NEW)?;
-            ensure_cannot_write(&source)
-        })?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_restored_registry_is_told_again_of_a_boot_on_a_third_attachment() -> Result<()> {
+fn a_restored_registry_does_not_forget_a_boot_on_a_third_attachment() -> Result<()> {
     with_cluster(|cluster| {
         drop(first_guest(cluster, "ash")?);
         let third = attach(cluster, "--host birch --migrating")?;

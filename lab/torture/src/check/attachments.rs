@@ -433,13 +433,9 @@ impl<'a> Attachments<'a> {
         let after_boots = rivals(connected).filter_map(|old| {
             let left = (old.activity).earliest_goodbye_before_boot(old.made_after, connected)?;
             let booted = left.max(connected);
-            // A boot on the writer's attachment outdates the newcomer whichever guest then writes. Any other boot
-            // must take the disk first.
-            let is_writer = |it: &Attachment| it.is_older_than(old) && it.is_live(Span::at(booted));
-            let may_be_writer = !self.all.iter().any(is_writer);
-            let between = rivals(booted)
-                .filter(|it| may_be_writer && !std::ptr::eq(*it, old) && !it.is_older_than(old));
-            let writes = between.map(|it| it.first_outdating_write(booted, 0));
+            // Any older guest's write then bars the newcomer, which is wider than it should be (review 600).
+            let others = rivals(booted).filter(|it| !std::ptr::eq(*it, old));
+            let writes = others.map(|it| it.first_outdating_write(booted, 0));
             writes
                 .chain([old.first_outdating_write(booted, left)])
                 .min()

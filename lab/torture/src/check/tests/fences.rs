@@ -249,7 +249,7 @@ fn refuse_third(then: impl FnOnce(&mut Scenario, usize, usize)) -> Vec<Breach> {
 }
 
 #[test]
-fn a_boot_on_a_third_attachment_excuses_a_fence_only_if_it_may_have_written() {
+fn a_boot_on_a_third_attachment_excuses_a_fence_only_after_a_write() {
     let after_boot = |has_source_written, has_boot_written| {
         refuse_third(|scenario, writer, _| {
             let boot = scenario.open("birch", Export::Attached(1));
@@ -267,8 +267,8 @@ fn a_boot_on_a_third_attachment_excuses_a_fence_only_if_it_may_have_written() {
     };
     assert_eq!(after_boot(false, true), []);
     assert_eq!(after_boot(false, false), [WronglyFenced]);
-    assert_eq!(after_boot(true, false), [WronglyFenced]);
-    assert_eq!(after_boot(true, true), [WronglyFenced]);
+    assert_eq!(after_boot(true, false), []);
+    assert_eq!(after_boot(true, true), []);
 }
 
 #[test]
