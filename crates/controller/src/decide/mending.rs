@@ -189,7 +189,7 @@ fn unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> impl Iterator<Item 
 }
 
 /// Whether the disk's standby must leave `host`, because it or another of its unit is out of service there.
-fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+pub(crate) fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     unit(cluster, record).any(|member| {
         let standby = member.standby.as_ref().map(|standby| &standby.location);
         standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, member, at))

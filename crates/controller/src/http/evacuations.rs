@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
-use tidewater_ownership::{Change, Standby};
+use tidewater_ownership::{Change, DiskRecord, Standby};
 use tidewater_version::Version;
 use utoipa_axum::routes;
 
@@ -16,6 +16,7 @@ use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
+use crate::decide::mending::must_leave;
 use crate::failure::{ApiError, ApiResult};
 use crate::render;
 use crate::store::EvacuationEntry;
@@ -345,21 +346,28 @@ async fn cancel_evacuation(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
+    let was_emptying = controller.read(|cluster| {
+        let entry = cluster.evacuation_entry(&id);
+        entry.is_ok_and(|it| !it.state.is_final() && !it.is_preparing)
+    });
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
     let edits = controller.read(|cluster| {
         let standbys = assess::remaining_work(cluster, cluster.evacuation_entry(&id)?)
             .standbys
             .into_values();
         // The request may be a repeat, and a later evacuation or `vm protect` may want the standby to leave.
-        let may_stay = |standby: &Standby| {
+        // So may the controller itself, if the standby is out of service.
+        let may_stay = |record: &DiskRecord, standby: &Standby| {
             standby.replacement.is_some()
+                && (was_emptying || !must_leave(cluster, record, &standby.location.host))
                 && !standby.ordered_replacement
                 && cluster
                     .catalog
                     .evacuation_of(&standby.location.host)
                     .is_none()
         };
-        let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
+        let staying = standbys
+            .filter(|record| (record.standby.as_ref()).is_some_and(|it| may_stay(record, it)));
         let edits = staying
             .flat_map(|record| decide::revise(cluster, record, &[Change::RehomeStandby(None)]));
         ApiResult::Ok(edits.collect())

@@ -40,6 +40,8 @@ pub(super) struct Round {
     /// The steps decided so far, for each of `disks`.
     steps: Vec<Vec<Step>>,
     pub waiting: BTreeMap<DiskId, Wait>,
+    /// The indexes of the disks of each VM that is in several groups.
+    divided_vms: BTreeMap<String, Vec<usize>>,
 }
 
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
@@ -60,9 +62,11 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
         links,
         steps,
         waiting: BTreeMap::new(),
+        divided_vms: BTreeMap::new(),
     };
 
     let mut groups = round.groups();
+    round.divided_vms = round.find_divided_vms(&groups);
     round.queue(&mut groups);
     for group in &groups {
         round.redirect_if_lost(group);
@@ -124,6 +128,37 @@ impl Round {
             }
         }
         groups.into_values().collect()
+    }
+
+    fn find_divided_vms(&self, groups: &[Group]) -> BTreeMap<String, Vec<usize>> {
+        let mut vms = BTreeMap::<_, Vec<&Group>>::new();
+        for group in groups {
+            if let Some(vm) = &self.disks[group[0]].vm {
+                vms.entry(vm).or_default().push(group);
+            }
+        }
+        (vms.into_iter().filter(|(_, groups)| groups.len() > 1))
+            .map(|(vm, groups)| (vm.clone(), groups.into_iter().flatten().copied().collect()))
+            .collect()
+    }
+
+    /// Makes the VM's disks on other hosts prefer `to`, where one disk is now bound, unless they have
+    /// siblings on a host that is to stay in use.
+    fn draw_siblings(&mut self, index: usize, to: &HostName) {
+        let vm = self.disks[index].vm.as_ref();
+        let stays = |host: &HostName| {
+            (self.sites.hosts.get(host))
+                .is_some_and(|it| !it.evacuating && it.preparation.is_none())
+        };
+        for &other in (vm.and_then(|vm| self.divided_vms.get(vm)).into_iter()).flatten() {
+            let disk = &self.disks[other];
+            if disk.owner != self.disks[index].owner
+                && disk.owner != *to
+                && !disk.siblings.as_ref().is_some_and(stays)
+            {
+                self.disks[other].siblings = Some(to.clone());
+            }
+        }
     }
 
     /// Gives every disk that must leave a queued move. Disks whose guests are busiest for their
@@ -439,6 +474,9 @@ impl Round {
 
     /// Records a step, and makes the rest of the round see its effect.
     pub(super) fn apply(&mut self, index: usize, step: Step) {
+        if let Step::Start { to, .. } | Step::Redirect(to) = &step {
+            self.draw_siblings(index, to);
+        }
         self.reserve(index, u64::saturating_sub);
         let disk = &mut self.disks[index];
         self.sites.withdraw_memory(disk);

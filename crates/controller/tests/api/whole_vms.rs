@@ -24,6 +24,7 @@ on_both_registries! {
     a_return_takes_along_a_standby_that_its_unit_has_gained,
     a_return_that_waits_for_its_host_holds_up_no_other_order,
     a_cancelled_evacuation_leaves_the_standbys_that_an_operator_is_moving,
+    a_repeated_cancellation_leaves_the_replacement_of_a_dead_standby,
     an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned,
     a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected,
     a_dry_run_adds_up_the_standbys_that_leave_after_their_disks,
@@ -274,6 +275,22 @@ async fn a_cancelled_evacuation_leaves_the_standbys_that_an_operator_is_moving(c
         let standby = cluster.standby_until(disk, |_| true).await;
         assert_eq!(standby.moving_to, Some(name("beech")));
     }
+}
+
+async fn a_repeated_cancellation_leaves_the_replacement_of_a_dead_standby(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    protected_vm(&cluster).await;
+    let id = cluster.client.evacuate(&of("birch")).await.unwrap().id;
+    cluster.client.cancel_evacuation(&id).await.unwrap();
+    lose_standbys(&mut cluster, &DISKS).await;
+    cluster.standby_until(DISKS[0], is_being_mended).await;
+    let newest = async || {
+        let record = cluster.record(DISKS[0]).await;
+        record.standby_locations().last().cloned()
+    };
+    let before = newest().await;
+    cluster.client.cancel_evacuation(&id).await.unwrap();
+    assert_eq!(newest().await, before);
 }
 
 async fn a_return_takes_along_a_standby_that_its_unit_has_gained(cluster: Cluster) {

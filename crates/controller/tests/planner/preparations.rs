@@ -152,3 +152,16 @@ fn the_disks_of_a_vm_on_two_hosts_each_keep_to_their_own_evacuation() {
         assert_eq!(Vec::from_iter(hands_over), [waiting != 0, waiting != 1]);
     }
 }
+
+#[test]
+fn the_disks_of_a_vm_that_two_evacuations_place_in_one_round_go_to_one_host() {
+    let changes: [fn(&mut Order); 2] = [|it| it.is_preparing = true, |it| it.hold = true];
+    for change in changes {
+        let mut all = [disks("s", 0..1), disks("s2", 1..2)].concat();
+        all.iter_mut().for_each(|it| it.vm = Some("web".to_owned()));
+        change(all[0].order.as_mut().unwrap());
+        let all = plan(sites(["s", "s2", "a", "b", "c"]), all).disks;
+        let hosts = Vec::from_iter(jobs(&all).map(|job| &job.to));
+        assert_eq!(hosts[0], hosts[1]);
+    }
+}

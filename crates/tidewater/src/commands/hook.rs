@@ -49,7 +49,8 @@ impl Hook {
         for ((vm, _), moves) in by_vm {
             let due = |job: &Move| {
                 let is_held = job.state == MoveState::Ready && job.held && !job.background;
-                is_held && !self.started.contains(&job.id)
+                // The list also has the moves of operators and failovers, whose holds are theirs to end.
+                is_held && job.evacuation.is_some() && !self.started.contains(&job.id)
             };
             if moves.iter().all(due) {
                 self.started.extend(moves.iter().map(|job| job.id));

@@ -234,6 +234,24 @@ fn an_orchestrators_command_decides_for_each_vm_and_its_disks_stay_together() ->
 }
 
 #[test]
+fn the_command_of_an_evacuation_does_not_decide_an_operators_held_move() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 1M --host ash")?;
+        cluster.operate("disk create other --size 1M --host ash")?;
+        let held = cluster.cli().move_start("db", &["--hold"])?;
+        cluster.cli().wait_for_move(&held.id, MoveState::Ready)?;
+        let evacuating = cluster.begin("evacuate --host ash --exec true")?;
+        wait_until("the other disk to leave", TIMEOUT, || {
+            Ok(cluster.cli().disk("other")?.owner != "ash")
+        })?;
+        assert_eq!(cluster.cli().move_show(&held.id)?.state, MoveState::Ready);
+        cluster.cli().move_complete(&held.id, &[])?;
+        assert_eq!(finish(evacuating)?.0, Some(0));
+        Ok(())
+    })
+}
+
+#[test]
 fn a_dead_host_is_reported_with_its_disks_even_by_a_controller_that_never_heard_it() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
