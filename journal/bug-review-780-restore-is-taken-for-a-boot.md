@@ -1,6 +1,6 @@
 # A restore was taken for a boot, and its guest got only errors
 
-Date: 2027-01-06. Finding: review 780. Status: fixed. Found by a tester of the fixes of review 645 to 650, in session 4.
+Date: 2027-01-06. Finding: review 780. Status: open. Found by a tester of the fixes of review 645 to 650, in session 4.
 
 ## How it showed
 
@@ -11,14 +11,8 @@ A paused VM was migrated, and was then saved and restored more than once, on a h
 
 The hook's second call for a restore looks like that of a boot. It was told from one only by the note that the machine runs, which a report between the two calls replaced.
 
-## Fix
+## Why it is open
 
-The machine's entry notes whether the latest call was the first of a restore. Only the next call changes that.
-
-## Test
-
-`a_report_between_the_two_calls_of_a_restore_does_not_make_it_a_boot` in the controller's API tests, which was seen to fail without the fix.
-
-## Cost
-
-The entry has one more field, which an older controller ignores.
+A fix was made and undone. It noted in the machine's entry that the hook's latest call was the first of a restore. If that restore then failed, the note outlived it, and a much later boot kept outdated memory admissible.
+That lost flushed writes (review 812), which is worse than this defect. Nothing tells the hook that a restore has ended between its two calls, and a time limit on the note would only narrow the case.
+The fix of review 645 stays, because that defect lost writes too.

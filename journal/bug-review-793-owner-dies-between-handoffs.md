@@ -1,6 +1,6 @@
 # A failover splits a VM if its live host dies between two handoffs
 
-Date: 2027-01-06. Finding: review 793. Status: open. Found by a tester of the fixes of review 630 to 634, in session 4.
+Date: 2027-01-06. Finding: review 793. Status: fixed. Found by a tester of the fixes of review 630 to 634, in session 4.
 
 ## How it showed
 
@@ -10,6 +10,14 @@ A live host was failed over, and died at its first handoff. Between one and thre
 
 A live owner hands its disks over one by one, and an asynchronous standby cannot be promoted without its owner.
 
-## Why it is open
+## Fix
 
-No fix was tried. It needs the same change as [review 10](bug-review-10-standbys-win-disks-one-by-one.md): the owner must close all the VM's gates together, and their handoffs must be one transaction. Promoting the other standbys regardless could lose flushed writes, and refusing asynchronous standbys would drop a documented feature.
+The fix of [review 10](bug-review-10-standbys-win-disks-one-by-one.md) commits all the handoffs in one transaction, so no disk changes hands if the owner dies first.
+
+## Test
+
+`a_failover_of_a_live_host_commits_its_handoffs_in_one_transaction` in the controller's API tests. The story failed before that fix, and passed five times after it.
+
+## Cost
+
+That of review 10.

@@ -378,6 +378,17 @@ fn an_imported_file_counts_as_reused_if_it_was_edited_before_its_copy_learnt_tha
 }
 
 #[test]
+fn an_imported_file_that_was_closed_before_its_release_is_not_vouched_for() {
+    for is_imported in [true, false] {
+        let (files, volume) = Files::create(is_imported);
+        win(&volume, Validity::Stale);
+        volume.close().unwrap();
+        drop(volume);
+        assert_eq!(files.open().may_import_be_reused().unwrap(), is_imported);
+    }
+}
+
+#[test]
 fn a_snapshot_is_given_up_once_its_imported_file_has_been_reused() {
     let (files, volume) = Files::create(true);
     write_and_flush(&volume, 1);

@@ -246,8 +246,9 @@ async fn gather(
 ) -> ApiResult<Gathered> {
     let may_have_companions = match request.change {
         Change::Failover { .. } => true,
-        // An ordinary handoff has a guest paused, so it must not wait for this controller to catch up.
-        Change::Commit { .. } => needs_leader(controller, request),
+        // An ordinary handoff has a guest paused, so it must not wait for this controller to catch up. The
+        // record tells them apart, because it has just been read, whereas the catalog may lag.
+        Change::Commit { .. } => (record.moving.as_ref()).is_some_and(|job| job.may_fail_over),
         _ => false,
     };
     if record.vm.is_none() || !may_have_companions {

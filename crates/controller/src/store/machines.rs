@@ -76,11 +76,6 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub may_be_paused: bool,
-    /// Whether the hook's latest call was the first of the two that libvirt makes for a restore. The second looks
-    /// like that of a boot, and the domain may be reported as shut off in between.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
-    pub is_restoring: bool,
 }
 
 /// The task that resumes a guest which a migration has left paused, and carries over its mark for autostart.
@@ -203,7 +198,6 @@ impl VmEntry {
             bypassed: None,
             is_unwatched: false,
             may_be_paused: false,
-            is_restoring: false,
         }
     }
 

@@ -13,7 +13,6 @@ on_both_registries!(
     the_hook_refuses_a_namesake,
     a_boot_just_after_an_offline_migration_is_kept,
     a_boot_bars_the_memory_that_was_saved_before_an_offline_migration,
-    a_report_between_the_two_calls_of_a_restore_does_not_make_it_a_boot,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
     a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
@@ -191,45 +190,15 @@ async fn a_boot_bars_the_memory_that_was_saved_before_an_offline_migration(clust
     }
 }
 
-async fn a_report_between_the_two_calls_of_a_restore_does_not_make_it_a_boot(cluster: Cluster) {
-    migrate_offline(&cluster, DomainState::ShutOff, "").await;
-    let (client, birch) = (&cluster.client, name("birch"));
-    let web = domain(1, DomainState::ShutOff, &["root"]);
-    // The machine's memory shows whether a call or a report was the last to be stored.
-    let has_memory = async |bytes| {
-        let machine = client.vm("web").await.ok()?.machine?;
-        (machine.memory_bytes == bytes).then_some(())
-    };
-    for is_restore in [true, false] {
-        until(async || {
-            report(&cluster, "birch", &web).await;
-            has_memory(web.memory_bytes).await
-        })
-        .await;
-        let call = Admission {
-            is_restore,
-            memory_bytes: 2 * web.memory_bytes,
-            ..admission(&web, false)
-        };
-        tokio::select! {
-            _ = until(async || client.admit_domain(&birch, &call).await.ok()) => {}
-            () = until(async || has_memory(call.memory_bytes).await) => {}
-        }
-    }
-    assert!(!is_barred(&cluster).await);
-}
-
-/// Whether no guest of an ended attachment of `root` could come to the next one that is made.
-async fn is_barred(cluster: &Cluster) -> bool {
-    let record = cluster.record("root").await;
-    let known = record.lineage.clone().zip(record.attachments.writer());
-    known.is_some_and(|(lineage, writer)| {
-        lineage.ancestors(writer, &record.attachments).is_empty() || lineage.has_only_replaced()
-    })
-}
-
+/// Waits until no guest of an ended attachment of `root` could come to the next one that is made.
 async fn await_bar(cluster: &Cluster) {
-    until(async || is_barred(cluster).await.then_some(())).await;
+    until(async || {
+        let record = cluster.record("root").await;
+        let (lineage, writer) = (record.lineage.clone()?, record.attachments.writer()?);
+        let has_none = lineage.ancestors(writer, &record.attachments).is_empty();
+        (has_none || lineage.has_only_replaced()).then_some(())
+    })
+    .await;
 }
 
 async fn the_hook_refuses_a_namesake(cluster: Cluster) {

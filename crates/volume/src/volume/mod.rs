@@ -98,6 +98,8 @@ pub struct Volume {
     lost_writes: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
+    /// Whether the disk had left this copy before it was opened, so that nothing watched its file meanwhile.
+    was_opened_stale: bool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -229,6 +231,7 @@ impl Volume {
             import_check: ImportCheck::new(doubt.evidence() == FileEvidence::Untouched),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
+            was_opened_stale: state.get().epochs.validity == Validity::Stale,
             tracker: RwLock::new(tracker),
             starts_tasks: false.into(),
             write_barrier: RwLock::new(()),

@@ -82,7 +82,8 @@ impl Volume {
         let is_kept = self.notes.get().kept.is_some();
         let Some(then) = self.released_import()? else {
             let is_stale = self.epochs().validity == Validity::Stale;
-            return Ok(is_stale && !is_kept && !self.is_import_unedited());
+            let was_unwatched = self.was_opened_stale && self.identity.image.is_absolute();
+            return Ok(is_stale && !is_kept && (was_unwatched || !self.is_import_unedited()));
         };
         let is_same = self.has_times_of(&then)
             && (is_kept || (then.was_watched && self.would_import_show_edits()));

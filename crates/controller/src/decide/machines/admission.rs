@@ -90,7 +90,6 @@ pub(crate) fn admit(
         it.value.clone()
     });
     next.memory_bytes = request.memory_bytes;
-    next.is_restoring = request.is_restore;
     // The domain on the entry's host remains the machine until a migration has ended.
     if !is_arriving(entry, request) || entry.is_none() {
         next.uuid.clone_from(&request.uuid);
@@ -122,10 +121,9 @@ pub(crate) fn admit(
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
         .note(format!("{vm} is admitted to {host} ({mode:?})"));
-    // libvirt calls the hook twice for a restore. If the hook repeats the second call, the machine is noted as running.
-    let may_resume = entry.is_some_and(|it| {
-        it.host == *host && (request.is_restore || it.is_restoring || it.is_running)
-    });
+    // libvirt calls the hook twice for a restore, and the first call has noted that the machine runs.
+    let may_resume =
+        entry.is_some_and(|it| it.host == *host && (request.is_restore || it.is_running));
     for record in records {
         // A guest that is resumed where its machine already is replaces nobody. Its memory may still name the
         // attachment which it has migrated from, and only this mode keeps that in the lineage. A boot must not
