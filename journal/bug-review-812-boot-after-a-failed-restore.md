@@ -1,6 +1,6 @@
 # A boot after a failed restore is taken for the rest of that restore
 
-Date: 2027-01-06. Finding: review 812. Status: open.
+Date: 2027-01-06. Finding: review 812. Status: fixed.
 
 Found by a tester of the fix of review 780, in session 4.
 
@@ -12,6 +12,14 @@ A VM was saved on ash, was restored paused, and migrated to birch. It was saved 
 
 `is_restoring` stays set if a restore ends between the hook's two calls. The next boot then keeps the lineage's sources, which the fix of review 645 has it bar.
 
-## What might fix it
+## Fix
 
-No fix has been tried, because it was found at the end of the last session. The hook could tell the two calls of one restore from a later boot. The fix of review 780 stays, because [review 814](bug-review-814-memory-is-restored-twice.md) does the same harm in fewer steps, with or without it.
+The fix of review 780 was undone, so that defect is open again. [Review 814](bug-review-814-memory-is-restored-twice.md) does the same harm in another way, and is still open.
+
+## Test
+
+Only its story, which fails with that fix and passes without it.
+
+## Cost
+
+Review 780.
