@@ -134,6 +134,7 @@ apart from those that were found and fixed in one go, which are named `bug-new-*
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
 | [writes-after-a-forced-start](writes-after-a-forced-start.md) | the checker does not take a new guest's write for part of the point that a disk was started from |
 | [package](package.md) | testing the package under real systemd; doing without `openat2` |
+| [minimal-root](minimal-root.md) | the README's two commands in a minimal Debian root |
 | [life-size-benchmark](life-size-benchmark.md) | drives in memory, a guest on libblkio, and power cuts that lose direct writes |
 | [baseline](baseline.md) | the commit that later ones are measured against |
 
