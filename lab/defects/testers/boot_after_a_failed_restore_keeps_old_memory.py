@@ -2,6 +2,7 @@
 and writes. It migrates back, and is stopped. The memory from ash is then restored, and its guest must not carry on from its old cache (as in review 645).
 The guest is paused for its migration, and stands for one that does not write until that has ended.
 
+    soon      the boot follows the failed restore at once
     resumed   the VM is simply resumed on birch, and is neither saved nor booted there
     control   nobody tries the restore on birch"""
 from machines_rig import *
@@ -18,8 +19,9 @@ else:
     shell('birch', f'virsh save {NAME} {MEMORY}2'); time.sleep(3)
     script = put(f'{NAME}.hook', f'#!/bin/sh\n[ "$1 $2" != "{NAME} restore" ]\n')
     shell('birch', f'install -D {script} {HOOK}')
-    if not IS_CONTROL: assert not attempt('birch', f'virsh restore {MEMORY}2')
-    time.sleep(5); shell('birch', f'rm {HOOK}; virsh start {NAME}')
+    restore = f'virsh restore {MEMORY}2'
+    if not IS_CONTROL and 'soon' not in sys.argv: assert not attempt('birch', restore)
+    time.sleep(5); shell('birch', f'{restore} || ' * ('soon' in sys.argv) + f'virsh start {NAME}; rm {HOOK}')
 await_('writes on birch', lambda: last_synced(vm) > saved + 40); await_('the disk', lambda: is_settled('birch'))
 shell('birch', f'virsh suspend {NAME}'); must(f'vm move {NAME} --to ash --wait')
 shell('ash', f'virsh resume {NAME}'); await_('writes on ash', vm.writes); shell('ash', f'virsh destroy {NAME}')
