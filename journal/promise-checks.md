@@ -257,3 +257,25 @@ Stories that are no part of the check broke these promises at the same commit:
 | P84 | `evacuation cancel` drops the new standbys of a `vm protect --to` that has exited 0. |
 | P87 | A move stands still with no alert, because its source's drive hangs under an idle guest. |
 | P29, P108, P109 | A return that waits for its host holds up other evacuations and `vm move`. |
+
+## 7b65d586, on 2027-01-06 at 14:14
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 58271 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P68, P76.
+- **Held,** with the number of tests: P1 (105551), P2 (72546), P3 (105551), P4 (29886), P5 (72599), P6 (72546), P7 (2), P8 (1), P9 (3), P10 (1246), P11 (11238), P12 (42740), P13 (625), P14 (7411), P15 (51), P16 (29813), P17 (29836), P18 (14), P19 (114), P20 (36), P21 (3), P22 (113), P23 (12), P24 (1), P25 (18), P26 (104819), P27 (103935), P28 (10), P29 (12), P30 (11), P31 (2), P32 (3), P33 (3684), P34 (3), P35 (2), P36 (421), P37 (46), P38 (6033), P39 (397), P40 (240), P41 (1), P42 (63), P43 (4), P44 (103935), P45 (10), P46 (6), P47 (5), P48 (4), P49 (5), P50 (1), P51 (1), P52 (1), P53 (701), P54 (26), P55 (2), P56 (66), P57 (7), P58 (83), P59 (11), P60 (7), P61 (106), P62 (518), P63 (28), P64 (17), P65 (2), P66 (3), P67 (3785), P69 (2), P70 (82), P71 (55), P72 (22), P73 (2), P74 (172), P75 (13), P77 (1), P78 (166), P79 (12), P80 (1), P81 (5), P82 (88), P83 (10799), P84 (338), P85 (271), P86 (737), P87 (14), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (297), P94 (4), P95 (4), P96 (4), P97 (7), P98 (40), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (40), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (2), P116 (4), P117 (2), P118 (2), P119 (30), P120 (1), P121 (1), P122 (8), P123 (4), P124 (2), P125 (11), P126 (6).
+
+This was the only run with this seed, after the round's last fixes. The binaries were built from the product code of 7b65d586, before its list of defects and its README were amended.
+The machine's load was 58 to 329 on 32 cores, read every 20 s, and highest during the storms. They did about 30,000 tests of P4, where the three full runs before did 51,000 to 77,000.
+
+| promise | why it was not checked |
+| --- | --- |
+| P76 | The two storms drew 24 faults, and the loss of a drive was not among them. |
+| P68 | Ten `disk limit` commands exited 0, but none gave a window to judge. That takes a real limit on a guest's disk, given with no fault within 3 s, and left unchanged for over 6 s. The histories were not kept, so it is not known which condition each one missed. |
+
+Both are gaps in what the check happened to draw, and say nothing about the product. They last held at 7a68dece, before the fixes of this session, and no further storm was run to reach them.
+
+Nineteen promises were tested only once: P8, P24, P41, P50 to P52, P77, P80, P100, P105 to P108, P110 to P113, P120 and P121.
+The storms' two failovers both exited 1. Failovers that exited 0 were judged in `drill-failovers`, `libvirt-migrations` and `trial-operations`.
+The stories of the README's known issues are no part of this check, so a promise that held here may still be broken in the cases that they describe.
