@@ -279,3 +279,23 @@ Both are gaps in what the check happened to draw, and say nothing about the prod
 Nineteen promises were tested only once: P8, P24, P41, P50 to P52, P77, P80, P100, P105 to P108, P110 to P113, P120 and P121.
 The storms' two failovers both exited 1. Failovers that exited 0 were judged in `drill-failovers`, `libvirt-migrations` and `trial-operations`.
 The stories of the README's known issues are no part of this check, so a promise that held here may still be broken in the cases that they describe.
+
+## 0ea385d4, on 2027-01-06 at 14:19
+
+The parts were storm, with the seed 31607 and the scale 1.5. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P8, P9, P10, P12, P21, P24, P30, P31, P32, P34, P35, P41, P43, P46, P47, P49, P50, P51, P52, P54, P55, P57, P59, P60, P61, P62, P66, P69, P73, P77, P80, P83, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (106217), P2 (106217), P3 (106217), P4 (106217), P5 (106217), P6 (106217), P7 (1), P11 (2518), P13 (2518), P14 (10002), P15 (115), P16 (106217), P17 (106217), P18 (39), P19 (266), P20 (13), P22 (368), P23 (18), P25 (45), P26 (375268), P27 (375253), P28 (11), P29 (18), P33 (10002), P36 (525), P37 (124), P38 (9563), P39 (525), P40 (97), P42 (18), P44 (375253), P45 (27), P48 (7), P53 (1742), P56 (263), P58 (18), P63 (25), P64 (38), P65 (19), P67 (10168), P68 (9), P70 (77), P71 (17), P72 (34), P74 (56), P75 (18), P76 (2), P78 (18), P79 (18), P81 (6), P82 (1), P84 (785), P85 (634), P86 (742), P87 (18).
+
+## 0ea385d4, on 2027-01-06 at 14:19
+
+The parts were storm, with the seed 86243 and the scale 1.5. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P8, P9, P10, P12, P21, P24, P30, P31, P32, P34, P35, P41, P43, P46, P47, P49, P50, P51, P52, P54, P55, P57, P59, P60, P61, P62, P66, P69, P73, P77, P80, P81, P83, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (96767), P2 (96767), P3 (96767), P4 (96767), P5 (96767), P6 (96767), P7 (1), P11 (2030), P13 (2030), P14 (16392), P15 (119), P16 (96767), P17 (96767), P18 (65), P19 (306), P20 (19), P22 (963), P23 (22), P25 (53), P26 (335592), P27 (335631), P28 (13), P29 (22), P33 (16392), P36 (509), P37 (134), P38 (9943), P39 (509), P40 (588), P42 (22), P44 (335631), P45 (30), P48 (7), P53 (3188), P56 (237), P58 (14), P63 (40), P64 (48), P65 (32), P67 (16521), P68 (143), P70 (122), P71 (41), P72 (57), P74 (166), P75 (22), P76 (1), P78 (22), P79 (22), P82 (4), P84 (1010), P85 (835), P86 (1011), P87 (22).
+
+These two runs were made side by side, only to reach P68 and P76, and there were no others. With the full run before them they checked every promise after the round's last fixes. Whatever else they left unchecked had held in the full run.
+P68 was tested 152 times, and P76 three times, once for each loss of a drive that the four storms drew. The machine's load was 91 to 148 on 32 cores.
+The binaries were built at 07b775ec, which differs from 0ea385d4 only in documents, the list of defects and one story.
