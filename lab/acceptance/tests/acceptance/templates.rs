@@ -352,7 +352,12 @@ fn a_full_host_refuses_a_write_to_shared_blocks_instead_of_losing_it_later() -> 
 
 #[test]
 fn disks_without_a_host_are_spread_and_those_of_one_vm_stay_together() -> Result<()> {
-    with_cluster(|cluster| {
+    if !have_root() {
+        return Ok(());
+    }
+    // Hosts that shared a file system with other tests could report it as more or less full.
+    let hosts = (three_hosts()?.namespaces()).file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts, |cluster| {
         cluster.operate("host cordon ash")?;
         let owner_of_new = |line: &str| anyhow::Ok(cluster.operate(line)?["owner"].clone());
         let mut owners = [
