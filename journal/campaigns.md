@@ -171,3 +171,17 @@ Other runs of that session did give reports, and none of them was of a lost writ
 - One run of the usual mix recovered late while its reads took 60 to 250 ms, and [another](bug-torture-starved-in-ci.md) while its etcd was slow.
 
 No mix reached 1,000 faults on the session's last code.
+
+## The last product code of session 4
+
+These runs are of 07b775ec. Each had the settings of the suite's test of its mix, with a new seed, and no crash points. They ran on 32 cores at a load of 60 to 330. About a third of the faults are jumps of a clock.
+
+| mix | runs | faults | reports |
+| --- | --- | --- | --- |
+| usual | 5 | 481 | none |
+| rollbacks | 8 | 453 | none |
+| failovers | 7 | 442 | none |
+| VMs | 7 | 562 | none |
+
+**No mix reached the target of 1,000 faults.** Two runs of earlier builds of that session reported `NoRecovery` on an overloaded machine, and neither had a lost write or a wrong read.
+In one, with VMs and the seed 2350291754, handoffs took up to 2 s and a standby's lag stayed at 1.5 s. In the other, with the seed 1514695640, writes stalled for 9 to 13 s. Overload is the likely cause, but that was not proved.

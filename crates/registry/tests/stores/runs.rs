@@ -425,10 +425,14 @@ fn a_paused_leader_that_resumes_beside_an_old_member_begins_a_run() {
     let other = Client::start(&etcd, ash);
     assert_eq!(other.run(), old);
     etcd.wait_until_healthy();
-    let before_the_commit = snapshot(&mut etcd, cedar);
+    let before_the_commit = tempfile::tempdir().expect("a directory");
 
     sleeper.sleep_through(|| {
+        // The copy must have all that birch knows cedar to have, or birch's first heartbeat would end cedar.
+        etcd.pause(cedar);
         etcd.pause(birch);
+        copy_directory(etcd.data(cedar), before_the_commit.path());
+        etcd.resume(cedar);
         separate(&etcd, birch, ash);
         separate(&etcd, birch, cedar);
         other.put("lost");
