@@ -4,8 +4,8 @@ Each file records one decision: the problem, the options with their numbers, and
 An entry describes the code of its day, so its paths and words may have changed since. [names.md](names.md) translates the older words, and
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is.
 
-Each file `bug-*.md` records one bug instead: how it showed, its cause, its fix, its test and what the fix cost. [lab/defects/defects.toml](../lab/defects/defects.toml) is their index,
-apart from those that were found and fixed in one go, which are named `bug-new-*.md`. The files `suspicions-*.md` say what became of the suspicions that came from reading alone.
+Each file in [bugs/](bugs) records one bug instead: how it showed, its cause, its fix, its test and what the fix cost. [lab/defects/defects.toml](../lab/defects/defects.toml) is their index,
+apart from those that were found and fixed in one go, which are named `new-*.md`. The files `suspicions-*.md` say what became of the suspicions that came from reading alone.
 
 ## The ten decisions that matter most
 

@@ -78,8 +78,8 @@ A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has b
   The first suspect is how a restored record and the copies merge their attachments. If that is the cause, a second guest could write a disk after a restore of the registry.
 - **`AlertMissing`,** in the mix of failovers with seed 3828322128. An async standby's lag was shown as 5.4 s at 30.6 s, and no alert had been seen by 33.3 s.
 
-The first was [a real defect](bug-ownership-5-attachment-number-is-issued-twice.md). The second was probably [a flaw of the checker](bug-ownership-22-alert-check-spans-a-gap.md), or else
-[an alert that was late after a pause of the leader](bug-controller-21-lag-alert-late-under-new-leader.md).
+The first was [a real defect](bugs/ownership-5-attachment-number-is-issued-twice.md). The second was probably [a flaw of the checker](bugs/ownership-22-alert-check-spans-a-gap.md), or else
+[an alert that was late after a pause of the leader](bugs/controller-21-lag-alert-late-under-new-leader.md).
 
 ## The runs after the fixes of the defects found at 7da652d4
 
@@ -111,10 +111,10 @@ About a quarter of the faults are jumps of a clock.
 
 | build | runs | faults | reports |
 | --- | --- | --- | --- |
-| 179d0f96, with failing reads only | 7 | 202 | `CommonPointLost` in three runs: [review 400](bug-review-400-passing-read-errors-cost-the-standby-its-points.md) |
+| 179d0f96, with failing reads only | 7 | 202 | `CommonPointLost` in three runs: [review 400](bugs/review-400-passing-read-errors-cost-the-standby-its-points.md) |
 | with the fix of review 400, and only failing reads, failing syncs and kills | 11 | 352 | none |
 | with that fix, on one core | 14 | 1,858 | none |
-| with that fix, on half a core | 4 | 671 | `NoRecovery` in two runs: [review 403](bug-review-403-export-waits-for-the-common-point.md) |
+| with that fix, on half a core | 4 | 671 | `NoRecovery` in two runs: [review 403](bugs/review-403-export-waits-for-the-common-point.md) |
 | with the fixes of review 401 and 402 too | 16 | 1,696 | `NoRecovery` in one run, while it had a third of a core: review 403 |
 | a8c60325, four of them on half a core | 20 | 2,762 | none, but one recovery took 29.5 s |
 | the code of a02d93b7, with the fix of review 403 | 12 | 1,336 | `NoRecovery` in one run, on half a core |
@@ -165,10 +165,10 @@ Each run had the settings of the suite's test of its mix, with a new seed, and n
 
 Other runs of that session did give reports, and none of them was of a lost write or a wrong read.
 
-- Another 11 runs of the usual mix at 179d0f96, 7 of them confined to one or two busy cores, gave [a fence that the checker did not know of](bug-torture-checker-lacked-new-boots.md), a late recovery and a stalled guest.
+- Another 11 runs of the usual mix at 179d0f96, 7 of them confined to one or two busy cores, gave [a fence that the checker did not know of](bugs/torture-checker-lacked-new-boots.md), a late recovery and a stalled guest.
   The second had requests of half a second throughout. The third was on one core, and was not looked into.
-- A run of the mix of rollbacks found [review 477](bug-review-477-rebuild-asks-span-by-span.md).
-- One run of the usual mix recovered late while its reads took 60 to 250 ms, and [another](bug-torture-starved-in-ci.md) while its etcd was slow.
+- A run of the mix of rollbacks found [review 477](bugs/review-477-rebuild-asks-span-by-span.md).
+- One run of the usual mix recovered late while its reads took 60 to 250 ms, and [another](bugs/torture-starved-in-ci.md) while its etcd was slow.
 
 No mix reached 1,000 faults on the session's last code.
 

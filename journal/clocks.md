@@ -56,4 +56,4 @@ trusted, but operators read it as a fault. It has no point, so nothing can be re
 | certificates | they are dated an hour back, so minutes do no harm. Revocation has its own entry in `docs/security.md` | nothing |
 | `since`, `at`, `started_at` and `ended_at` | wrong labels | durations made from them are not shown as negative |
 
-Linux's monotonic clock stops while a machine is suspended. Lag [now includes such time](bug-history-10-lag-after-suspension.md).
+Linux's monotonic clock stops while a machine is suspended. Lag [now includes such time](bugs/history-10-lag-after-suspension.md).

@@ -54,7 +54,7 @@ Torture does not destroy or roll back storage under VMs, and promotes none of th
 
 ## What was left out
 
-- **A common point across promotions.** (This was [built later](bug-history-4-move-to-standbys-destroys-common-point.md).) The former owners' images become the standbys, each at its own handoff. Keeping a pin on an owner would put the saving of old blocks into the
+- **A common point across promotions.** (This was [built later](bugs/history-4-move-to-standbys-destroys-common-point.md).) The former owners' images become the standbys, each at its own handoff. Keeping a pin on an owner would put the saving of old blocks into the
   guest's path. So the VM is shown as `seeding` for that moment, and evacuations copy such a VM instead of promoting it.
 - **`vm recover` without loss from sync standbys.** Their newest points fit together only if none has been dropped or rebooted, which is what a promotion already checks.
 

@@ -28,7 +28,7 @@ with data is not made again. The controller applies the same rule itself, becaus
 
 A drive can also hang after it has been attached, while its copies are being opened. The first report used to wait for every copy, so the host stayed silent and none of its disks
 started. A test found this when its fault happened to begin a moment early. A host with several drives now waits at most 10 s, and then reports the remaining copies as still being opened.
-Only their own disks wait for them. [Every host now does this](bug-history-5-hung-import-keeps-host-down.md), because an imported volume can hang too.
+Only their own disks wait for them. [Every host now does this](bugs/history-5-hung-import-keeps-host-down.md), because an imported volume can hang too.
 
 ## How a drive is known to be missing
 

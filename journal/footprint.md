@@ -44,7 +44,7 @@ limits are judgements. Their sum is far above what a host uses, because a helper
 - **A slow or hung file** has at most 128 transfers in its thread's io_uring, and other files are counted apart. One disk's guests use at most two
   helpers for flushes and two for trims. Such work may take six of a thread's helpers, so two hung disks can keep their neighbours' flushes waiting.
 - **A hypervisor that stops** halfway through a message, or that reads no replies, blocks nobody (`vhost/message.rs`).
-- **A thread that blocks stops all of its connections.** That is the price of the bound. Staging a write could block on a file system that has hung ([it no longer does](bug-exports-11-blocked-staging-keeps-promoted-guest.md)), a
+- **A thread that blocks stops all of its connections.** That is the price of the bound. Staging a write could block on a file system that has hung ([it no longer does](bugs/exports-11-blocked-staging-keeps-promoted-guest.md)), a
   guest's memory may have been swapped out, and a hypervisor that means harm can supply memory or descriptors that block. A new connection that such a
   thread has not started within 500 ms goes to another, which does not count against the limit. The stuck thread's connections stay where they are.
 
@@ -60,4 +60,4 @@ positions, which would have hidden a rollback. NBD connections shared threads ac
 **Streams that shared a thread could delay each other for long.** A new stream made its logs on that thread, which takes several syncs, and two streams that hash or compress could
 keep all twelve helpers for a whole pass. A stream is now opened on a helper, and a helper that hashes or compresses lets other work go first after 64 batches.
 A stream still looks up its image's extents on its own thread, so an imported volume that hangs could stop other streams of its drive,
-until [threads were grouped by the image's volume too](bug-exports-10-hung-volume-stops-other-disks-guests.md).
+until [threads were grouped by the image's volume too](bugs/exports-10-hung-volume-stops-other-disks-guests.md).

@@ -32,7 +32,7 @@ converting a file that is really raw. A fixed-size VHD is raw data followed by a
 | **ask for a read lease, and release it at once** | Chosen as well. The kernel refuses the lease if the file is open for writing. It works only for the file's owner. A write lease was used first, but that also refused readers, which do no harm. |
 
 The guide therefore tells operators to give the file to the agent's user. If they only grant access, a raw image is refused. At first the agent
-only logged that it could check for locks alone, which was [review 302](bug-review-302-import-beside-an-unseen-writer.md).
+only logged that it could check for locks alone, which was [review 302](bugs/review-302-import-beside-an-unseen-writer.md).
 
 ## Keeping QEMU out afterwards
 

@@ -43,7 +43,7 @@ My first design asked both hosts at the same time. It was wrong. One host's answ
 run the machine, and the verdict fenced the real VM. For the same reason, a call from the hook starts the questions over.
 
 If both hosts run the machine and neither guest has written, the source is kept, because its guest may have written since the switch
-([a later fix](bug-libvirt-1-resumed-source-and-new-guest-both-write.md) rests on that). The detach is a compare-and-swap on the disks' records, as a newcomer's first write
+([a later fix](bugs/libvirt-1-resumed-source-and-new-guest-both-write.md) rests on that). The detach is a compare-and-swap on the disks' records, as a newcomer's first write
 is, so exactly one of the two wins.
 
 ## The hook

@@ -49,7 +49,7 @@ stopped at its first request. The guess that drivers ignore the other bits was w
 | Beside the count, in the word after the last entry | The count needs 11 bits, which leaves 5. |
 | In the length of the first free entry | With every request answered and none collected, the ring has no free entry. |
 | In the available ring's unused word | Linux writes that word even without `VIRTIO_RING_F_EVENT_IDX`. |
-| **In place of the count** | Chosen. Listed entries carry a bit in their id, so one bit of the count is enough. Epochs up to 32,765 now fit. [The code has since changed](bug-exports-2-fenced-guest-revives-by-migrating.md). |
+| **In place of the count** | Chosen. Listed entries carry a bit in their id, so one bit of the count is enough. Epochs up to 32,765 now fit. [The code has since changed](bugs/exports-2-fenced-guest-revives-by-migrating.md). |
 
 A list in the old form is converted when its ring starts, so an upgrade keeps its guests. The reverse does not hold: an older agent takes a
 ring in the new form for an unused one, so stop or migrate a host's guests before a downgrade.

@@ -13,10 +13,10 @@ A fault test that is replaced must be as strict as the old one. A developer who 
 | The busy disk of a returning VM | It could be sent whole. | It must take over its old image. Its guest may write more than the disk holds, so a new test has a slow guest and allows each write twice. Seen to fail. |
 | Mutants of returns | Two had gone with the change records. | `old-image-not-compared` and `old-image-sent-whole`. |
 | Acceptance `attachments.rs` | A forced start had taken the place of the promotion. | A restored registry learns a fence from a standby that is promoted later, and from an owner that was promoted after the backup. |
-| `old_qemu` | A guest could hang if an alert named it. | The first scenario is back, as the expected failure of [review 430](bug-review-430-old-qemu-hangs-a-paused-guest.md). The alert has a scenario of its own. |
+| `old_qemu` | A guest could hang if an alert named it. | The first scenario is back, as the expected failure of [review 430](bugs/review-430-old-qemu-hangs-a-paused-guest.md). The alert has a scenario of its own. |
 | `was_never_made` in the model of roll calls | Any record without an epoch could be written off, if no copy was left in the end. | The ledger excuses only a roll call after a cold start that everyone answered before any host had heard of the disk. |
 | `liar.rs` | A liar that had really asked for the disk could get it while its owner might serve. | Both the old condition and the new one. |
-| `may_differ` in the simulation | A bad sector excused a difference of any size. | One block for each bad sector. Working out that limit showed [review 431](bug-review-431-bad-sector-counts-as-a-mebibyte.md). |
+| `may_differ` in the simulation | A bad sector excused a difference of any size. | One block for each bad sector. Working out that limit showed [review 431](bugs/review-431-bad-sector-counts-as-a-mebibyte.md). |
 | The test of review 365 | Any 25 s without a second leader, even with no first one. | The first controller leads, sees exactly half of the hosts, and stays through ten complaints. Seen to fail. |
 | The test and the story of review 296 | They depended on a race, and any other error passed. | The source's opening is stalled, and the new disk must be served with the right bytes. The test was seen to fail. |
 | The story of review 103 | Three broken connections left one probe over, so it did not reach the keepalive. | It also runs with five. |
@@ -32,8 +32,8 @@ A fault test that is replaced must be as strict as the old one. A developer who 
 
 ## Remainders that had no entry
 
-Review 380 has a story, and its sibling on a promoted standby is fixed as [review 432](bug-review-432-refused-writes-cost-an-owner-its-pins.md). The remainders of review 103, 184 and 300 were reproduced, and are open as
-[review 433](bug-review-433-old-segment-passes-for-a-keepalive.md), [434](bug-review-434-two-disks-share-a-mark.md) and [435](bug-review-435-cloned-machine-takes-its-name-back.md).
+Review 380 has a story, and its sibling on a promoted standby is fixed as [review 432](bugs/review-432-refused-writes-cost-an-owner-its-pins.md). The remainders of review 103, 184 and 300 were reproduced, and are open as
+[review 433](bugs/review-433-old-segment-passes-for-a-keepalive.md), [434](bugs/review-434-two-disks-share-a-mark.md) and [435](bugs/review-435-cloned-machine-takes-its-name-back.md).
 
 ## Mutants
 

@@ -167,7 +167,7 @@ The machine's load was between 250 and 450 on 32 cores.
 
 | report | what it was |
 | --- | --- |
-| P89 | **A new bug.** The source's libvirtd was killed 0.2 s after it had ended the old guest, and before it had undefined the domain. The verdict took the migration for a failure, so the new guest was fenced and the VM booted anew. No synced file was lost. It is [review 500](bug-review-500-crash-of-libvirtd-reboots-a-migrated-vm.md), and has since been fixed. |
+| P89 | **A new bug.** The source's libvirtd was killed 0.2 s after it had ended the old guest, and before it had undefined the domain. The verdict took the migration for a failure, so the new guest was fenced and the VM booted anew. No synced file was lost. It is [review 500](bugs/review-500-crash-of-libvirtd-reboots-a-migrated-vm.md), and has since been fixed. |
 | P123, and three more reports of P89 | The same event. Each later judgement of the guest's console counted that guest's I/O errors again. The other four tests of P123 held. |
 
 Stories that are no part of the check broke further promises at the same commit:
@@ -195,7 +195,7 @@ The machine's load was about 50 to 150 on 32 cores. Only the storms test the two
 | P76 | Neither storm drew the loss of a drive among its 25 faults. |
 | P68 | 22 `disk limit` commands exited 0, but none gave a window to judge. That takes a real limit on a guest's disk, given with no fault within 3 s, and left unchanged for over 6 s. The histories of storms that hold are not kept, so it is not known which condition each one missed. |
 
-A story that is no part of the check broke P59 at the same commit. It is [review 600](bug-review-600-stray-start-fences-a-sound-migration.md), which is open.
+A story that is no part of the check broke P59 at the same commit. It is [review 600](bugs/review-600-stray-start-fences-a-sound-migration.md), which is open.
 
 ## 0f5ec379, on 2027-01-06 at 10:41
 

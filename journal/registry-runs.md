@@ -70,7 +70,7 @@ The missing rule is that **a response counts only once a majority has answered o
 
 A probe succeeds if a majority report the confirmed term and leader on kept connections. Those members have forgotten nothing, and any other
 leader would have needed one of them. If a probe fails or takes 200 ms, a round decides. Callers that wait together share one probe, and an
-etcd of one member needs none. Since [review 701](bug-review-701-etcd-member-votes-and-vanishes.md), a member counts only once it has applied
+etcd of one member needs none. Since [review 701](bugs/review-701-etcd-member-votes-and-vanishes.md), a member counts only once it has applied
 what the response showed. The figures below are from before that.
 
 These figures are from a debug build with three members on loopback, at a load average of about 60 on 32 cores. Each case ran twice.
@@ -122,7 +122,7 @@ that. This is why a closed connection starts a round at once, and why rounds are
 
 ## What the rules cannot see
 
-These were found by reasoning. Only the first has been reproduced, as [review 740](bug-review-740-etcd-snapshot-overwrites-a-commit.md).
+These were found by reasoning. Only the first has been reproduced, as [review 740](bugs/review-740-etcd-snapshot-overwrites-a-commit.md).
 
 - **A voter that no round finds.** A member comes back with old data, votes, and is gone again or unreachable when the client polls. To the
   client this is an ordinary election. A commit is lost unnoticed only if the member that still held it is overwritten by a snapshot.

@@ -1,6 +1,6 @@
 # Returning an evacuation with only its changes
 
-Date: 2027-01-05. Status: partly replaced. Every return [now compares hashes](bug-mirror-11-return-trusts-changed-image.md), and retired copies have no change records.
+Date: 2027-01-05. Status: partly replaced. Every return [now compares hashes](bugs/mirror-11-return-trusts-changed-image.md), and retired copies have no change records.
 
 ## The problem
 

@@ -48,7 +48,7 @@ it. In both cases the agent logs a warning, leaves the counter as it is, and tri
 and the guide says so. Refusing the import, or failing the flush, would keep a disk from being moved off exactly the storage that it most
 needs to leave. If the state file holds a counter and the file system no longer supports attributes, the copy cannot be opened.
 
-Since [history 2](bug-history-2-refused-counter-hides-revert.md), the time of the image's last write stands in for a counter that is refused.
+Since [history 2](bugs/history-2-refused-counter-hides-revert.md), the time of the image's last write stands in for a counter that is refused.
 
 ## The cost
 

@@ -121,4 +121,4 @@ These ways of going further were considered and left out.
 | --- | --- |
 | Refuse the writer's write if a newcomer that has read is running | The owner cannot tell a second boot on the old host from a real VM there that is on NBD or was paused. That VM is promised that its write wins, so a second boot on the new host would take its disk. |
 | Count the start of a newcomer's queues as its first read | It would keep an idle VM from taking the disk back with a cache that is out of date. But it would also fence a newcomer that has read nothing and whose rival has stopped, which is promised that it may write. |
-| Drop a write whose sender has died, instead of marking a reading newcomer | A write that the source's dead agent left on the network can arrive after the migrated VM has read, and that VM is then fenced. A probe of the connection would help only if the sender's host answered it, and the fence would have to know about connections. The outcome today is an outage that `--force` ends, and it loses no acknowledged write. [This has since been done](bug-history-8-late-write-fences-migrated-vm.md). |
+| Drop a write whose sender has died, instead of marking a reading newcomer | A write that the source's dead agent left on the network can arrive after the migrated VM has read, and that VM is then fenced. A probe of the connection would help only if the sender's host answered it, and the fence would have to know about connections. The outcome today is an outage that `--force` ends, and it loses no acknowledged write. [This has since been done](bugs/history-8-late-write-fences-migrated-vm.md). |

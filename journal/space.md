@@ -34,7 +34,7 @@ later writes and the mirror overtake a stuck batch would give up the single orde
 Each agent keeps one file of allocated blocks, `DATA/reserve`.
 
 - A write is staged either with a claim on the reserve, or after its blocks have been allocated in the image. Claims add up to at most half
-  of the reserve, and count [whole units of allocation](bug-volume-2-small-writes-wedge-a-full-xfs.md). They are given only while the reserve is whole and the file system had 32 MiB free when the batch began.
+  of the reserve, and count [whole units of allocation](bugs/volume-2-small-writes-wedge-a-full-xfs.md). They are given only while the reserve is whole and the file system had 32 MiB free when the batch began.
 - An acknowledged write, a trim, the intent log, the first edit of a batch, a small metadata file or a socket that finds no room shortens
   the reserve and tries again. What it does not use is taken back at once.
 - While the reserve is short, free space goes to it first. A write that needs new blocks gets `ENOSPC`, and overwrites go on.
@@ -67,8 +67,8 @@ of the reserve, and the looping process took up to 6 MiB more. On the 64 MiB tmp
 ## Limits
 
 - ext4 keeps 5% of its blocks for root by default, and blocks that an unprivileged agent frees may go to those. The agent then
-  [does without its reserve](bug-history-6-root-fills-ext4.md), which is slower.
-- A file system that copies on write needs new blocks for an overwrite. [On Btrfs](bug-history-7-full-btrfs.md) the agent turns that off for its own files.
+  [does without its reserve](bugs/history-6-root-fills-ext4.md), which is slower.
+- A file system that copies on write needs new blocks for an overwrite. [On Btrfs](bugs/history-7-full-btrfs.md) the agent turns that off for its own files.
 - An image that was imported from another file system has no reserve. Each tracked write to it allocates first, at the cost in the table.
   The alerts watch only the file system under `--data`.
 

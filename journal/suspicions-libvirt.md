@@ -25,10 +25,10 @@ These were settled on 2027-01-06, by reading unless a test is named.
 
 | suspicion | verdict |
 | --- | --- |
-| `disk attach --force` or a failover makes a migration's new guest the writer, although the old one has written since the switch. | Fixed by [libvirt 1](bug-libvirt-1-resumed-source-and-new-guest-both-write.md). |
+| `disk attach --force` or a failover makes a migration's new guest the writer, although the old one has written since the switch. | Fixed by [libvirt 1](bugs/libvirt-1-resumed-source-and-new-guest-both-write.md). |
 | A failover says nothing of a VM that has a disk on a third host. | Fixed, as the section above says. |
 | `vm restart` takes a namesake or an old, fenced guest for the restarted VM. | It is refused if the host reports either, and its task does not see a domain with another identity (`Virsh::recognise`). A clone with the VM's UUID that starts between the order and the task was not tried. |
-| `virsh blockcopy --pivot` leaves an adopted VM's stored definition on the Tidewater disk. | Fixed by [libvirt 12](bug-libvirt-12-snapshot-after-adoption-lost.md). `review 100` is what remains. |
-| A reinstalled host makes the registry delete its VMs' definitions. | Fixed by [libvirt 20](bug-libvirt-20-vm-forgotten-after-a-migration.md). |
-| Removing `<blockio>`, as advised, changes a guest's sector size. | Reproduced and fixed as [review 301](bug-review-301-adoption-changes-the-sector-size.md). |
-| A failover loses UEFI variables and a TPM's state. | The variables are fixed by [review 70](bug-review-70-failover-loses-uefi-variables.md). A VM with a TPM is not started on another host unless an operator does so. |
+| `virsh blockcopy --pivot` leaves an adopted VM's stored definition on the Tidewater disk. | Fixed by [libvirt 12](bugs/libvirt-12-snapshot-after-adoption-lost.md). `review 100` is what remains. |
+| A reinstalled host makes the registry delete its VMs' definitions. | Fixed by [libvirt 20](bugs/libvirt-20-vm-forgotten-after-a-migration.md). |
+| Removing `<blockio>`, as advised, changes a guest's sector size. | Reproduced and fixed as [review 301](bugs/review-301-adoption-changes-the-sector-size.md). |
+| A failover loses UEFI variables and a TPM's state. | The variables are fixed by [review 70](bugs/review-70-failover-loses-uefi-variables.md). A VM with a TPM is not started on another host unless an operator does so. |

@@ -5,8 +5,8 @@ Date: 2027-01-06. All came from reading 7da652d4. "Not reached" means that nobod
 | suspicion | verdict |
 | --- | --- |
 | Two power cuts bring back an older value of a small file than one that was relied on. | Reproduced in the simulation, and fixed. See below. |
-| `disk import` does not see a writer that takes no locks. | Reproduced. It is fixed for local files as [review 302](bug-review-302-import-beside-an-unseen-writer.md), and open for network file systems as review 303. |
-| `disk resize` skips a standby that is down, which then cannot grow. | It still does. The harm was that such a standby could not be recovered, which [upgrades 5](bug-upgrades-5-standby-that-could-not-grow.md) has fixed. |
+| `disk import` does not see a writer that takes no locks. | Reproduced. It is fixed for local files as [review 302](bugs/review-302-import-beside-an-unseen-writer.md), and open for network file systems as review 303. |
+| `disk resize` skips a standby that is down, which then cannot grow. | It still does. The harm was that such a standby could not be recovered, which [upgrades 5](bugs/upgrades-5-standby-that-could-not-grow.md) has fixed. |
 | A former owner that loses power just after a promotion becomes a standby with any subset of its unflushed sectors. | It does, and by reading that breaks no promise. It is what a power cut at the handoff would have left, and `point_after_restart` then claims no position beyond the start of the epoch. |
 | A client that closes its sending side while the server has no room loses its unread requests. | It does ([hang-ups.md](hang-ups.md)). None of them was acknowledged, so nothing is lost. |
 | A vhost-user server is killed between a store and the logging of its page, during a migration. | It does no harm under QEMU 7.2 or 10.0, which send the used ring again by themselves. See below. |
@@ -18,7 +18,7 @@ Date: 2027-01-06. All came from reading 7da652d4. "Not reached" means that nobod
 A `Slot` holds its value twice, and a value above one sector is written to the first copy before the second. A power cut between the two left the first new and the second old. `Slot::open` returned the new value, and repaired
 only a copy that was damaged. If another power cut tore the first copy in the next store, the old value came back.
 
-The attachments were no longer exposed, because they have been written again at each opening since [suspicions 18](bug-suspicions-18-fence-confirmed-from-page-cache.md). A standby's pins and the list of unreadable blocks still were.
+The attachments were no longer exposed, because they have been written again at each opening since [suspicions 18](bugs/suspicions-18-fence-confirmed-from-page-cache.md). A standby's pins and the list of unreadable blocks still were.
 `Slot::open` now repairs an older copy too, which costs one write and one sync after such a power cut. `a_large_value_that_was_read_after_a_power_cut_survives_another` in `lab/simulation/tests/failed_storage.rs` was seen to
 fail without that. It has no story on the real binary.
 

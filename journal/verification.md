@@ -24,7 +24,7 @@ reads took 8.9 s, which was the rest of the verification. At 2 TB it would have 
 
 The cost is that a block which the guest writes while its own step is open is not compared in that run. A step covers 1 MiB of data and
 is normally open for a few milliseconds. `bytes_compared` does not count such blocks, just as it never counted dirty ones.
-That proved wrong for a block that is written in part, which [is now compared](bug-mirror-2-verify-ends-unseen-difference.md).
+That proved wrong for a block that is written in part, which [is now compared](bugs/mirror-2-verify-ends-unseen-difference.md).
 
 | 6 GiB on tmpfs, debug builds, a busy machine | before | after |
 | --- | --- | --- |

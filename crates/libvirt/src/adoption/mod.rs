@@ -280,7 +280,7 @@ async fn start_copy(
         "/dev/stdin",
     ];
     // Synchronous writes would keep up with any guest. But QEMU corrupts its memory if such a copy fails or
-    // is abandoned while the guest writes (`journal/bug-new-abandoned-copy-crashes-qemu.md`).
+    // is abandoned while the guest writes (`journal/bugs/new-abandoned-copy-crashes-qemu.md`).
     let options = ["--reuse-external", "--transient-job"];
     let destination = definition::copy_destination(socket, export);
     let arguments = [&copy[..], &options].concat();

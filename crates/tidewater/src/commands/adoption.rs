@@ -17,7 +17,7 @@ pub(crate) struct Adopt {
     #[arg(long, required_unless_present = "cancel")]
     host: Option<HostName>,
     // Off by default. It asks for the opposite of the command, which is why it is off, and there is no gain to
-    // measure. Use it to give an adoption up. See journal/bug-libvirt-10-switch-after-cancellation.md.
+    // measure. Use it to give an adoption up. See journal/bugs/libvirt-10-switch-after-cancellation.md.
     /// Stop the adoption, and wait until its host has confirmed that. The disks that it has not yet switched over stay on their originals
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,

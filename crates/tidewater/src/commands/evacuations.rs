@@ -120,7 +120,7 @@ pub(crate) enum EvacuationCommand {
         id: String,
         // Off by default. The operator then chooses the moment of each handoff, and the old copies are compared
         // before it. The gain was not measured. It is off because held moves never end by themselves. Turn it on
-        // when another tool migrates the VMs. See journal/bug-mirror-11-return-trusts-changed-image.md.
+        // when another tool migrates the VMs. See journal/bugs/mirror-11-return-trusts-changed-image.md.
         /// Keep each move `ready` until `move complete` or `move abort`
         #[arg(long)]
         hold: bool,

@@ -80,7 +80,7 @@ pub(crate) enum VmCommand {
         new_name: DiskName,
         // Off by default. The other disks can then be recovered. There is no gain to measure. It is off because a
         // VM that lacks a disk may not work. Turn it on once you know that it can do without the disks that the
-        // refusal names. See journal/bug-controller-9-moving-standbys-drops-common-point.md.
+        // refusal names. See journal/bugs/controller-9-moving-standbys-drops-common-point.md.
         /// Go on without the disks that have no part in that point
         #[arg(long)]
         partial: bool,

@@ -6,7 +6,7 @@
 //! mirrors again once an instant leaves much less to send than it found.
 //!
 //! A sync standby must do better than that, and may slow its guest instead. It does so from the end of its
-//! first pass, and for as long as no write has to wait too long. `journal/bug-mirror-6-outrun-standby.md`
+//! first pass, and for as long as no write has to wait too long. `journal/bugs/mirror-6-outrun-standby.md`
 //! has the reasons.
 
 use std::sync::Arc;

@@ -1,42 +1,0 @@
-# A VM that was being moved ran on both hosts
-
-Date: 2027-01-06. Finding: review 410. Status: fixed. Found by the outside check of the promises, with seed 106, at the end of session 2.
-
-## How it showed
-
-libvirtd was killed on both hosts in a migration's last step. The destination's guest ran and read its disk, the source resumed, and the destination's guest got I/O errors before it was destroyed. No write was lost.
-
-It breaks P89 all the same. Two guests with one address ran on one disk, and the one that was kept went back to before things that the other may have told its clients.
-
-## Cause
-
-libvirt starts the destination's processors before its last reply, and a source that does not get that reply resumes. The [fence](bug-libvirt-1-resumed-source-and-new-guest-both-write.md) only kept the two from both writing.
-
-## Fix
-
-A migration that Tidewater orders for a running guest now has `--suspend`. The source's service resumes the guest at the destination once libvirt has reported success, and so has ended the source. If it does
-not, the destination's service resumes the guest after the verdict.
-
-libvirt shows such a guest as paused by an operator. So the registry notes whether the guest was running, and the source begins only once that note is right, as it does for the mark for autostart.
-
-Holding back the losing guest's errors until it is destroyed was rejected. The check would have passed, but the VM would still have run twice.
-
-## Test
-
-`a_guest_does_not_run_at_its_destination_while_its_source_may_resume` and `a_guest_that_its_source_has_not_resumed_is_resumed_by_its_new_host` in `machines/arrivals.rs`.
-`a_guest_that_was_paused_just_before_its_move_stays_paused` covers the note.
-
-Four older scenarios in `lost_reply.rs` need both guests to run. They now begin with a plain `virsh migrate`, which still allows that, and keep all their checks.
-Three of them also run with `vm move`, as they used to. There the new guest is paused, and must never be resumed from its old memory.
-
-## Cost
-
-Each migration's pause is longer, by the time that libvirt takes to end the source's hypervisor and by one connection to the destination's libvirt. If the source's service dies during a migration, the guest
-stays paused until that service is back. It used to run, with its writes waiting. A guest that an operator pauses between its arrival and that late resumption is resumed too.
-
-The orders, the task `Settle` and a VM's entry have new fields, which are used once the cluster's version is 9.
-
-## What stays open (review 411)
-
-A plain `virsh migrate` can still run the VM twice, and Tidewater cannot prevent it. Its caller chooses whether the guest arrives paused. The hook can change the domain's XML or refuse the migration, but is not
-shown that option and cannot set it. To refuse every plain migration would drop a documented feature, and holding the guest's disk requests does not stop its processors. Only one of the two guests can write.
