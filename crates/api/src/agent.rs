@@ -164,7 +164,6 @@ pub struct Report {
     pub registration: Registration,
     /// Which agent this is. An agent of version 8 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub agent: Option<AgentId>,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
@@ -182,15 +181,12 @@ pub struct Report {
     pub certificate_expires_at: Option<u64>,
     /// The generation of the latest orders, which `lost_revocation` is about.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub orders_generation: Option<u64>,
     /// The last [`Receipt::standing`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub standing: Option<Standing>,
     /// One revocation that the agent enforces and that its latest orders lacked, if there is any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub lost_revocation: Option<crate::Revocation>,
     /// The size of the file system that holds the data directory, or the sum over `drives`.
     pub capacity_bytes: u64,
@@ -207,20 +203,16 @@ pub struct Report {
     pub failing_guests: BTreeSet<DiskName>,
     /// The disks whose hypervisor on this host has connected over vhost-user, and has never set that up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub mute_guests: BTreeSet<DiskName>,
     /// The disks whose vhost-user socket on this host has a hypervisor, or one that may be about to reconnect.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub hypervisors: BTreeSet<DiskId>,
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub absent_guests: BTreeSet<DiskName>,
     /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
     /// Such a disk may have been deleted, and another may have its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each disk that this host owns, the other hosts that are forwarding a guest's requests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -229,23 +221,19 @@ pub struct Report {
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     /// The length of the longest name of a disk whose socket's path would be short enough for the kernel.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub longest_socket_name: Option<usize>,
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     /// For each disk that has several attachments to this host, those that a guest is connected through.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
     /// The new disks that this host has been told to make, and of which it has heard of no epoch. Only a
     /// template's copy and a qcow2 image's conversion have figures.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub fillings: BTreeMap<DiskId, crate::Filling>,
     /// The drive that has been chosen for each of those disks, if one has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub filled_drives: BTreeMap<DiskId, DriveId>,
     /// The traffic of guests' requests that are forwarded to or from other hosts.
     pub forwarded_bytes_per_second: u64,
@@ -267,19 +255,16 @@ pub struct Report {
     /// The latest arrivals that the host has been told of, the newest first. A report that leaves out
     /// unchanged copies has only the first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub arrivals: Vec<Arrival>,
     /// The latest deletions that the host has been told of. A report that leaves out unchanged copies
     /// has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub deletions: Vec<Deletion>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
     /// The replicas that the owners on this host know to differ. The list is no older than `host_tasks`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub differing: Vec<DifferingReplica>,
 }
 
@@ -405,11 +390,9 @@ pub struct Receipt {
     pub wants_fewer_reports: bool,
     /// The agent's standing, if the report has another or none. The host stores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub standing: Option<Standing>,
     /// The latest arrivals that the report lacks. The host stores them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub arrivals: Vec<Arrival>,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
     /// these for a later leader, which may not be able to reach those owners.
@@ -474,12 +457,10 @@ pub struct CopyReport {
     pub point_taken_at: Option<u64>,
     /// Likewise for the point that the standby has in common with those of its VM's other disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub common_point_taken_at: Option<u64>,
     /// For an owner: the sync standby that its guests wait for, or may begin to wait for. It can be
     /// one that the record has retired, because the owner needs a new epoch to stop waiting.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub awaited_standby: Option<CopyId>,
     /// The epoch since which the disk has lost no writes, as the record had it when this copy last
     /// opened. Only a restored registry needs to be told.
@@ -503,26 +484,21 @@ pub struct CopyReport {
     pub attachments: Attachments,
     /// Whether this owner has a standby that is in sync, and has yet to store those attachments.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub standby_lacks_attachments: bool,
     /// Whether the copy is a replica that may match no state which the disk ever had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub may_be_incomplete: bool,
     /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,
     /// Whether the copy is retired, and is taking the digest that a return into its imported file needs after a reboot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_digesting_import: bool,
     /// Whether the copy is retired, and is comparing its imported file with that digest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_comparing_import: bool,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub was_retired_whole: bool,
     /// For a [`CopyState::Missing`] copy: its directory is not gone, but opening or making the copy
     /// failed, and `error` says why.
@@ -585,7 +561,6 @@ pub struct MoveReport {
     pub error: Option<String>,
     /// Whether the destination has durably been sent every block once.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_copied: bool,
 }
 
@@ -671,12 +646,10 @@ pub struct Orders {
     pub deleted: BTreeSet<DiskId>,
     /// The deletions of those `records` that are deleted. The host stores them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub deletions: Vec<Deletion>,
     /// For each replica on this host that has yet to report one, a proof that the registry has made it
     /// a replica. This does not change the token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub replica_proofs: BTreeMap<CopyId, u64>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,
@@ -712,7 +685,6 @@ pub struct RackGrant {
     pub other_racks: Vec<HostName>,
     /// Every host in the same rack, in order. A controller of version 8 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub own_rack: Option<Vec<HostName>>,
 }
 
@@ -743,10 +715,8 @@ pub enum HostTask {
         size_bytes: u64,
     },
     /// Returns the counters of the requests that this copy has served.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     IoStats(CopyId),
     /// For the owner: take one instant of these copies' disks, whose records list the backup.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     BeginBackup {
         /// The backup.
         id: BackupId,
@@ -754,17 +724,13 @@ pub enum HostTask {
         owners: Vec<CopyId>,
     },
     /// Fails unless this copy still exports this backup.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     CheckBackup(CopyId, BackupId),
     /// Closes this copy's export of this backup, if it has one.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     CloseBackup(CopyId, BackupId),
     /// For the owner: compare a part of the standby at a low rate, and change nothing.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Scrub(DiskId, ScrubSlice),
     /// Opens the common point of these standbys, which are all that one VM has, and holds it for as long
     /// as the orders list the task.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     HoldCommonPoint(Vec<CopyId>),
 }
 
@@ -786,19 +752,15 @@ pub struct Verified {
     pub compared: Vec<Comparison>,
     /// The result of [`HostTask::IoStats`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub io_stats: Option<Box<crate::IoStats>>,
     /// One entry for each disk of a backup that was begun, in the task's order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub exports: Vec<BackupExport>,
     /// For a scrub that has not reached the end of its disk, the block at which to go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub resume_at: Option<u64>,
     /// The cut that [`HostTask::HoldCommonPoint`] holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub held: Option<Cut>,
 }
 

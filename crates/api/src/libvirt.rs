@@ -66,16 +66,13 @@ pub struct Report {
     pub problem: Option<String>,
     /// The disks that the definitions of the active domains use through vhost-user.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub on_vhost_user: Vec<DiskName>,
     /// The disks that lack their guests' latest writes, because a snapshot or a block
     /// copy has put an adopted guest on storage that its stored definition does not name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: BTreeSet<DiskName>,
     /// Whether the service is stopping, and so sees no further change.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_last: bool,
 }
 
@@ -94,11 +91,9 @@ pub struct Domain {
     pub disks: Vec<DiskName>,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
     /// Whether libvirt has yet to show the domain's definition, so that its memory and disks are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_unread: bool,
 }
 
@@ -174,21 +169,17 @@ pub struct Orders {
     /// The VMs that are to restart on this host, and whose guests last ran on it. Any other is not started
     /// if it has writable storage that is not Tidewater's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub returning: Vec<String>,
     /// How to recognise the domain of each VM that concerns this host. The service leaves namesakes alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub identities: BTreeMap<String, Identity>,
     /// For VMs that are to migrate from this host, whether the registry has them as marked for autostart.
     /// A migration begins only once that is right, because the mark goes away with the domain.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub autostart: BTreeMap<String, bool>,
     /// For VMs that are to migrate from this host, whether the registry has their guests as running. A migration
     /// begins only once that is right, because such a guest arrives paused and must then be resumed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub running: BTreeMap<String, bool>,
 }
 
@@ -274,11 +265,9 @@ pub enum Task {
     },
     /// Changes nothing. The report that shows it as done lists the domains as they were after it was given.
     /// The output has a line with the name of each domain that a migration in the orders has paused.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Survey,
     /// Finishes what a migration has left undone on the host that keeps the domain. It resumes a guest that
     /// the migration has left paused.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Settle {
         /// The domain's name.
         vm: String,
@@ -290,7 +279,6 @@ pub enum Task {
     },
     /// Takes the place and the id of a [`Task::Adopt`] that is to stop. It fails once nothing is being copied
     /// or switched, with an error that names the disks that have been switched over.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     StopAdoption {
         /// The domain's name.
         vm: String,
@@ -335,12 +323,10 @@ pub struct AdoptedDisk {
     pub export: String,
     /// The disk's id.
     #[serde(default, skip_serializing_if = "DiskId::is_nil")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub id: DiskId,
     /// Whether the registry knows that the guest has been switched to the disk, which must then never
     /// be copied to.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub was_switched: bool,
 }
 
@@ -352,7 +338,6 @@ pub struct Definition {
     /// The file of the domain's UEFI variables, compressed with zstd and then in Base64. It is empty if libvirt
     /// has yet to make that file. There is none if the domain has no variables, or they cannot be copied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub variables: Option<String>,
 }
 
@@ -386,14 +371,11 @@ pub struct Admission {
     pub is_migration: bool,
     /// Whether the domain is about to resume from saved memory.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_restore: bool,
     /// A writable disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub formatted_disk: Option<DiskName>,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
 }

@@ -71,7 +71,6 @@ pub enum ProblemKind {
     /// The outcome is unknown: a change may or may not take effect. Retry the request.
     Unavailable,
     /// Another agent has the caller's name. Only agents get this.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Superseded,
 }
 

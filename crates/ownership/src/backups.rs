@@ -45,7 +45,6 @@ pub struct Backup {
     /// Whether the registry has gone back since this backup ended. Its name may then have been given to a later
     /// backup, which the record has forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub may_be_replaced: bool,
     /// The record's epoch when the backup began.
     pub epoch: Epoch,
@@ -55,7 +54,6 @@ pub struct Backup {
     pub state: BackupState,
     /// Set if the backup is of a whole VM.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub of_vm: Option<VmBackup>,
 }
 
@@ -78,7 +76,6 @@ pub enum BackupState {
     /// Only the change record is left.
     Ended,
     /// It was found to have lost an export when it was ended, on this disk or on another of its VM.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     GivenUp,
 }
 
@@ -104,10 +101,8 @@ pub enum BackupChange {
     /// Closes a backup's export if it has one, and drops its change record.
     Forget(BackupId),
     /// Closes an open backup's export, and records that the backup has failed.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     GiveUp(BackupId),
     /// Records that a backup is of a whole VM.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     SetVm(BackupId, VmBackup),
 }
 

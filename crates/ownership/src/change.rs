@@ -189,60 +189,48 @@ pub enum Change {
     /// Turns a background replacement into an ordinary one.
     ActivateReplacement,
     /// Sets [`crate::DiskRecord::protected_with`]. An empty list takes the disk out of its unit.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     ProtectWith(Vec<DiskId>),
     /// Sets or clears the label of the disk's VM. This is refused during any move but a background
     /// move, because the moves of one VM are planned together.
     SetVm(Option<String>),
     /// Replaces the limits on guests' I/O.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     SetIoLimits(IoLimits),
     /// Begins, ends or forgets a backup.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup(BackupChange),
     /// Fences the host's attachment, if it has one. The host keeps its socket, so that a guest which
     /// still runs there gets errors and does not hang.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Fence(HostName),
     /// Activates the standby's replacement, and records that an operator has asked for it.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     OrderReplacement,
     /// Asks the owner to make guests wait for the replacement of its sync standby too.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     EnrollReplacement {
         /// The replacement's copy.
         copy: CopyId,
     },
     /// Makes the replacement the standby, whatever it lacks. This is for a standby whose host has been
     /// removed, and for a cluster whose version cannot enroll a replacement.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     AbandonStandby {
         /// The replacement's copy.
         with: CopyId,
     },
     /// Takes back the discard of a retired copy that its host has not deleted yet.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Spare {
         /// The retired copy.
         copy: CopyId,
     },
     /// Lets a sync standby that has just been removed keep its stream, until it is dismissed.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Await {
         /// The retired standby.
         copy: CopyId,
     },
     /// Ends the stream to a retired standby, because guests no longer wait for it.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Dismiss {
         /// The retired standby.
         copy: CopyId,
     },
     /// Begins to keep [`crate::DiskRecord::lineage`].
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     KeepLineage,
     /// Fences one attachment, and leaves its host's others.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     FenceAttachment(AttachmentNumber),
 }
 

@@ -17,7 +17,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The format in which this build writes the files on a host.
-pub const FILE_FORMAT: u32 = 4 - cfg!(feature = "previous-version") as u32;
+pub const FILE_FORMAT: u32 = 5;
 
 /// The oldest format of those files that this build reads. Some files are written only once, and so
 /// keep the format of the version that made them for as long as their copy exists.
@@ -35,8 +35,8 @@ pub struct Version(pub u32);
 pub enum Mismatch {
     /// One version is older than [`Version::FIRST`].
     #[error(
-        "Versions before {} work with no other, and cannot be upgraded in place. Start a new \
-         cluster, and import the disks' images into it",
+        "This build works with no version before {0}. Run version {0} everywhere first, and then \
+         `tidewater upgrade finish`",
         Version::FIRST
     )]
     Unsupported,
@@ -67,76 +67,17 @@ pub enum Mismatch {
 }
 
 impl Version {
-    /// The first version that works with any other.
-    pub const FIRST: Self = Self(8);
+    /// The oldest version that works with this build.
+    pub const FIRST: Self = Self(9);
 
-    /// The first version whose streams may carry data that is compressed with zstd.
-    pub const ZSTD: Self = Self(9);
+    /// The first version in which a disk passes from one guest to the next only by a handover.
+    pub const HANDOVERS: Self = Self(10);
 
-    /// The first version that can store an evacuation which is only prepared, and its background moves.
-    pub const PREPARED_EVACUATIONS: Self = Self(9);
-
-    /// The first version that limits a disk's I/O, and keeps statistics of it.
-    pub const DISK_IO: Self = Self(9);
-
-    /// The first version that can fill a new disk from a qcow2 image or from a template.
-    pub const FILLED_DISKS: Self = Self(9);
-
-    /// The first version in which a guest on vhost-user takes its attachment's number along when it migrates.
-    pub const LINEAGES: Self = Self(9);
-
-    /// The first version in which a migration's destination is resumed only once its source has ended.
-    pub const HELD_ARRIVALS: Self = Self(9);
-
-    /// The first version whose forwarding agents answer for the life of a guest on a plain export.
-    pub const RELAYS: Self = Self(9);
-
-    /// The first version whose owners are told that a guest is a new boot.
-    pub const BOOTS: Self = Self(9);
-
-    /// The first version whose disk records list backups.
-    pub const BACKUPS: Self = Self(9);
-    /// The first version that can store the failover of a whole host.
-    pub const HOST_FAILOVERS: Self = Self(9);
-
-    /// The first version that can store the mode of a standby which was lost.
-    pub const LOST_STANDBY_MODES: Self = Self(9);
-
-    /// The first version whose agents scrub, and whose replicas keep the blocks that a repair replaces.
-    pub const SCRUBBING: Self = Self(9);
-
-    /// The first version that can store where libvirt's domains are, and the move of a whole VM.
-    pub const VMS: Self = Self(9);
-
-    /// The first version that can protect a VM as a unit, with points in common.
-    pub const COMMON_POINTS: Self = Self(9);
-
-    /// The first version whose owners make guests wait for both a sync standby and its replacement.
-    pub const ENROLLED_REPLACEMENTS: Self = Self(9);
-
-    /// The first version whose proofs of grants cover the disk's name, and that stores which hosts need them.
-    pub const NAMED_PROOFS: Self = Self(9);
-
-    /// The first version that stores which data directory has a host's name.
-    pub const AGENT_IDS: Self = Self(9);
-
-    /// The first version that stores when each host has joined or has ended its waiver.
-    pub const ARRIVALS: Self = Self(9);
-
-    /// A former owner tells a host that forwards a guest's requests which copy has the disk now.
-    pub const REDIRECTS: Self = Self(9);
-
-    /// The first version that has an alert for a revocation which the registry has lost.
-    pub const LOST_REVOCATIONS: Self = Self(9);
-
-    /// The first version whose disk records say in which generation they were created.
-    pub const CREATION_GENERATIONS: Self = Self(9);
-
-    /// The first version whose standbys lend their recovery point to an owner that has rebooted.
-    pub const LENT_WRITES: Self = Self(9);
+    /// The first version whose agents serve only images of their own.
+    pub const OWN_IMAGES: Self = Self(10);
 
     /// The version of this build.
-    pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
+    pub const CURRENT: Self = Self(10);
 
     /// Returns the version that follows this one.
     #[must_use]
@@ -188,12 +129,12 @@ mod tests {
 
     #[test]
     fn consecutive_versions_speak_the_older_and_others_are_refused() {
-        assert_eq!(Version(9).agree(Version(9)), Ok(Version(9)));
-        assert_eq!(Version(9).agree(Version(8)), Ok(Version(8)));
-        assert_eq!(Version(8).agree(Version(7)), Err(Mismatch::Unsupported));
+        assert_eq!(Version(10).agree(Version(10)), Ok(Version(10)));
+        assert_eq!(Version(10).agree(Version(9)), Ok(Version(9)));
+        assert_eq!(Version(9).agree(Version(8)), Err(Mismatch::Unsupported));
         assert_eq!(
-            Version(8).agree(Version(10)),
-            Err(Mismatch::TooFarApart { next: Version(9) })
+            Version(9).agree(Version(11)),
+            Err(Mismatch::TooFarApart { next: Version(10) })
         );
     }
 

@@ -123,17 +123,10 @@ pub(crate) enum Staging {
     },
     /// Everything is in the image, and a cutover has made that a whole disk, although the copy has no
     /// recovery point. This lasts until the next stream starts.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     CutOver,
 }
 
 impl Staging {
-    /// What a cutover stores in a copy that has no recovery point. Format 3 has no mark for that.
-    pub(crate) const AFTER_CUTOVER: Self = match tidewater_version::FILE_FORMAT {
-        ..4 => Self::Nothing,
-        _ => Self::CutOver,
-    };
-
     /// Returns whether everything is in the image.
     pub(crate) fn is_empty(self) -> bool {
         matches!(self, Self::Nothing | Self::CutOver)

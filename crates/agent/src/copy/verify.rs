@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
-use tidewater_mirror::{CommandError, SCRUB_PART_BYTES, VerifyMode};
+use tidewater_mirror::{SCRUB_PART_BYTES, VerifyMode};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
 use tidewater_volume::{block_count, unblock};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,8 +26,6 @@ pub(crate) enum VerifyError {
     NotServing,
     #[error("the copy on {0} is out of reach; try again when it is back")]
     Unreachable(HostName),
-    #[error("the agent on {0} would not keep the blocks that are replaced; upgrade it first")]
-    TooOld(HostName),
     #[error(
         "the copy on {0} is not catching up, so it may still differ in blocks that it has yet to be \
          sent. Try again when it has caught up"
@@ -145,10 +143,7 @@ async fn compare(
     store_differences(copy).await;
     comparison.map_err(|error| {
         tracing::debug!(%error, "the verification did not finish");
-        match error {
-            CommandError::PeerTooOld => VerifyError::TooOld(replica.host.clone()),
-            _ => unreachable(),
-        }
+        unreachable()
     })
 }
 

@@ -10,7 +10,6 @@ use tidewater_ownership::{
     Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
-use tidewater_version::Version;
 use tokio::time::timeout;
 
 use crate::copy::{LocalCopy, LocalRole};
@@ -19,7 +18,7 @@ use crate::host::disk::Disk;
 use crate::peer::access::{is_owner, may_open, no_part};
 use crate::peer::handshake::{
     BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
-    read_hello_with_version, send_response,
+    read_hello, send_response,
 };
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
@@ -81,8 +80,8 @@ impl PeerAuthorizer {
         connection: Connection,
     ) -> io::Result<Option<(Connection, Grant)>> {
         let mut connection = self.host.context.security.accept(connection).await?;
-        let (hello, version) = read_hello_with_version(&mut connection).await?;
-        match self.authorize(&hello, version, connection.peer()).await {
+        let hello = read_hello(&mut connection).await?;
+        match self.authorize(&hello, connection.peer()).await {
             Ok(grant) => Ok(Some((connection, grant))),
             Err(response) => send_response(&mut connection, &response)
                 .await
@@ -94,7 +93,6 @@ impl PeerAuthorizer {
     async fn authorize(
         &self,
         hello: &PeerHello,
-        version: Version,
         peer: Option<&Identity>,
     ) -> Result<Grant, PeerResponse> {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
@@ -103,9 +101,7 @@ impl PeerAuthorizer {
         if let PeerRequest::IsGuestRunning(_) | PeerRequest::HasHypervisor = hello.request {
             return Err(self.describe_guest(hello, peer).await?);
         }
-        if version >= Version::REDIRECTS
-            && let Some(redirect) = self.redirect(hello, peer).await
-        {
+        if let Some(redirect) = self.redirect(hello, peer).await {
             return Err(PeerResponse::Moved(redirect));
         }
         let found = timeout(COPY_TIMEOUT, self.find(hello, peer)).await;

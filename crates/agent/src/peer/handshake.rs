@@ -85,7 +85,6 @@ pub enum PeerRequest {
         id: LaneId,
     },
     /// An owner wants its standby to export a backup that the disk's record lists.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup {
         /// The owner's copy.
         from: CopyId,
@@ -95,7 +94,6 @@ pub enum PeerRequest {
         instant: BackupInstant,
     },
     /// An owner offers its standby the change record of a backup that the disk's record lists.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     ChangeRecord {
         /// The owner's copy.
         from: CopyId,
@@ -106,10 +104,8 @@ pub enum PeerRequest {
     },
     /// The host that is making this new disk wants the owner of its template to serve one instant of
     /// that, as NBD.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Template(DiskName),
     /// An owner wants its standby to store the attachments that it enforces.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Attachments {
         /// The owner's copy.
         from: CopyId,
@@ -117,14 +113,12 @@ pub enum PeerRequest {
         list: Attachments,
     },
     /// An owner that is in doubt wants its standby to serve its recovery point as NBD, with no fence.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Point {
         /// The owner's copy.
         from: CopyId,
     },
     /// Like [`PeerRequest::Forward`], for a guest on a plain export. The caller sends no write before that guest
     /// has shown that it was alive after the response. The owner refuses writes once another guest has begun since.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Relay {
         /// Whose requests they are.
         session: Session,
@@ -134,7 +128,6 @@ pub enum PeerRequest {
         standing: Standing,
     },
     /// A guest that has been booted after an earlier one left the same attachment has connected.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Boot {
         /// The session that will carry its requests.
         session: Session,
@@ -148,7 +141,6 @@ pub enum PeerRequest {
     },
     /// An owner asks whether a hypervisor is connected to the disk's vhost-user socket on the accepting host. The
     /// hello names the owner's own copy.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     HasHypervisor,
 }
 
@@ -159,24 +151,6 @@ pub struct Standing {
     pub is_known: bool,
     /// Whether a write is waiting for this session.
     pub has_write: bool,
-}
-
-impl PeerHello {
-    /// This hello in a form that a peer of `version` understands.
-    fn for_version(&self, version: Version) -> Self {
-        let request = match self.request.clone() {
-            PeerRequest::Relay {
-                session,
-                cert_proof,
-                ..
-            } if version < Version::RELAYS => PeerRequest::Forward {
-                session,
-                cert_proof,
-            },
-            request => request,
-        };
-        Self { request, ..*self }
-    }
 }
 
 /// The instant that a standby is to export for a backup.
@@ -251,28 +225,21 @@ pub enum PeerResponse {
     /// Whether the guest is known to be running.
     IsGuestRunning(bool),
     /// The standby takes part in the backup, or takes its change record.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup,
     /// The owner serves one instant of its disk.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Template {
         /// The size of the disk at that instant.
         size_bytes: u64,
     },
     /// The standby has stored the attachments.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Attachments,
     /// The copy no longer has the disk, so the guest's requests should go to this owner.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Moved(Redirect),
     /// The standby has no recovery point to serve.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     NoPoint,
     /// The owner has heard of the new boot.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Boot,
     /// Whether a hypervisor is connected, or may be about to reconnect.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     HasHypervisor(bool),
 }
 
@@ -386,16 +353,7 @@ async fn connect(
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
     let version = exchange_versions(&mut connection).await?;
-    if matches!(hello.request, PeerRequest::Point { .. }) && version < Version::LENT_WRITES {
-        return Ok((connection, PeerResponse::NoPoint, version));
-    }
-    if matches!(hello.request, PeerRequest::Boot { .. }) && version < Version::BOOTS {
-        return Ok((connection, PeerResponse::Boot, version));
-    }
-    if matches!(hello.request, PeerRequest::HasHypervisor) && version < Version::BOOTS {
-        return Ok((connection, PeerResponse::HasHypervisor(false), version));
-    }
-    match ask(&mut connection, &hello.for_version(version)).await? {
+    match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
         response => Ok((connection, response, version)),
@@ -424,16 +382,9 @@ async fn ask(
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<PeerHello> {
-    Ok(read_hello_with_version(connection).await?.0)
-}
-
-/// Like [`read_hello`], but also returns the version that both agents speak on the connection.
-pub(crate) async fn read_hello_with_version(
-    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<(PeerHello, Version)> {
-    let version = exchange_versions(connection).await?;
+    exchange_versions(connection).await?;
     let (hello, _) = FrameReader::new(connection, BYTES_MAX).read().await?;
-    Ok((hello, version))
+    Ok(hello)
 }
 
 /// Completes the accepting side of the handshake.

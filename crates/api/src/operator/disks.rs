@@ -328,7 +328,6 @@ pub struct CreateDisk {
     pub vm: Option<String>,
     /// The template: a disk whose contents at one instant the new disk is to have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     #[schema(value_type = Option<String>)]
     pub from: Option<DiskName>,
 }
@@ -353,7 +352,6 @@ pub struct ImportDisk {
     pub is_declared_raw: bool,
     /// Takes the file as qcow2, and converts it into a new image. The file is only read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_qcow2: bool,
 }
 

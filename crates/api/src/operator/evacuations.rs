@@ -20,7 +20,6 @@ pub struct Evacuation {
     pub is_preparing: bool,
     /// Whether its moves stay `ready` until they are completed. A controller of an earlier version does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub hold: Option<bool>,
     /// For a return, the id of the evacuation whose disks and standbys it brings back.
     #[serde(default)]
@@ -136,7 +135,6 @@ pub struct StartEvacuation {
     /// Only copies ahead, at the lowest priority. Nothing is cordoned or handed over until the
     /// evacuation is started.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub prepare: bool,
 }
 

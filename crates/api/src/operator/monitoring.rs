@@ -53,7 +53,6 @@ pub enum AlertKind {
     /// A member of etcd is down or has no quorum, or the embedded store's file cannot be written.
     RegistryUnhealthy,
     /// The registry has gone back to a time before a revocation, so the controllers accept that certificate again.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     RevocationLost,
 
     // Trouble with one copy of a disk.
@@ -105,7 +104,6 @@ impl AlertKind {
         Self::FailoverHeldBack,
         Self::DriveUnavailable,
         Self::RegistryUnhealthy,
-        #[cfg(not(feature = "previous-version"))]
         Self::RevocationLost,
         Self::CopyMissing,
         Self::CopyQuarantined,

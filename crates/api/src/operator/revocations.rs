@@ -47,7 +47,6 @@ pub struct Revocation {
     /// A keyed hash that no host can forge. It is only in orders, so that a host can give the revocation
     /// back to a registry that has lost it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     #[schema(ignore)]
     pub proof: Option<u64>,
 }

@@ -73,7 +73,6 @@ pub enum MachineState {
     /// The libvirt service on its host does not report.
     Unknown,
     /// libvirt no longer has the domain. The registry keeps its definition while the VM has disks.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Undefined,
 }
 

@@ -2,15 +2,13 @@
 //! died from one that was powered off on purpose. It also keeps a former data directory from taking the name back.
 
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::store::{HostEntry, RegistryUpdate};
 
 /// The `entry` of `host`, once that host is cordoned.
 pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
-    let has_died_with_guests =
-        !entry.cordoned && can_note(cluster) && cluster.may_have_died_with_guests(host);
+    let has_died_with_guests = !entry.cordoned && cluster.may_have_died_with_guests(host);
     // The guests of a host that is down may have been started elsewhere since they were noted.
     let is_note_current = entry.cordoned || cluster.is_up(host);
     HostEntry {
@@ -24,8 +22,7 @@ pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) ->
 /// until a failover has fenced them.
 pub(crate) fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let catalog = cluster.catalog;
-    let hosts = catalog.hosts.iter().filter(|_| can_note(cluster));
-    let changed = hosts.filter_map(|(host, entry)| {
+    let changed = catalog.hosts.iter().filter_map(|(host, entry)| {
         let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
         let reported = status.map(|status| status.guests.values().any(|count| *count > 0));
         let is_failed_over = || {
@@ -43,8 +40,4 @@ pub(crate) fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
         })
     });
     changed.collect()
-}
-
-fn can_note(cluster: &Cluster) -> bool {
-    cluster.catalog.cluster_version() >= Version::HOST_FAILOVERS
 }

@@ -5,8 +5,7 @@
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Mode, Position,
-    Retired,
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Position, Retired,
 };
 
 use crate::assess;
@@ -100,41 +99,6 @@ pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change
             false => old.discard.then_some(Change::Spare { copy }),
         }
     })
-}
-
-/// The sync standby that the record has replaced, if it holds writes that the present standby lacks.
-///
-/// A cluster at version 8 cannot store that guests wait for a replacement, so it exchanges the two on the owner's
-/// last report. Until the owner claims its next epoch, only the old standby is sure to have every flushed write.
-pub(crate) fn former_standby_ahead<'a>(
-    cluster: &Cluster,
-    record: &'a DiskRecord,
-) -> Option<&'a Retired> {
-    let standby = record.standby.as_ref()?;
-    (standby.mode == Mode::Sync && standby.in_sync_from.is_none()).then_some(())?;
-    let reached = (cluster.copy_report(&standby.location)).map(|copy| copy.durable);
-    record.retired.iter().find(|old| {
-        let is_former_standby = match old.kept {
-            None => old.is_tracked && old.owned.is_none(),
-            Some(reason) => reason == KeepReason::AheadOfOwner,
-        };
-        let is_ahead = |copy: &CopyReport| {
-            copy.epochs.won == Epoch::UNINITIALIZED
-                && copy.point_taken_at.is_some()
-                && copy.durable.epoch == record.epoch
-                && Some(copy.durable) > reached
-        };
-        is_former_standby
-            && !old.discard
-            && cluster.copy_report(&old.location).is_some_and(is_ahead)
-    })
-}
-
-/// The change that keeps the [`former_standby_ahead`] of a disk whose owner is lost.
-pub(crate) fn keep_former_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    let old = former_standby_ahead(cluster, record).filter(|old| old.kept.is_none())?;
-    (cluster.is_owner_lost(record))
-        .then(|| keep(&old.location, record.epoch, KeepReason::AheadOfOwner))
 }
 
 /// Whether `old` is a former owner that its host still has, while the replica there has received nothing.

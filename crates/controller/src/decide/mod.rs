@@ -34,8 +34,8 @@ pub(crate) use cordons::{cordoned, note_guests};
 pub(crate) use forecast::Forecast;
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{
-    deletion, forgotten_standby, former_standby_ahead, has_kept_copy, is_superseded, is_unfinished,
-    keep_former_standby, keep_unreached_copy, kept_copies, kept_copy, kept_name, save_seed,
+    deletion, forgotten_standby, has_kept_copy, is_superseded, is_unfinished, keep_unreached_copy,
+    kept_copies, kept_copy, kept_name, save_seed,
 };
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,

@@ -3,7 +3,6 @@
 use tidewater_api::CreateDisk;
 use tidewater_device::marks::MARKS;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin};
-use tidewater_version::Version;
 
 use super::checks::{expect_settled, expect_usable};
 use super::planner_input::sites;
@@ -114,8 +113,7 @@ pub(crate) fn new_record(
     let catalog = cluster.catalog;
     Ok(DiskRecord {
         vm,
-        created_in: (catalog.cluster_version() >= Version::CREATION_GENERATIONS)
-            .then(|| catalog.mark().generation),
+        created_in: Some(catalog.mark().generation),
         ..DiskRecord::new(new_disk_id(cluster, &name), name, size_bytes, origin, owner)
     })
 }

@@ -3,7 +3,6 @@
 use tidewater_ownership::{
     Change, CopyLocation, DiskRecord, HostName, Mode, Standby, UNIT_DISKS_MAX,
 };
-use tidewater_version::Version;
 
 use super::revise::{revise, revise_within};
 use crate::assess;
@@ -107,20 +106,15 @@ pub(crate) fn replace_standbys(
     let members = assess::unit(cluster, record).filter(|member| member.id != record.id);
     let together =
         members.filter(|member| active_replacement(member).is_some_and(|at| at.host == *host));
-    let can_enroll = cluster.catalog.cluster_version() >= Version::ENROLLED_REPLACEMENTS;
     let (mut enrollments, mut replacements) = (Vec::new(), Vec::new());
     for member in together.chain([record]) {
         let ready = active_replacement(member).filter(|_| member.id >= record.id)?;
         assess::may_replace_standby(cluster, member, ready).then_some(())?;
         let (standby, copy) = (member.standby.as_ref()?, ready.copy);
-        if can_enroll && standby.in_sync_from.is_some() && !standby.enrolls_replacement {
+        if standby.in_sync_from.is_some() && !standby.enrolls_replacement {
             enrollments.push((member, vec![Change::EnrollReplacement { copy }]));
         }
-        let exchange = match can_enroll {
-            true => Change::ReplaceStandby { with: copy },
-            false => Change::AbandonStandby { with: copy },
-        };
-        replacements.push((member, vec![exchange]));
+        replacements.push((member, vec![Change::ReplaceStandby { with: copy }]));
     }
     let changes = match enrollments.is_empty() {
         true => replacements,
@@ -200,9 +194,8 @@ pub(crate) fn reseed_differing_replacement(record: &DiskRecord) -> Option<Vec<Ch
 /// The changes that follow the removal of the record's standby, if guests may be waiting for it or for its
 /// replacement. Only a new epoch releases them, so they would hang if the controllers were lost before that.
 pub(crate) fn await_removed_standby(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
-    let can_await = cluster.catalog.cluster_version() >= Version::ENROLLED_REPLACEMENTS;
-    let standby = (record.standby.iter())
-        .filter(|it| it.mode == Mode::Sync && can_await && cluster.is_serving(record));
+    let standby =
+        (record.standby.iter()).filter(|it| it.mode == Mode::Sync && cluster.is_serving(record));
     let awaited =
         standby.flat_map(|it| [&it.location].into_iter().chain(it.enrolled_replacement()));
     awaited.map(|at| Change::Await { copy: at.copy }).collect()

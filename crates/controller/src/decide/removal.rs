@@ -26,7 +26,7 @@ pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec
                 changes::apply_to_record(cluster, cluster.new_update(), record, &changes, None);
             let (mut update, after) = changed.map_err(ApiError::conflict)?;
             if record.standby.is_some() && after.standby.is_none() && !after.deleted {
-                let lost = LostStandby::new(host, record, cluster.catalog.cluster_version());
+                let lost = LostStandby::new(host, record);
                 update = update.put(&record.id, &lost);
             }
             updates.push(update);

@@ -1,7 +1,6 @@
 //! The rules that every change by a controller keeps to, beyond those of the disk record itself.
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
-use tidewater_version::Version;
 
 use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
@@ -55,7 +54,6 @@ pub(crate) fn revise_within(
             Change::Attach(..) | Change::Detach(_) | Change::Fence(_)
         )
     }) && record.lineage.is_none()
-        && cluster.catalog.cluster_version() >= Version::LINEAGES
     {
         // A fenced host that is being detached has no guest left for the lineage to beware of.
         let detaches = changes

@@ -7,7 +7,6 @@
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::Verified;
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskId, DiskRecord, HostName};
-use tidewater_version::Version;
 
 use super::revise;
 use crate::cluster::Cluster;
@@ -45,7 +44,6 @@ pub(crate) fn candidate(
     let is_due =
         resume_at.is_some() || Timestamp::now().duration_since(last_good).abs() >= interval;
     let can_start = is_due
-        && cluster.catalog.cluster_version() >= Version::SCRUBBING
         && cluster.catalog.is_settled(record)
         && cluster.is_serving(record)
         && record.foreground_move().is_none()

@@ -176,7 +176,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     if drive_list_bytes(&drives).max(drive_list_bytes(&new.drives)) > DRIVE_LIST_BYTES_MAX {
         return Err(ApiError::invalid("a host's list of drives is far too long"));
     }
-    let directory = cluster.catalog.directory_to_store(report);
+    let directory = report.agent.as_ref().map(|agent| agent.directory);
     // Whoever joins after a removal outranks the machine that was removed, but not one that a restore has forgotten.
     let earned = proven.max(cluster.catalog.removed_tenure(host).map(|it| it + 1));
     let tenure = match known {
@@ -194,7 +194,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         drives,
         registration: new.clone(),
         directory,
-        machine: cluster.catalog.machine_to_store(report),
+        machine: report.agent.as_ref().and_then(|agent| agent.machine),
         cards: (directory.and(report.agent.as_ref()).into_iter())
             .flat_map(|agent| agent.cards.iter().copied().take(CARDS_MAX))
             .collect(),

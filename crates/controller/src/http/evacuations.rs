@@ -7,7 +7,6 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
 use tidewater_ownership::{Change, DiskRecord, Standby};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -182,9 +181,6 @@ pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Ev
 
 /// Builds the entry for a new evacuation, with the request's racks expanded into hosts.
 fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<EvacuationEntry> {
-    if request.prepare {
-        decide::expect_version(cluster, Version::PREPARED_EVACUATIONS, "--prepare")?;
-    }
     let mut hosts = BTreeSet::new();
     for host in &request.hosts {
         cluster.host_entry(host)?;

@@ -9,7 +9,6 @@ use serde::Deserialize;
 use tidewater_api::Attachment;
 use tidewater_api::libvirt::{Admission, Definition, Orders, Report, Task};
 use tidewater_ownership::{DiskName, HostName};
-use tidewater_version::Version;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
@@ -18,7 +17,7 @@ use super::disks::attachments::ready_attachment;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::{self, machines};
+use crate::decide::machines;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::LibvirtStatus;
 use crate::render;
@@ -39,7 +38,6 @@ pub(super) fn routes() -> Routes {
 
 /// Fails unless the cluster can use a libvirt service on `host`.
 fn expect_ready(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
-    decide::expect_version(cluster, Version::VMS, "the libvirt service")?;
     let not_joined = |_| ApiError::unavailable(format!("the agent on {host} has yet to join"));
     cluster.host_entry(host).map(drop).map_err(not_joined)
 }

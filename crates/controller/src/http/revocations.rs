@@ -7,7 +7,6 @@ use axum::{Extension, Json};
 use tidewater_api::{Page, Paging, Revocation, Revoke};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_transport::{Identity, Role};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -124,9 +123,6 @@ fn decide(
     leader: Option<&Identity>,
 ) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
-    if *role == Role::Libvirt {
-        crate::decide::expect_version(cluster, Version::VMS, "the role libvirt")?;
-    }
     let id = revocation_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
     let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();

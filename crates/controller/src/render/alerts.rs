@@ -10,7 +10,6 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::{AlertKind, MoveState, Revocation, Waiting};
 use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
-use tidewater_version::Version;
 
 use super::disks::explain;
 use super::drives::{drive_alert, space_alert};
@@ -463,10 +462,9 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
 /// Adds the one alert for lost revocations, if the registry lacks the one that `host` enforces.
 fn check_revocation(cluster: &Cluster, host: &HostName, lost: &Revocation, firing: &mut Firing) {
     let mut stored = cluster.catalog.revocations.values();
-    if cluster.catalog.cluster_version() < Version::LOST_REVOCATIONS
-        || firing
-            .messages
-            .contains_key(&(AlertKind::RevocationLost, None, None))
+    if firing
+        .messages
+        .contains_key(&(AlertKind::RevocationLost, None, None))
         || stored.any(|stored| stored.includes(lost))
     {
         return;

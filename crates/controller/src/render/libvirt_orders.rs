@@ -5,7 +5,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
 use tidewater_ownership::{AttachmentNumber, DiskRecord, HostName};
-use tidewater_version::Version;
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -40,7 +39,6 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         }
         if let Some(migration) = &entry.migration
             && entry.host == *host
-            && cluster.catalog.cluster_version() >= Version::HELD_ARRIVALS
         {
             orders.running.insert(vm.clone(), migration.is_held);
         }

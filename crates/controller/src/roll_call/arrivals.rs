@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 
 use tidewater_api::agent::{ARRIVALS_MAX, Arrival, EARLIER_ARRIVALS, LATEST_ARRIVALS, Report};
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::store::{ArrivalEntry, Catalog, RegistryUpdate, Waiver};
@@ -28,7 +27,6 @@ pub(crate) fn forgotten_arrivals<'a>(
              proof,
          }| {
             (catalog.arrivals.get(host)).is_none_or(|known| known.0 < *number)
-                && catalog.cluster_version() >= Version::ARRIVALS
                 && (catalog.generation.as_ref())
                     .is_some_and(|generation| generation.proof_of_arrival(host, *number) == *proof)
         },
@@ -51,7 +49,7 @@ pub(crate) fn store_arrivals(
             ));
     }
     let has_arrived = !catalog.hosts.contains_key(host) || catalog.waivers.contains_key(host);
-    if has_arrived && catalog.cluster_version() >= Version::ARRIVALS {
+    if has_arrived {
         // The clock helps to find a number above those that a rollback has lost.
         let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
         let last = catalog.index.arrivals.last().map(|(number, _)| *number);

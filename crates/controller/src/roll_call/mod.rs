@@ -23,7 +23,6 @@ use tidewater_ownership::{
     Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,
     HostName, RollCall,
 };
-use tidewater_version::Version;
 pub(crate) use updates::{UnprovenRecords, record_unknown_disk, spare_name, store_settlement};
 
 use self::arrivals::forgotten_hosts;
@@ -270,10 +269,7 @@ pub(crate) fn is_genuine(cluster: &Cluster, record: &DiskRecord, location: &Copy
 
 /// Returns whether `copy` can prove that the registry knew its disk by the name that it reports.
 fn has_proof_of_name(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
-    // A restore can take the cluster back to a version whose proofs have no name.
-    let may_lack_name = cluster.catalog.cluster_version() < Version::NAMED_PROOFS;
     is_proof_for(cluster, location, copy, Some(&copy.name))
-        || (may_lack_name && is_proof_for(cluster, location, copy, None))
 }
 
 fn is_proof_for(
@@ -298,9 +294,7 @@ fn may_predate_registry(cluster: &Cluster, host: &HostName) -> bool {
 pub(crate) fn comes_to_need_proofs(cluster: &Cluster, host: &HostName, report: &Report) -> bool {
     let catalog = cluster.catalog;
     let known = catalog.hosts.get(host);
-    if known.is_some_and(|entry| entry.needs_proofs)
-        || catalog.cluster_version() < Version::NAMED_PROOFS
-    {
+    if known.is_some_and(|entry| entry.needs_proofs) {
         return false;
     }
     let is_taken_in = |copy: &CopyReport| match catalog.disks.get(&copy.disk) {

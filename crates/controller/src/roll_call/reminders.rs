@@ -11,9 +11,7 @@ use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
-use crate::store::{
-    Catalog, Entry, Generation, HostEntry, RegistryUpdate, Versioned, revocation_id,
-};
+use crate::store::{Catalog, Entry, Generation, RegistryUpdate, revocation_id};
 
 /// Returns the standing in `report`, if this registry has issued it to that very agent.
 pub(crate) fn proven_standing(
@@ -114,20 +112,13 @@ pub(crate) fn may_lack_revocations(cluster: &Cluster) -> bool {
     let Some(generation) = &cluster.catalog.generation else {
         return false;
     };
-    // The registry may remember a host with an older version than it has, until that host is heard.
-    let has_none_to_give = |(host, entry): (&HostName, &Versioned<HostEntry>)| {
+    let has_none_to_give = |host: &HostName| {
         cluster.host_status(host).is_some_and(|status| {
-            match entry.protocol_version >= Version::LOST_REVOCATIONS {
-                true => {
-                    status.orders_generation == Some(generation.number)
-                        && status.lost_revocation.is_none()
-                }
-                false => status.received >= cluster.fleet.generation_since,
-            }
+            status.orders_generation == Some(generation.number) && status.lost_revocation.is_none()
         })
     };
     let since = (cluster.fleet.generation_since).max(cluster.fleet.reminded_at);
     generation.is_restart
         && cluster.now - since < UP_SECONDS
-        && !cluster.catalog.hosts.iter().all(has_none_to_give)
+        && !cluster.catalog.hosts.keys().all(has_none_to_give)
 }

@@ -78,7 +78,7 @@ pub(crate) fn store_settlement(
         .chain(found.map(|(at, _)| at))
         .next();
     if let Some(standby) = former_standby.filter(|_| next.standby.is_none() && !next.deleted) {
-        let lost = LostStandby::new(&standby.host, read, cluster.catalog.cluster_version());
+        let lost = LostStandby::new(&standby.host, read);
         update = update.put(&read.id, &lost);
     }
     let owner = cluster.copy_report(&next.owner);

@@ -10,8 +10,8 @@ use jiff::Timestamp;
 use tidewater_api::Revocation;
 use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, MoveId, Origin,
-    Retired, Role,
+    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, MoveId, Origin, Retired,
+    Role,
 };
 use tidewater_registry::Revision;
 use tidewater_version::Version;
@@ -77,8 +77,6 @@ pub(crate) struct Index {
     pub rehoming: BTreeSet<DiskId>,
     /// Disks with a replica on a host that still has a former owner.
     pub reusing: BTreeSet<DiskId>,
-    /// Disks whose sync standby has replaced another, and is not in sync yet.
-    pub exchanged: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
@@ -326,19 +324,6 @@ impl Catalog {
         generation.map_or_else(Version::default, |it| it.cluster_version)
     }
 
-    /// The id of the reporting agent's data directory, if the cluster's version lets it be stored.
-    pub(crate) fn directory_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
-        let agent =
-            (report.agent.as_ref()).filter(|_| self.cluster_version() >= Version::AGENT_IDS);
-        agent.map(|agent| agent.directory)
-    }
-
-    /// Likewise the id of its machine.
-    pub(crate) fn machine_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
-        self.directory_to_store(report)
-            .and(report.agent.as_ref()?.machine)
-    }
-
     /// Whether the stored result of a request may have been lost since its first try, which was
     /// sent when the registry was at `first_mark`. Without that mark, any cold start may have lost it.
     pub(crate) fn may_have_lost_results(&self, first_mark: Option<RegistryMark>) -> bool {
@@ -536,12 +521,6 @@ impl Index {
             (
                 &mut self.rehoming,
                 record.standby_locations().count() > 1 || record.awaited_copies().next().is_some(),
-            ),
-            (
-                &mut self.exchanged,
-                (record.standby.as_ref())
-                    .is_some_and(|it| it.mode == Mode::Sync && it.in_sync_from.is_none())
-                    && (record.retired.iter()).any(|old| old.is_tracked && old.owned.is_none()),
             ),
             (
                 &mut self.reusing,

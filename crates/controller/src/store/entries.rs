@@ -69,7 +69,7 @@ entries! {
     "vm" / str => VmEntry,
     // Definitions are large and seldom needed, so the catalog leaves them out.
     "definition" / str => Definition,
-    "arrival" / HostName => ArrivalEntry, // A previous-version build stores none.
+    "arrival" / HostName => ArrivalEntry,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -100,7 +100,6 @@ pub(crate) struct Tombstone {
     pub last_owner: (CopyId, Epoch),
     /// The disk's name and its [`next_mark`], if it had one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub next_mark: Option<(DiskName, u16)>,
 }
 
@@ -139,17 +138,16 @@ pub(crate) struct LostStandby {
     pub host: HostName,
     /// The mode that the standby had. If that is not known, only an operator adds a new standby.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub mode: Option<Mode>,
 }
 
 impl LostStandby {
-    /// Describes the standby on `host` that `record` is about to lose, in a cluster of this `version`.
-    pub(crate) fn new(host: &HostName, record: &DiskRecord, version: Version) -> Self {
+    /// Describes the standby on `host` that `record` is about to lose.
+    pub(crate) fn new(host: &HostName, record: &DiskRecord) -> Self {
         let mode = record.standby.as_ref().map(|standby| standby.mode);
         Self {
             host: host.clone(),
-            mode: mode.filter(|_| version >= Version::LOST_STANDBY_MODES),
+            mode,
         }
     }
 }
@@ -203,7 +201,6 @@ pub(crate) struct Ending {
     pub is_unheard: bool,
     /// Whether the move was a background move that gave way to something else.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_withdrawn: bool,
     pub at: Timestamp,
 }
@@ -223,7 +220,6 @@ pub(crate) struct EvacuationEntry {
     pub error: Option<String>,
     /// Whether the evacuation has yet to be started. Its `state` is running or paused meanwhile.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_preparing: bool,
     /// Where the disks and their standbys were when the evacuation was started. For a return, these are
     /// the destinations.
@@ -231,11 +227,9 @@ pub(crate) struct EvacuationEntry {
     pub homes: BTreeMap<DiskId, Home>,
     /// Likewise for the machines of VMs.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub machine_homes: BTreeMap<String, HostName>,
     /// Set if the entry only moves this VM to this host. It then works as a return does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub vm: Option<(String, HostName)>,
     /// For a return, the evacuation that it undoes. A return has no `hosts`, because it empties none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -279,7 +273,6 @@ pub(crate) struct HostEntry {
     pub cordoned: bool,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub has_guests: bool,
     /// Every drive that any registration has listed, and those that operators have retired. It outlasts
     /// an agent that has forgotten its drives.
@@ -288,42 +281,33 @@ pub(crate) struct HostEntry {
     /// Whether a libvirt service has ever reported from the host. If so, its silence does not show that
     /// no domain runs there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub has_libvirt: bool,
     /// Set once this registry has taken in every disk that the host had, which for a new host is at
     /// once. Until then the host may own disks whose proofs were lost with an earlier registry's key,
     /// so its word that it owns a disk which the registry lacks is believed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub needs_proofs: bool,
     /// The id of the registered agent's data directory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub directory: Option<u64>,
     /// The [`tidewater_api::agent::AgentId::machine`] of the registered agent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub machine: Option<u64>,
     /// Its [`tidewater_api::agent::AgentId::cards`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub cards: BTreeSet<u64>,
     /// The [`tidewater_api::agent::AgentId::boot`] in which this entry was last registered, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub boot: Option<u64>,
     /// Whether the registered directory has won an epoch of any disk, and so may hold the only copy of a write.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub has_owned: bool,
     /// The ids of the directories that had the name before it, the latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub former_directories: Vec<u64>,
     /// The [`tidewater_api::agent::Standing::tenure`] of the registered directory. It is `None` for one that had
     /// the name before version 9.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub tenure: Option<u64>,
 }
 
@@ -404,8 +388,7 @@ impl Generation {
     /// a restore has given the disk, because the disk's copies go on reporting their first.
     pub(crate) fn grant(&self, record: &DiskRecord, epoch: Epoch) -> u64 {
         let is_renamed = (record.name.as_str()).ends_with(&record.id.simple().to_string());
-        let has_name = self.cluster_version >= Version::NAMED_PROOFS && !is_renamed;
-        let name = has_name.then_some(&record.name);
+        let name = (!is_renamed).then_some(&record.name);
         self.proof(record.id, name, &record.owner, epoch)
     }
 
@@ -504,6 +487,5 @@ pub(crate) enum Waiver {
     /// An operator has removed the host.
     Removed,
     /// Likewise, and the host's directory had this [`HostEntry::tenure`].
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     RemovedWithTenure(u64),
 }

@@ -30,11 +30,9 @@ pub(crate) struct VmEntry {
     pub restart: Option<TaskId>,
     /// While there is a `restart`, the host on which the guest last ran, if that is certain.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub last_ran_on: Option<HostName>,
     /// What a migration has left for `host` to finish.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub settling: Option<Settling>,
     /// Why the latest migration failed, until one succeeds.
     pub failure: Option<Failure>,
@@ -46,35 +44,28 @@ pub(crate) struct VmEntry {
     /// Whether the domain has gone from `host`, or has stopped using the disks. The VM then has no
     /// machine, and the entry only keeps its leftovers barred and its definition at hand.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_absent: bool,
     /// How the guest found each disk. Memory that it saves is resumed only while that still holds.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub found: BTreeMap<DiskName, FoundDisk>,
     /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adoption: Option<Adoption>,
     /// The domain's UUID, and the disks that it was last seen to use. They tell it from its namesakes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub disks: BTreeSet<DiskId>,
     /// A disk that the definition names, but that lacks the guest's latest writes. Those are in other
     /// storage on `host`, so the machine must not be started anywhere else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: Option<DiskName>,
     /// Whether an adopted guest has run on while the libvirt service on `host` was down, so that a disk may
     /// be bypassed without the registry's knowledge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_unwatched: bool,
     /// Whether the guest was paused when its host last reported, or has been restored from saved memory since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub may_be_paused: bool,
 }
 
@@ -112,7 +103,6 @@ pub(crate) struct Adoption {
     pub switched: BTreeSet<DiskId>,
     /// Whether an operator has cancelled the adoption. It goes on until the host has confirmed that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_cancelled: bool,
     /// Once the adoption has ended, a warning that may be empty, or the reason why it failed.
     pub result: Option<Result<String, String>>,
@@ -137,15 +127,12 @@ pub(crate) struct Migration {
     pub started_at: Timestamp,
     /// The incarnation of the destination's agent when its hook last ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub agent: Option<u64>,
     /// Whether the guest was running, is made to arrive paused, and is not known to have been resumed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_held: bool,
     /// Whether the guest was paused when the migration began, and so is not resumed if that fails.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub was_paused: bool,
 }
 

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 use tokio::time::sleep;
 
 use crate::cluster::State;
@@ -76,9 +75,6 @@ fn note_orders(State { catalog, fleet, .. }: &mut State) {
 /// Decides whether automatic failovers are held back, and otherwise orders those that are due after
 /// `limit` seconds of silence.
 fn automatic_orders(controller: &Controller, limit: Seconds) -> Vec<RegistryUpdate> {
-    if controller.read(|cluster| cluster.catalog.cluster_version()) < Version::HOST_FAILOVERS {
-        return Vec::new();
-    }
     controller.state.write().fleet.notice_pause();
     let mut silent = Vec::<HostName>::new();
     let mut expected = 0;

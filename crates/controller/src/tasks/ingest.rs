@@ -77,8 +77,8 @@ fn receive(
         });
         let is_registered = catalog.hosts.get(host).is_some_and(|entry| {
             entry.registration == report.registration
-                && entry.directory == catalog.directory_to_store(&report)
-                && entry.machine == catalog.machine_to_store(&report)
+                && entry.directory == report.agent.as_ref().map(|agent| agent.directory)
+                && entry.machine == report.agent.as_ref().and_then(|agent| agent.machine)
                 && entry.protocol_version == report.protocol_version
         });
         if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {

@@ -92,11 +92,6 @@ pub(super) fn reconcile(
             updates.extend(decide::revise(cluster, record, &[change]));
         }
     }
-    for record in catalog.records(&catalog.index.exchanged) {
-        if let Some(keep) = decide::keep_former_standby(cluster, record) {
-            updates.extend(decide::revise(cluster, record, &[keep]));
-        }
-    }
     for record in catalog.records(&catalog.index.in_units) {
         updates.extend(
             decide::prune_unit(cluster, record).or_else(|| decide::follow_unit(cluster, record)),

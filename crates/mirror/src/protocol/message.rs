@@ -102,7 +102,6 @@ pub enum Message {
     },
     /// Compares blocks as [`Message::Blocks`] does, for a repair. The sender will replace those that
     /// differ, so the receiver first makes a durable copy of them.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Repair {
         /// Names the files that hold the copies. It is the Unix time at which the repair began, in
         /// milliseconds.
@@ -112,7 +111,6 @@ pub enum Message {
     },
     /// Tells a standby that the stream so far equals the disk at a cut of its whole VM. A durable
     /// recovery point follows in the same round.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Cut(Cut),
 }
 
@@ -149,7 +147,6 @@ pub enum Content {
     /// The payload holds the data to write, compressed to this many bytes with LZ4.
     Compressed(u64),
     /// The payload holds the data to write, compressed to this many bytes with zstd.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Zstd(u64),
 }
 
@@ -198,11 +195,9 @@ pub enum Reply {
     Busy,
     /// The receiver's host has no CPU time to spare for decompressing. This is sent only on a stream that
     /// has carried [`Content::Zstd`], because older senders do not know it.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     ShortOfCpu,
     /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
     /// stream that has carried a [`Message::Cut`].
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     CommonPoint(CutId),
 }
 

@@ -46,7 +46,4 @@ pub enum CommandError {
     /// The volume tracks no writes, so no peer can be caught up.
     #[error("the volume is not tracking writes for any peer")]
     NotTracking,
-    /// The peer would not keep the blocks that a repair replaces.
-    #[error("the peer's version is too old")]
-    PeerTooOld,
 }

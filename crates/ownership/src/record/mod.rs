@@ -90,11 +90,9 @@ pub struct DiskRecord {
     pub attachments: Attachments,
     /// The limits on guests' I/O, which every owner enforces.
     #[serde(default, skip_serializing_if = "IoLimits::is_unlimited")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub io_limits: IoLimits,
     /// The backups that are open or that a later one may be based on, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub backups: Vec<Backup>,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
@@ -106,16 +104,13 @@ pub struct DiskRecord {
     /// Their standbys belong on one host, and have points in common. The list outlasts a standby that
     /// is lost.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub protected_with: Vec<DiskId>,
     /// Where the disk's guest may have come from. It is kept from the first change of attachments once
     /// the cluster's version allows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub lineage: Option<Lineage>,
     /// The registry's generation in which the disk was created, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub created_in: Option<u64>,
 }
 
@@ -140,13 +135,11 @@ pub enum Origin {
         from: CopyId,
     },
     /// The data is converted from a qcow2 image, which is only read.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Qcow2 {
         /// The image's path on the first copy's host.
         path: PathBuf,
     },
     /// The data is that of another disk at one instant. The two are independent afterwards.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Template {
         /// The disk to copy.
         disk: DiskId,
@@ -154,7 +147,6 @@ pub enum Origin {
         name: DiskName,
     },
     /// The data comes from a standby of another disk, at a common point of that disk's VM.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     CommonPoint {
         /// The standby to read, which is on the same host.
         from: CopyId,
@@ -188,20 +180,16 @@ pub struct Standby {
     /// Whether the replacement is only being prepared. It is then sent to as a background move's
     /// destination is, and does not yet become the standby.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub background_replacement: bool,
     /// Whether an operator has asked for the replacement, so that it is wanted although the standby is sound.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub ordered_replacement: bool,
     /// Whether the owner is to make guests wait for the replacement too, and then mark it as in sync.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub enrolls_replacement: bool,
     /// The replacement's in-sync mark. A standby that is in sync gives way only to a replacement that
     /// has this mark. It is cleared together with the standby's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub replacement_in_sync_from: Option<Position>,
 }
 

@@ -42,7 +42,6 @@ pub struct Move {
     /// always held. It uses only what other streams leave of links and drives, never slows the guest,
     /// and gives way to any other move of its disk.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub background: bool,
     /// Whether the move brings a disk back to a host that an evacuation took it from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

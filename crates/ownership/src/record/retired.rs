@@ -38,7 +38,6 @@ pub struct Retired {
     /// Whether the copy was a sync standby that guests may still be waiting for. It keeps its stream
     /// and its files until the owner has reported that they no longer do.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_awaited: bool,
 }
 

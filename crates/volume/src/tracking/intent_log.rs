@@ -60,10 +60,8 @@ pub(crate) enum Entry {
     Reopened { staging_salt: u64 },
     /// The copy `to` has taken over the image of the peer `from`, and now has its backlog. Only earlier
     /// versions wrote this.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Transferred { from: CopyId, to: CopyId },
     /// The image durably holds these writes, until a later batch lists their blocks.
-    #[cfg_attr(feature = "previous-version", serde(skip))]
     Samples(Vec<Sample>),
 }
 

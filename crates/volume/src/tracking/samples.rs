@@ -79,8 +79,7 @@ impl Sampler {
 
     /// Returns the entry that lists the durable samples. The previous file format has none.
     pub(super) fn entry(&self) -> Option<Entry> {
-        (!self.durable.is_empty() && !cfg!(feature = "previous-version"))
-            .then(|| Entry::Samples(self.durable.clone()))
+        (!self.durable.is_empty()).then(|| Entry::Samples(self.durable.clone()))
     }
 }
 

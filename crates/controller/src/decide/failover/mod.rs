@@ -31,11 +31,9 @@ use std::collections::BTreeSet;
 pub(crate) use choice::{Group, Obstacle, groups, obstacle};
 use jiff::Timestamp;
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 pub(crate) use together::companions;
 
 use self::choice::Choice;
-use super::upgrades::expect_version;
 use crate::cluster::Cluster;
 use crate::failure::ApiResult;
 use crate::fleet::Seconds;
@@ -51,7 +49,6 @@ pub(crate) fn order(
     host: &HostName,
     is_automatic: bool,
 ) -> ApiResult<RegistryUpdate> {
-    expect_version(cluster, Version::HOST_FAILOVERS, "the failover of a host")?;
     let earlier = cluster.catalog.failovers.get(host);
     let active = earlier.filter(|earlier| earlier.is_active());
     let remaining = groups(cluster, host)

@@ -8,7 +8,6 @@ use tidewater_api::libvirt::{
     BOOTED, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
 };
 use tidewater_ownership::{DiskRecord, HostName, NewcomerStage};
-use tidewater_version::Version;
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
 use super::{detach, saved_memory, store};
@@ -58,8 +57,7 @@ pub(crate) fn start_migration(
     let migration = Migration {
         evacuation: Some(evacuation.id.clone()),
         bytes_per_second: *bytes_per_second,
-        is_held: state == Some(DomainState::Running)
-            && cluster.catalog.cluster_version() >= Version::HELD_ARRIVALS,
+        is_held: state == Some(DomainState::Running),
         ..new_migration(to, Stage::Sending, state)
     };
     let migrating = VmEntry {

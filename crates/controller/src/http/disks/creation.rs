@@ -12,7 +12,6 @@ use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
-use tidewater_version::Version;
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
@@ -136,10 +135,6 @@ pub(in crate::http) fn insertion(
         return Err(ApiError::conflict(format!(
             "disk {name} already exists. Choose another name, or delete that disk first"
         )));
-    }
-    if record.is_being_filled() {
-        let feature = "copying a template or a qcow2 image";
-        decide::expect_version(cluster, Version::FILLED_DISKS, feature)?;
     }
     if let Some(path) = record.imported_path(record.owner.copy) {
         let uses_path = |other: &DiskRecord| {

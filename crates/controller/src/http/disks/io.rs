@@ -8,7 +8,6 @@ use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, DiskStats, LimitDisk};
 use tidewater_ownership::{Change, DiskName};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
@@ -35,7 +34,6 @@ async fn limit_disk(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_version(cluster, Version::DISK_IO, "limiting a disk")?;
         let record = cluster.record(&disk)?;
         let change = Change::SetIoLimits(request.applied_to(record.io_limits));
         Ok((decide::revise(cluster, record, &[change])?, ()))
@@ -50,10 +48,7 @@ async fn limit_disk(
     responses((status = OK, body = DiskStats)))]
 async fn disk_stats(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<DiskStats> {
     controller.await_hosts().await;
-    let owner = controller.read_current(|cluster| {
-        decide::expect_version(cluster, Version::DISK_IO, "showing a disk's statistics")?;
-        Ok(cluster.record(&disk)?.owner.clone())
-    });
+    let owner = controller.read_current(|cluster| Ok(cluster.record(&disk)?.owner.clone()));
     let owner = owner.await?;
     let host = &owner.host;
     let refuse =

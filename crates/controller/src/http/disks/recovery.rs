@@ -249,17 +249,13 @@ fn expect_not_overtaken(
 }
 
 /// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless its
-/// replacement, the standby that it has just replaced, or one that the registry has forgotten has a newer one. Any
+/// replacement or one that the registry has forgotten has a newer one. Any
 /// other copy is used only if `from` names its host.
 fn choose_unkept<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     from: Option<&HostName>,
 ) -> ApiResult<Source<'a>> {
-    if let Some(old) = decide::former_standby_ahead(cluster, record).filter(|_| from.is_none()) {
-        let taken_at = assess::point_taken_at(cluster, &old.location);
-        return Ok(described(&old.location, CopyRole::Stale, taken_at));
-    }
     let standby = match from {
         Some(host) => record.standby_locations().find(|at| at.host == *host),
         None => newest_standby(cluster, record),

@@ -7,7 +7,6 @@ use axum::{Extension, Json};
 use tidewater_api::libvirt::{LocalDisk, Task};
 use tidewater_api::{AdoptVm, Vm};
 use tidewater_ownership::{DiskName, HostName, Origin};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::changes::new_copy_on;
@@ -37,7 +36,6 @@ async fn adopt_vm(
     let vm = vm.as_str();
     controller.await_hosts().await;
     let under_way = controller.read_current(|cluster| {
-        decide::expect_version(cluster, Version::VMS, "`vm adopt`")?;
         decide::expect_host(cluster, &host)?;
         machines::expect_adoptable(cluster, vm, &host)?;
         let entry = cluster.catalog.machines.get(vm);

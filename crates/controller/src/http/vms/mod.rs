@@ -10,7 +10,6 @@ use axum::{Extension, Json};
 use futures_util::future::join_all;
 use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm, VmFilter};
 use tidewater_ownership::{Change, DiskName};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
@@ -85,7 +84,6 @@ async fn move_vm(
     let disks = controller.read(|cluster| render::vm(cluster, &vm).disks);
     join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_version(cluster, Version::VMS, "`vm move`")?;
         decide::expect_vm(cluster, &vm)?;
         let to = decide::machines::choose_host(cluster, &vm, to)?;
         decide::machines::order_vm_move(cluster, &vm, &to, request.give_up_seconds)

@@ -4,7 +4,6 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Vm};
 use tidewater_ownership::{DiskRecord, HostName, Mode};
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::controller::Caller;
@@ -36,7 +35,6 @@ pub(super) async fn protect_vm(
     }
     let decision = controller.decide(&caller, |cluster| {
         decide::expect_vm(cluster, &vm)?;
-        decide::expect_version(cluster, Version::COMMON_POINTS, "`vm protect`")?;
         let records = Vec::from_iter(cluster.catalog.of_vm(&vm));
         let mut standbys = records.iter().filter_map(|record| record.standby.as_ref());
         let is_sync = request.sync || standbys.any(|standby| standby.mode == Mode::Sync);

@@ -41,14 +41,11 @@ impl Compressor {
     pub(crate) fn update(
         &self,
         compression: Option<&Compression>,
-        peer_has_zstd: bool,
         link: Option<LinkState>,
         now: Instant,
     ) {
-        let is_allowed = |codec| {
-            compression
-                .is_some_and(|host| codec == Codec::Lz4 || (host.allows_zstd && peer_has_zstd))
-        };
+        let is_allowed =
+            |codec| compression.is_some_and(|host| codec == Codec::Lz4 || host.allows_zstd);
         let mut state = self.0.lock();
         (state.choice).update(link, is_allowed, now);
         state.cpu = compression.map(|host| Arc::clone(&host.cpu));
@@ -105,7 +102,7 @@ mod tests {
     use super::*;
     use crate::protocol::message::{Content, Frame, Message};
 
-    fn content(cpus: u16, allows_zstd: bool, peer_has_zstd: bool) -> Content {
+    fn content(cpus: u16, allows_zstd: bool) -> Content {
         let cpu = Arc::new(CpuShare::new(Some(cpus)));
         let compressor = Compressor::default();
         let host = Compression { cpu, allows_zstd };
@@ -113,7 +110,7 @@ mod tests {
             bytes_per_second: 1 << 20,
             wait: PERIOD,
         };
-        compressor.update(Some(&host), peer_has_zstd, Some(link), Instant::now());
+        compressor.update(Some(&host), Some(link), Instant::now());
         let data = vec![7; 4096].into();
         let blocks = compressor.encode(vec![WriteOp::Data { offset: 0, data }]);
         match Frame::from(blocks).message {
@@ -123,14 +120,13 @@ mod tests {
     }
 
     #[test]
-    fn zstd_needs_both_the_operators_consent_and_a_peer_that_has_it() {
-        assert!(matches!(content(1, true, true), Content::Zstd(_)));
-        assert!(matches!(content(1, true, false), Content::Compressed(_)));
-        assert!(matches!(content(1, false, true), Content::Compressed(_)));
+    fn zstd_needs_the_operators_consent() {
+        assert!(matches!(content(1, true), Content::Zstd(_)));
+        assert!(matches!(content(1, false), Content::Compressed(_)));
     }
 
     #[test]
     fn a_host_without_cpu_time_sends_raw_data() {
-        assert_eq!(content(0, true, true), Content::Data);
+        assert_eq!(content(0, true), Content::Data);
     }
 }

@@ -163,8 +163,7 @@ impl<'a> Budget<'a> {
             bytes_per_second,
             wait: waits.max().unwrap_or_default(),
         });
-        let peer_has_zstd = self.route.version() >= Version::ZSTD;
-        compressor.update(mirror_config.compression.as_ref(), peer_has_zstd, link, now);
+        compressor.update(mirror_config.compression.as_ref(), link, now);
     }
 
     /// If a period of the compressor is over, begins the next and returns how the fullest link was used.

@@ -6,7 +6,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_version::Version;
 use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -163,7 +162,7 @@ impl<'a> ControlLoop<'a> {
         (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
-        if self.stream.mirror.findings() > 0 && self.stream.version >= Version::SCRUBBING {
+        if self.stream.mirror.findings() > 0 {
             outbound.spare_peers_blocks(unix_millis);
         } else {
             outbound.stop_sparing();
@@ -185,11 +184,6 @@ impl<'a> ControlLoop<'a> {
                     written,
                     arrived: outbound.arrived(),
                 });
-            }
-            Some(Command::Verify(VerifyMode::Repair, done))
-                if self.stream.version < Version::SCRUBBING =>
-            {
-                respond(done, Err(CommandError::PeerTooOld));
             }
             Some(Command::Verify(mode, done)) => self.to_verify.push((mode, done)),
             Some(Command::Settle(done)) => self.settling.push((done, None)),

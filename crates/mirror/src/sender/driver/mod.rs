@@ -20,7 +20,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{DiskRecord, Position};
-use tidewater_version::Version;
 use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -63,8 +62,6 @@ struct Stream<'a> {
     budget: Budget<'a>,
     lanes: Lanes,
     reads: Arc<ReadQueue>,
-    /// The version that both ends speak.
-    version: Version,
     started: Instant,
     /// When the peer last said that it is waiting for its disk.
     busy_at: Cell<Instant>,
@@ -109,7 +106,6 @@ impl Mirror {
             reads: ReadQueue::new(outbound.reader(), &self.drive.queue),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
-            version: route.version(),
             started: Instant::now(),
             busy_at: Instant::now().into(),
             reading_since: None.into(),

@@ -444,7 +444,7 @@ impl Replica {
         self.save_with(|state| {
             state.checkpoint = Some(checkpoint);
             if !has_point {
-                state.staging = Staging::AFTER_CUTOVER;
+                state.staging = Staging::CutOver;
             }
         })
     }
@@ -460,7 +460,7 @@ impl Replica {
     /// Returns whether this replica may match no state that the disk ever had. It takes a recovery
     /// point or a cutover to rule that out.
     pub fn may_be_incomplete(&self) -> bool {
-        self.point().is_none() && self.state.get().staging != Staging::AFTER_CUTOVER
+        self.point().is_none() && self.state.get().staging != Staging::CutOver
     }
 
     fn save_with(&self, store: impl Fn(&mut State) + Copy) -> io::Result<()> {

@@ -11,7 +11,6 @@ use axum::{Extension, Json};
 use tidewater_api::agent::{BackupExport, HostTask};
 use tidewater_api::{BackupDisk, BackupSubject, BeginBackup, BegunBackup, backup_export};
 use tidewater_ownership::{BackupChange, BackupId, Change, DiskRecord, VmBackup};
-use tidewater_version::Version;
 
 use super::{records_of, revise_each};
 use crate::cluster::Cluster;
@@ -138,7 +137,6 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
 
 /// Returns the records of the disks to back up, if their owner can be asked to.
 fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>> {
-    decide::expect_version(cluster, Version::BACKUPS, "a backup")?;
     let records = records_of(cluster, &request.of)?;
     if let Some(lost) = records.iter().find(|record| cluster.is_owner_lost(record)) {
         return Err(ApiError::conflict(format!(
