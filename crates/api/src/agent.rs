@@ -204,9 +204,6 @@ pub struct Report {
     /// The disks whose hypervisor on this host has connected over vhost-user, and has never set that up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub mute_guests: BTreeSet<DiskName>,
-    /// The disks whose vhost-user socket on this host has a hypervisor, or one that may be about to reconnect.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub hypervisors: BTreeSet<DiskId>,
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub absent_guests: BTreeSet<DiskName>,
@@ -225,9 +222,6 @@ pub struct Report {
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
-    /// For each disk that has several attachments to this host, those that a guest is connected through.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
     /// The new disks that this host has been told to make, and of which it has heard of no epoch. Only a
     /// template's copy and a qcow2 image's conversion have figures.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -482,6 +476,9 @@ pub struct CopyReport {
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
+    /// A later list that the copy has learned of and will enforce. A restored registry must not overlook it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unenforced_attachments: Option<Attachments>,
     /// Whether this owner has a standby that is in sync, and has yet to store those attachments.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub standby_lacks_attachments: bool,

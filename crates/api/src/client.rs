@@ -1,5 +1,6 @@
 //! The client, which has one method for each call of the HTTP API.
 
+mod attachments;
 mod backups;
 mod libvirt;
 mod protection;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_ownership::{AttachMode, DiskId, DiskName, HostName, MoveId};
+use tidewater_ownership::{DiskId, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
 
 use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt, Report};
@@ -343,31 +344,6 @@ impl Client {
         self.call(RetryPolicy::WaitForLeader, Method::POST, &path, |request| {
             request.query(&options)
         })
-        .await
-    }
-
-    /// Lets a guest on `host` use the disk. Returns once the disk's owner enforces any fence that
-    /// the attachment has raised.
-    pub async fn attach_disk(
-        &self,
-        disk: &DiskName,
-        host: &HostName,
-        mode: AttachMode,
-    ) -> ClientResult<Attachment> {
-        let path = format!("/v1/disks/{disk}/attachments/{host}");
-        let options = AttachOptions { mode };
-        self.call(RetryPolicy::WaitForLeader, Method::PUT, &path, |request| {
-            request.query(&options)
-        })
-        .await
-    }
-
-    /// Ends the attachment to `host`. The request is refused while a guest there uses the disk.
-    pub async fn detach_disk(&self, disk: &DiskName, host: &HostName) -> ClientResult<Disk> {
-        self.send_without_body(
-            Method::DELETE,
-            &format!("/v1/disks/{disk}/attachments/{host}"),
-        )
         .await
     }
 

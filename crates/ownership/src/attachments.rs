@@ -6,9 +6,10 @@
 //! two versions of the list can be merged in any order without reviving a fenced attachment, even
 //! if one of them comes from a registry that was restored from a backup.
 //!
-//! A live migration adds a *newcomer*, which is an attachment that may not write yet. The list also
-//! holds what is known of each newcomer's guest, because a VM that was booted a second time must
-//! not take the disk from the one that runs. That knowledge only grows, so it merges too.
+//! A disk has one *holder*, which may read and write, and at most one *successor*, whose requests wait.
+//! Only a *handover* makes the successor the holder. It says that the holder's guest has stopped for good,
+//! and that its memory has gone to the successor. Each attachment also has its latest [run](crate::runs).
+//! All of this only moves forward, so it merges too.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -18,9 +19,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::HostName;
 use crate::refusal::{Refusal, require};
+use crate::runs::{Process, Run, RunId};
 
-/// The most hosts that a disk may be attached to. A guest needs one, and two while it migrates.
-/// The rest is room for migrations that were abandoned without a detach.
+/// The most hosts that keep a socket for a disk. A guest needs one, and two while it migrates. The
+/// rest is room for hosts that were fenced and never detached.
 pub const ATTACHED_MAX: usize = 16;
 
 /// Identifies one attachment among all that a disk has ever had. The first is number 1.
@@ -55,51 +57,138 @@ pub struct Attachment {
     pub number: AttachmentNumber,
     /// The only host through which the attachment may be used.
     pub host: HostName,
-    /// Whether the attachment is still a newcomer, and what is known of its guest if so.
-    pub stage: NewcomerStage,
+    stage: Stage,
 }
 
-/// What is known of a newcomer's guest. A stage never goes back to an earlier one.
+/// An attachment's role and run. Files encode it by position. The first four are all that version 9 has,
+/// and there a disk may have several attachments that wait, and none that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum NewcomerStage {
-    /// The guest has read nothing beyond the disk's first 4 KiB.
+enum Stage {
+    /// A successor that version 9 has added.
     Unread,
-    /// The guest has read further, and no other guest has written since.
+    /// Likewise, but its guest has been served reads, which a write of the holder would outdate.
     Reading,
-    /// The attachment is no longer a newcomer, because its guest has taken the disk over or because
-    /// it has been the disk's only attachment. Every older attachment has ended.
+    /// A holder that has had no run.
     Writer,
-    /// Another guest went on running after this one had begun to use the disk. This guest therefore
-    /// did not migrate here, and what it has read may be out of date. It will never write.
+    /// Version 9 has found that this attachment's guest must never write.
     SecondBoot,
+    Successor(Run),
+    Holder(Run),
 }
 
-/// What a disk's owner asks the registry to record about a newcomer. If several steps are due at
-/// once, the owner takes them in this order, which favours the guest that writes now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+impl Stage {
+    fn run(self) -> Run {
+        match self {
+            Self::Successor(run) | Self::Holder(run) => run,
+            _ => Run {
+                admits_memory: self != Self::Writer,
+                ..Run::default()
+            },
+        }
+    }
+
+    fn is_holder(self) -> bool {
+        matches!(self, Self::Writer | Self::Holder(_))
+    }
+
+    fn with(is_holder: bool, run: Run) -> Self {
+        match is_holder {
+            true => Self::Holder(run),
+            false => Self::Successor(run),
+        }
+    }
+
+    /// The later of two stages. There is none if a restore has given one count to two processes.
+    fn merge(self, other: Self) -> Option<Self> {
+        let (one, two) = (self.run(), other.run());
+        if self.max(other) <= Self::SecondBoot {
+            Some(self.max(other))
+        } else if [self, other].contains(&Self::SecondBoot)
+            || (one.count == two.count && one.process != two.process)
+        {
+            None
+        } else {
+            let is_holder = self.is_holder() || other.is_holder();
+            Some(Self::with(is_holder, one.max(two)))
+        }
+    }
+}
+
+impl Attachment {
+    /// Whether this attachment may read and write.
+    pub fn is_holder(&self) -> bool {
+        self.stage.is_holder()
+    }
+
+    /// The latest run, whether or not it has ended.
+    pub fn run(&self) -> RunId {
+        RunId {
+            attachment: self.number,
+            count: self.stage.run().count,
+        }
+    }
+
+    /// The process of the latest run, unless that has ended. Only a later run ends a remote one.
+    pub fn process(&self) -> Option<Process> {
+        let run = self.stage.run();
+        run.process.filter(|_| !run.has_ended)
+    }
+
+    /// Whether a process on the host has the attachment, even if it is not connected now.
+    pub fn has_local_process(&self) -> bool {
+        matches!(self.process(), Some(Process::Local { .. }))
+    }
+
+    /// Whether the guest may bring memory from an earlier run. That is true only of the first run of an
+    /// attachment which began as a successor.
+    pub fn admits_memory(&self) -> bool {
+        self.stage.run().admits_memory
+    }
+
+    fn in_use(&self) -> Option<Refusal> {
+        Some(Refusal::Running(self.host.clone(), self.process()?))
+    }
+}
+
+/// What an owner of version 9 asks the registry to record about a successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NewcomerStep {
-    /// The writer is about to write after the newcomer has read, or another guest is running.
+    /// The holder is about to write after the successor has read. This ends the successor.
     MarkSecondBoot,
-    /// The newcomer is a second boot and has tried to write, so it is fenced.
+    /// Such a successor has tried to write, which ends it too.
     Fence,
-    /// The newcomer is about to read beyond the disk's first 4 KiB for the first time.
+    /// The successor wants to read. It must wait for a handover.
     MarkReading,
-    /// The newcomer is about to write for the first time, so every older attachment is fenced.
+    /// The successor wants to write. It must wait for a handover.
     TakeOver,
 }
 
-/// What a request to attach a disk does about the disk's attachments to other hosts.
+/// What a request to attach a disk does about the attachments that the disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AttachMode {
-    /// The request is refused if there are any.
+    /// The host stays or becomes the holder. This is refused if another host is attached.
     #[default]
     Exclusive,
-    /// They stay until the new attachment's first write, which fences them unless it comes from a
-    /// second boot.
+    /// What scripts for earlier versions ask for. It is refused, because they would never hand over.
     Migrating,
-    /// They are fenced at once. If the host itself has several attachments, only one of them stays.
+    /// The host stays or becomes the holder, and every other attachment is fenced at once.
     Force,
+    /// The host gets a successor, which replaces any earlier one.
+    Successor,
+    /// Like `Exclusive`, but the host's attachment is replaced by a new one.
+    New,
+}
+
+/// What a host's agent does with a process that has connected.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// The process has this run, and is served.
+    Bound(RunId),
+    /// The process may have this run, once the registry has granted [`crate::Change::Bind`].
+    Bind(RunId),
+    /// The process is turned away.
+    Refused(Refusal),
 }
 
 /// The attachments of one disk that have not been fenced.
@@ -107,9 +196,7 @@ pub enum AttachMode {
 pub struct Attachments {
     /// The highest number that any attachment of the disk has had.
     issued: AttachmentNumber,
-    /// The attachments, oldest first. Only the oldest can be the writer. The others are
-    /// *newcomers*: a live migration has added them, and their guests have not written yet. If the
-    /// writer is detached and several newcomers remain, they all stay newcomers until one writes.
+    /// The holder, and then the successor.
     live: Vec<Attachment>,
 }
 
@@ -124,35 +211,34 @@ impl Attachments {
         self.issued
     }
 
-    /// The attachments that have not been fenced, oldest first.
+    /// The number that the next new attachment gets.
+    pub fn next_number(&self) -> AttachmentNumber {
+        AttachmentNumber(self.issued.0.saturating_add(1))
+    }
+
+    /// The attachments that have not been fenced, oldest first. If there is none, the disk's plain
+    /// exports may write.
     pub fn live(&self) -> &[Attachment] {
         &self.live
     }
 
-    /// The oldest attachment, which is the only one that can write without fencing another. If
-    /// there is none, the disk's plain exports may write.
-    pub fn writer(&self) -> Option<AttachmentNumber> {
-        self.live.first().map(|attachment| attachment.number)
+    /// The attachment that may read and write.
+    pub fn holder(&self) -> Option<&Attachment> {
+        self.live.first().filter(|first| first.is_holder())
     }
 
-    /// The attachments that may not write yet, oldest first.
-    pub fn newcomers(&self) -> &[Attachment] {
-        match self.live.as_slice() {
-            [oldest, others @ ..] if oldest.stage == NewcomerStage::Writer => others,
-            all => all,
-        }
+    /// The attachment that waits for a handover.
+    pub fn successor(&self) -> Option<&Attachment> {
+        (self.live.iter()).rfind(|it| !it.is_holder() && it.stage != Stage::SecondBoot)
     }
 
-    /// A newcomer that must be marked as a second boot before the writer may write again.
-    pub fn reading_newcomer(&self) -> Option<AttachmentNumber> {
-        self.newcomers()
-            .iter()
-            .find(|newcomer| newcomer.stage == NewcomerStage::Reading)
-            .map(|newcomer| newcomer.number)
+    /// Whether version 9 has served reads to a successor. The holder must not write until that one has ended.
+    pub fn has_reading_successor(&self) -> bool {
+        self.live.iter().any(|it| it.stage == Stage::Reading)
     }
 
     /// The attachment that a guest gets if it starts on `host` now, which is the host's newest. A
-    /// host has several if a VM is migrating back to it and its earlier attachment was never ended.
+    /// host has both the holder and the successor while saved memory is restored there.
     pub fn on(&self, host: &HostName) -> Option<&Attachment> {
         self.live
             .iter()
@@ -176,6 +262,41 @@ impl Attachments {
         self.has_issued(number) && self.get(number).is_none()
     }
 
+    /// Whether this list has the attachment of `run`, but is from before that run.
+    pub fn has_forgotten(&self, run: RunId) -> bool {
+        self.get(run.attachment).is_some_and(|it| it.run() < run)
+    }
+
+    /// Decides what becomes of a `process` that has connected on `host`, to the NBD `export` of an attachment
+    /// or else to the disk's vhost-user socket. `has_ended` says whether another process has gone for good.
+    pub fn entry(
+        &self,
+        host: &HostName,
+        export: Option<AttachmentNumber>,
+        process: Process,
+        has_ended: impl Fn(Process) -> bool,
+    ) -> Entry {
+        let mut offered = (self.live.iter())
+            .filter(|it| it.host == *host && export.is_none_or(|number| number == it.number));
+        if let Some(own) = offered.clone().find(|it| it.process() == Some(process)) {
+            return Entry::Bound(own.run());
+        }
+        let Some(newest) = offered.next_back() else {
+            return Entry::Refused(Refusal::NotAttached(host.clone()));
+        };
+        if let Some(other) = newest.process().filter(|other| !has_ended(*other)) {
+            return Entry::Refused(Refusal::Running(host.clone(), other));
+        }
+        let run = RunId {
+            count: newest.run().count.saturating_add(1),
+            ..newest.run()
+        };
+        match self.clone().bind(host, run, process) {
+            Ok(()) => Entry::Bind(run),
+            Err(refusal) => Entry::Refused(refusal),
+        }
+    }
+
     /// Combines two versions of the list. An attachment that is fenced in either one stays fenced.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
@@ -190,7 +311,7 @@ impl Attachments {
                 let same = older
                     .get(attachment.number)
                     .filter(|same| same.host == attachment.host)?;
-                combined.stage = combined.stage.max(same.stage);
+                combined.stage = combined.stage.merge(same.stage)?;
             }
             Some(combined)
         };
@@ -198,132 +319,162 @@ impl Attachments {
             issued: newer.issued,
             live: newer.live.iter().filter_map(combine).collect(),
         };
-        merged.settle_oldest();
+        // A successor ends with its holder. Only version 9 has stored lists in which it had not.
+        let lacks_holder = |list: &Self| !list.live.is_empty() && list.holder().is_none();
+        if lacks_holder(&merged) && !lacks_holder(self) && !lacks_holder(other) {
+            merged.live.clear();
+        }
         // Two lists leave nothing between them only if a restore has parted their histories. Nobody has
         // detached the disk, so it gets an attachment that no guest holds, which keeps plain exports out.
         if merged.live.is_empty()
             && let Some((one, other)) = self.live.first().zip(other.live.first())
-            && let Some(number) = merged.issued.0.checked_add(1)
         {
-            merged.issued = AttachmentNumber(number);
-            merged.live.push(Attachment {
-                number: merged.issued,
-                host: (&one.host).max(&other.host).clone(),
-                stage: NewcomerStage::Writer,
-            });
+            (merged.add((&one.host).max(&other.host), Stage::Writer)).ok();
         }
         merged
     }
 
-    /// Whether this list already reflects every attachment and every fence in `other`.
+    /// Whether this list already reflects every attachment, run and fence in `other`.
     pub fn includes(&self, other: &Self) -> bool {
         self.merge(other) == *self
     }
 
-    /// Attaches the disk to `host`. Only a migration can give a host a second attachment.
-    pub(crate) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
-        self.keep_only(|other| other.host != *host || other.stage != NewcomerStage::SecondBoot);
-        if mode == AttachMode::Force {
-            let survivor = self.last_used_on(host);
-            self.keep_only(|attachment| Some(attachment.number) == survivor);
-        }
-        if mode == AttachMode::Exclusive
-            && let Some(other) = self.live.iter().find(|other| other.host != *host)
-        {
-            return Err(Refusal::AttachedElsewhere(other.host.clone()));
-        }
-        // Only the newest attachment can fence all the others, and a newcomer that has read would
-        // be taken for a second boot as soon as the migration's source writes.
-        let suits_migration =
-            |newest: &Attachment| self.live.len() == 1 || newest.stage == NewcomerStage::Unread;
-        let is_reusable = |newest: &Attachment| {
-            newest.host == *host && (mode != AttachMode::Migrating || suits_migration(newest))
-        };
-        if self.live.last().is_some_and(is_reusable) {
-            return Ok(());
-        }
-        require(self.live.len() < ATTACHED_MAX, Refusal::Attachments)?;
-        let number = AttachmentNumber(self.issued.0.checked_add(1).ok_or(Refusal::Attachments)?);
-        self.issued = number;
+    fn add(&mut self, host: &HostName, stage: Stage) -> Result<(), Refusal> {
+        require(self.next_number() > self.issued, Refusal::Attachments)?;
+        self.issued = self.next_number();
         self.live.push(Attachment {
-            number,
+            number: self.issued,
             host: host.clone(),
-            stage: NewcomerStage::Unread,
+            stage,
         });
-        self.settle_oldest();
         Ok(())
     }
 
-    /// The attachment on which a VM on `host` is most likely to be running. That is the host's
-    /// newest one that has read or may write, or else its newest.
-    fn last_used_on(&self, host: &HostName) -> Option<AttachmentNumber> {
-        self.live
-            .iter()
-            .filter(|attachment| attachment.host == *host)
-            .max_by_key(|attachment| (attachment.stage != NewcomerStage::Unread, attachment.number))
-            .map(|attachment| attachment.number)
-    }
-
-    /// Ends the attachments to `host`, if there are any. That fences them.
-    pub(crate) fn detach(&mut self, host: &HostName) {
-        self.keep_only(|attachment| attachment.host != *host);
-    }
-
-    /// Fences one attachment, unless it is fenced already.
-    pub(crate) fn fence(&mut self, number: AttachmentNumber) {
-        self.keep_only(|attachment| attachment.number != number);
-    }
-
-    /// Fences every attachment, and gives its host a new one in its place.
-    pub(crate) fn renumber(&mut self) {
-        for attachment in &mut self.live {
-            if let Some(number) = self.issued.0.checked_add(1) {
-                self.issued = AttachmentNumber(number);
-                attachment.number = self.issued;
+    pub(crate) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
+        match mode {
+            AttachMode::Migrating => return Err(Refusal::Migrating),
+            AttachMode::Successor => {
+                require(self.holder().is_some(), Refusal::NoHolder)?;
+                self.live.truncate(1);
+                return self.add(host, Stage::Successor(Stage::Unread.run()));
             }
+            AttachMode::Force => {}
+            AttachMode::Exclusive | AttachMode::New => {
+                if let Some(other) = self.live.iter().find(|other| other.host != *host) {
+                    return Err(Refusal::AttachedElsewhere(other.host.clone()));
+                }
+                let would_fence_process = |it: &&Attachment| match it.is_holder() {
+                    true => mode == AttachMode::New && it.has_local_process(),
+                    false => true,
+                };
+                let mut ending = self.live.iter().filter(would_fence_process);
+                ending.find_map(Attachment::in_use).map_or(Ok(()), Err)?;
+            }
+        }
+        (self.live).retain(|it| it.is_holder() && it.host == *host && mode != AttachMode::New);
+        match self.live.is_empty() {
+            true => self.add(host, Stage::Writer),
+            false => Ok(()),
         }
     }
 
-    /// Takes one step for a newcomer. A step that is repeated or delayed does no harm: it changes
-    /// nothing once the attachment is the writer, and a takeover never fences a later migration.
+    /// Adds a successor on `host` for memory that was saved from the run `saved`.
+    pub(crate) fn resume(&mut self, host: &HostName, saved: RunId) -> Result<(), Refusal> {
+        let holder = self.holder().filter(|holder| holder.run() == saved);
+        let holder = holder.ok_or(Refusal::OutdatedMemory)?;
+        let running = holder.in_use().filter(|_| holder.has_local_process());
+        running.map_or_else(|| self.attach(host, AttachMode::Successor), Err)
+    }
+
+    /// Makes the successor the holder. Both sides are named, because a handover that comes late must
+    /// neither fence a later run nor give the disk to a later successor.
+    pub(crate) fn hand_over(
+        &mut self,
+        from: Option<RunId>,
+        to: AttachmentNumber,
+    ) -> Result<(), Refusal> {
+        if self.holder().is_some_and(|holder| holder.number == to) {
+            return Ok(());
+        }
+        let successor = self.successor().filter(|it| it.number == to);
+        let mut successor = successor.ok_or(Refusal::Fenced(to))?.clone();
+        let is_unchanged = self.holder().map(Attachment::run) == from;
+        require(is_unchanged, Refusal::OutdatedMemory)?;
+        successor.stage = match successor.stage {
+            Stage::Successor(run) => Stage::Holder(run),
+            _ => Stage::Writer,
+        };
+        self.live = vec![successor];
+        Ok(())
+    }
+
+    /// Begins a run. A successor has only one. The holder gets no further one while it has a successor, whose
+    /// memory that run would outdate.
+    pub(crate) fn bind(
+        &mut self,
+        host: &HostName,
+        run: RunId,
+        process: Process,
+    ) -> Result<(), Refusal> {
+        let waiting = self.successor().map(|successor| successor.host.clone());
+        let found = self.of_host(host, run)?;
+        if (found.run(), found.process()) == (run, Some(process)) {
+            return Ok(());
+        }
+        let (before, is_holder) = (found.stage.run(), found.is_holder());
+        require(before.count < run.count, Refusal::Superseded)?;
+        if let Some(host) = waiting.filter(|_| run.count > 1) {
+            return Err(Refusal::HasSuccessor(host));
+        }
+        let begun = Run {
+            count: run.count,
+            has_ended: false,
+            process: Some(process),
+            admits_memory: before.admits_memory && run.count == 1,
+        };
+        found.stage = Stage::with(is_holder, begun);
+        Ok(())
+    }
+
+    /// Notes that the process of `run` has gone, if that is still its attachment's latest.
+    pub(crate) fn end_run(&mut self, host: &HostName, run: RunId) {
+        if let Ok(found) = self.of_host(host, run)
+            && let Stage::Holder(latest) | Stage::Successor(latest) = &mut found.stage
+        {
+            latest.has_ended |= latest.count == run.count && latest.process.is_some();
+        }
+    }
+
+    fn of_host(&mut self, host: &HostName, run: RunId) -> Result<&mut Attachment, Refusal> {
+        let mut usable = (self.live.iter_mut()).filter(|it| it.stage != Stage::SecondBoot);
+        let found = usable.find(|it| it.number == run.attachment && it.host == *host);
+        found.ok_or(Refusal::Fenced(run.attachment))
+    }
+
+    /// Ends the attachments to `host`, which fences them. The successor ends with the holder.
+    pub(crate) fn detach(&mut self, host: &HostName) {
+        let is_holder = self.holder().is_some_and(|holder| holder.host == *host);
+        self.live.retain(|it| !is_holder && it.host != *host);
+    }
+
+    /// Fences every attachment, and gives the holder's host a new one in its place.
+    pub(crate) fn renumber(&mut self) {
+        if let Some(first) = self.live.first().cloned()
+            && self.add(&first.host, Stage::Writer).is_ok()
+        {
+            self.live.retain(|it| it.number == self.issued);
+        }
+    }
+
+    /// Answers an owner of version 9, which may end a successor but not promote one.
     pub(crate) fn advance(
         &mut self,
         number: AttachmentNumber,
         step: NewcomerStep,
     ) -> Result<(), Refusal> {
-        let found = self.live.iter_mut().find(|found| found.number == number);
-        let Attachment { stage, .. } = found.ok_or(Refusal::Fenced(number))?;
-        match (step, *stage) {
-            (_, NewcomerStage::Writer) => {}
-            (NewcomerStep::MarkReading, _) => *stage = NewcomerStage::Reading.max(*stage),
-            (NewcomerStep::MarkSecondBoot, _) => *stage = NewcomerStage::SecondBoot,
-            (NewcomerStep::Fence, _) | (NewcomerStep::TakeOver, NewcomerStage::SecondBoot) => {
-                self.live.retain(|attachment| attachment.number != number);
-            }
-            (NewcomerStep::TakeOver, _) => {
-                *stage = NewcomerStage::Writer;
-                self.live.retain(|attachment| attachment.number >= number);
-            }
-        }
-        self.settle_oldest();
+        let is_ending = matches!(step, NewcomerStep::MarkSecondBoot | NewcomerStep::Fence);
+        require(is_ending, Refusal::Migrating)?;
+        (self.live).retain(|it| it.is_holder() || it.number != number);
         Ok(())
-    }
-
-    /// Fences every attachment that `stays` rejects.
-    fn keep_only(&mut self, stays: impl FnMut(&Attachment) -> bool) {
-        self.live.retain(stays);
-        self.settle_oldest();
-    }
-
-    /// Fences a second boot once the attachments before it have ended, and makes an attachment that
-    /// is left alone the writer.
-    fn settle_oldest(&mut self) {
-        let is_second_boot =
-            |attachment: &&Attachment| attachment.stage == NewcomerStage::SecondBoot;
-        let leading = self.live.iter().take_while(is_second_boot).count();
-        self.live.drain(..leading);
-        if let [only] = self.live.as_mut_slice() {
-            only.stage = NewcomerStage::Writer;
-        }
     }
 }

@@ -12,6 +12,7 @@ use crate::backups::BackupChange;
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
+use crate::runs::{Process, RunId, RunName};
 
 /// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
 /// refuses.
@@ -75,7 +76,7 @@ pub enum Change {
         /// The deleted copy.
         copy: CopyId,
     },
-    /// The owner records a step of a migrating guest, before it serves the request that caused it.
+    /// An owner of version 9 asks for a step of a migrating guest.
     Newcomer {
         /// The owner's copy.
         copy: CopyId,
@@ -170,7 +171,7 @@ pub enum Change {
     },
     /// Attaches the disk to a host. The mode says what happens to attachments on other hosts.
     Attach(HostName, AttachMode),
-    /// Fences the host's attachment, if it has one, and removes its socket.
+    /// Fences the host's attachments, if it has any, and removes its socket. A successor ends with its holder.
     Detach(HostName),
     /// Deletes the disk. This ends its move and its attachments, and discards every copy that is
     /// not kept.
@@ -228,14 +229,38 @@ pub enum Change {
         /// The retired standby.
         copy: CopyId,
     },
-    /// Begins to keep [`crate::DiskRecord::lineage`].
-    KeepLineage,
-    /// Fences one attachment, and leaves its host's others.
-    FenceAttachment(AttachmentNumber),
+    /// Adds a successor on the host, for memory that was saved from this run. The run must be the holder's
+    /// latest, and its process must have gone.
+    Resume(HostName, RunName),
+    /// Makes the successor the holder, and fences the former one. It changes nothing if that has been done.
+    HandOver {
+        /// The run whose guest has stopped for good, which must be the holder's latest.
+        from: Option<RunId>,
+        /// The successor that has that guest's memory.
+        to: AttachmentNumber,
+    },
+
+    // The changes that an attachment's host requests.
+    /// Gives an attachment to a process. The host vouches that the earlier runs have ended.
+    Bind {
+        /// The attachment's host.
+        host: HostName,
+        /// The run that begins, as [`crate::Attachments::entry`] has named it.
+        run: RunId,
+        /// The process that has connected.
+        process: Process,
+    },
+    /// Says that a run's process has exited, and that its connections have closed.
+    EndRun {
+        /// The attachment's host.
+        host: HostName,
+        /// The run that has ended.
+        run: RunId,
+    },
 }
 
 impl Change {
-    /// Returns the copy that requests this change, or `None` for a controller's change. Only that
+    /// Returns the copy that requests this change, if a copy does. Only that
     /// copy's host is allowed to send the request.
     pub fn requesting_copy(&self) -> Option<CopyId> {
         match self {
@@ -246,6 +271,14 @@ impl Change {
             | Self::MarkInSync { copy, .. }
             | Self::Newcomer { copy, .. }
             | Self::Release { copy } => Some(*copy),
+            _ => None,
+        }
+    }
+
+    /// Returns the host that requests this change for one of its attachments. No other may send it.
+    pub fn requesting_host(&self) -> Option<&HostName> {
+        match self {
+            Self::Bind { host, .. } | Self::EndRun { host, .. } => Some(host),
             _ => None,
         }
     }

@@ -35,30 +35,28 @@ mod gaps;
 mod guest_fence;
 mod ids;
 mod io_limits;
-mod lineage;
 mod machine;
 mod record;
 mod refusal;
 mod roll_call;
 mod rules;
+mod runs;
 mod write_session;
 
 pub use attachments::{
-    ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, NewcomerStage,
-    NewcomerStep,
+    ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, Entry, NewcomerStep,
 };
 pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState, VmBackup};
 pub use change::Change;
 pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
-pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
+pub use guest_fence::{Access, Admission, GuestFence, Requester};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
     MoveId, Position, Sequence,
 };
 pub use io_limits::IoLimits;
-pub use lineage::Lineage;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};
@@ -74,4 +72,5 @@ pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
 };
 pub use rules::Applied;
+pub use runs::{InvalidRunName, Process, RunId, RunName};
 pub use write_session::{InvalidWriteSession, WriteSession};

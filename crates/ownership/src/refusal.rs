@@ -1,7 +1,8 @@
 //! The reasons for which a disk record refuses a change.
 
-use crate::attachments::{ATTACHED_MAX, AttachmentNumber};
+use crate::attachments::AttachmentNumber;
 use crate::ids::{BackupName, CopyId, Epoch, HostName, MoveId};
+use crate::runs::Process;
 
 /// Why [`crate::DiskRecord::apply`] refused a change. Operators see these messages.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,13 +57,13 @@ pub enum Refusal {
     /// The requested size is below the disk's current size, which is this many bytes.
     #[error("a disk can only grow, and this one has {0} bytes")]
     Shrink(u64),
-    /// The disk has as many attachments as it may have.
-    #[error("the disk is attached to {ATTACHED_MAX} hosts; free one with `tidewater disk detach`")]
+    /// No number is left for another attachment.
+    #[error("the disk has used up the numbers of its attachments; copy it to a new disk")]
     Attachments,
     /// An exclusive attachment was requested while the disk is attached to this other host.
     #[error(
         "it is attached to {0}, and only one guest may write. Detach it there first, or pass \
-         --migrating for a live migration, or --force to fence the guest on {0}"
+         --successor for a live migration, or --force to fence the guest on {0}"
     )]
     AttachedElsewhere(HostName),
     /// A backup of this name is open.
@@ -76,9 +77,40 @@ pub enum Refusal {
     /// The change is about a backup that is not listed, or that is in another state.
     #[error("the backup has been abandoned or replaced, or has not begun yet")]
     NoBackup,
-    /// The attachment that wanted to take over has itself been fenced.
-    #[error("attachment {0} has been fenced")]
+    /// The change is about an attachment that has ended.
+    #[error("attachment {0} has been fenced or replaced")]
     Fenced(AttachmentNumber),
+    /// The request is from before there were handovers.
+    #[error(
+        "a migration now takes two steps. Attach the destination with `tidewater disk attach \
+         --successor`, and once the migration has succeeded, run `tidewater disk handover` before you \
+         detach the source"
+    )]
+    Migrating,
+    /// A successor was requested for a disk that has no holder.
+    #[error("no guest holds it, so there is none to succeed. Attach it without a flag")]
+    NoHolder,
+    /// A process has connected on a host, or to an export, that has no attachment.
+    #[error("that attachment to {0} has ended. `tidewater disk attach` makes another")]
+    NotAttached(HostName),
+    /// The change needs this process to have gone.
+    #[error("{1} on {0} is using it. Stop that first")]
+    Running(HostName, Process),
+    /// A new process has connected while this host waits for a handover.
+    #[error(
+        "a successor on {0} is waiting for it, so no other guest may start. Run `tidewater disk \
+         handover`, or end the successor with `tidewater disk attach --force` for the holder's host"
+    )]
+    HasSuccessor(HostName),
+    /// The run that was to begin is not later than the attachment's latest.
+    #[error("another process has been given the attachment")]
+    Superseded,
+    /// The memory that was to go on is not that of the disk's latest run.
+    #[error(
+        "the guest's memory is not from the disk's latest run, so the disk may have changed under it. \
+         Discard that memory, and boot the VM anew"
+    )]
+    OutdatedMemory,
     /// A new attachment was requested on a provisional record, which may lack the disk's latest ones.
     #[error(
         "its owner has not answered since the registry restarted, so it may be attached elsewhere. \

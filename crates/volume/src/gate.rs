@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
-use tidewater_ownership::{Access, Admission, Attachments, GuestFence, NewcomerRequest, Requester};
+use tidewater_ownership::{Access, Admission, Attachments, GuestFence, Requester};
 use tokio::sync::Notify;
 
 /// Admits, delays or refuses each request of a guest, and counts the requests that are in progress.
@@ -123,6 +123,12 @@ impl Gate {
         self.state.lock().fence.enforced().clone()
     }
 
+    /// Returns the attachments that the gate has learned of, whether or not they are in force yet.
+    pub fn known_attachments(&self) -> Attachments {
+        let fence = &self.state.lock().fence;
+        fence.unenforced().unwrap_or(fence.enforced()).clone()
+    }
+
     /// Waits until the attachments that are durable and in force satisfy `is_due`.
     pub async fn await_enforced(&self, is_due: impl Fn(&Attachments) -> bool) {
         self.until(|state| is_due(state.fence.enforced()).then_some(()))
@@ -133,29 +139,6 @@ impl Gate {
     pub async fn await_forbidden(&self, requester: Requester, is_write: bool) {
         self.until(|state| state.fence.refuses(requester, is_write).then_some(()))
             .await;
-    }
-
-    /// Whether the writer's next write would mark a newcomer as a second boot.
-    pub fn has_reading_newcomer(&self) -> bool {
-        self.state.lock().fence.has_reading_newcomer()
-    }
-
-    /// Waits until `requester` counts as having read, or has been fenced. Returns false if the copy is not the owner.
-    pub async fn count_as_read(&self, requester: Requester) -> bool {
-        let entered = self.enter(requester, Access::Read).await;
-        !matches!(entered, Err(Error::NotOwner))
-    }
-
-    /// Waits until a guest's request needs the registry to record a step of a newcomer.
-    pub async fn newcomer_request(&self) -> NewcomerRequest {
-        let is_refusing = |state: &State| state.setting == Setting::Refusing;
-        self.until(|state| {
-            state
-                .fence
-                .newcomer_request()
-                .filter(|_| !is_refusing(state))
-        })
-        .await
     }
 
     /// Waits until the request is admitted or refused.
@@ -198,10 +181,6 @@ impl Gate {
                 }))
             }
             Admission::Wait => None,
-            Admission::WaitAndAsk => {
-                self.changed.notify_waiters();
-                None
-            }
             Admission::ReadOnly => Some(Err(Error::ReadOnly)),
             Admission::Fenced => Some(Err(Error::Fenced)),
         }

@@ -17,7 +17,7 @@ use tidewater_volume::{Identity, Volume};
 const SIZE_BYTES: u64 = 1 << 20;
 
 #[tokio::test]
-async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_the_writer() {
+async fn a_successors_large_write_that_waits_for_a_handover_does_not_hold_up_the_holder() {
     let owner = CopyLocation {
         host: "ash".parse().unwrap(),
         copy: CopyId(1),
@@ -30,8 +30,11 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
         owner,
     );
     record.epoch = Epoch(1);
-    for host in ["ash", "birch"] {
-        let attach = Change::Attach(host.parse().unwrap(), AttachMode::Migrating);
+    for (host, mode) in [
+        ("ash", AttachMode::Exclusive),
+        ("birch", AttachMode::Successor),
+    ] {
+        let attach = Change::Attach(host.parse().unwrap(), mode);
         record = record.apply(&attach, 0).unwrap().record;
     }
     let folder = tempfile::tempdir().unwrap();
@@ -63,10 +66,10 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
         )
     };
     let context = &mut Context::from_waker(Waker::noop());
-    let mut newcomers = pin!(write(2, 1 << 20));
-    assert!(newcomers.as_mut().poll(context).is_pending());
-    // Nothing here ever answers the newcomer, so a write that waits behind it never ends.
+    let mut successors = pin!(write(2, 1 << 20));
+    assert!(successors.as_mut().poll(context).is_pending());
+    // Nothing here ever answers the successor, so a write that waits behind it never ends.
     let written = tokio::time::timeout(Duration::from_secs(60), write(1, 512)).await;
     written.unwrap().unwrap();
-    assert!(newcomers.poll(context).is_pending());
+    assert!(successors.poll(context).is_pending());
 }

@@ -1,11 +1,13 @@
-//! Disks, with their copies, standbys and attachments.
+//! Disks, with their copies and standbys.
 
 use std::path::PathBuf;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{AttachMode, DiskId, DiskName, Epoch, HostName, IoLimits, Mode, MoveId};
+use tidewater_ownership::{DiskId, DiskName, Epoch, HostName, IoLimits, Mode, MoveId};
 use utoipa::{IntoParams, ToSchema};
+
+use super::AttachmentState;
 
 /// A virtual disk, and where its copies are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -32,14 +34,19 @@ pub struct Disk {
     pub standby: Option<Standby>,
     /// The label that the disks of one VM share.
     pub vm: Option<String>,
-    /// The hosts that it is attached to. All but `writer` are the destinations of a live
-    /// migration, whose guest has not written yet.
+    /// The hosts that it is attached to. Those are the holder's and the successor's.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub attached: Vec<HostName>,
     /// The host whose guest may write. If there is none, the disk's plain exports may.
     #[schema(value_type = Option<String>)]
     pub writer: Option<HostName>,
+    /// The attachment that may read and write.
+    #[serde(default)]
+    pub holder: Option<AttachmentState>,
+    /// The attachment that waits for a handover.
+    #[serde(default)]
+    pub successor: Option<AttachmentState>,
     /// The hosts on which a guest gets only errors from the disk.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
@@ -250,18 +257,6 @@ pub struct RecoveredFrom {
     pub may_be_overtaken: bool,
 }
 
-/// The query of a request to attach a disk.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct AttachOptions {
-    /// What to do if the disk is attached to another host. `exclusive`, the default, refuses.
-    /// `migrating` fences the other guest at this guest's first write. `force` fences it at once.
-    #[serde(default)]
-    #[param(value_type = Option<String>)]
-    pub mode: AttachMode,
-}
-
 /// The query of a request to delete a disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -270,29 +265,6 @@ pub struct DeleteOptions {
     /// Delete the disk even if it is attached, or a guest is connected to it.
     #[serde(default)]
     pub force: bool,
-}
-
-/// How a hypervisor on `host` reaches the disk, wherever that is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Attachment {
-    /// The disk that is attached.
-    #[schema(value_type = String)]
-    pub disk: DiskName,
-    /// The host on which the guest runs.
-    #[schema(value_type = String)]
-    pub host: HostName,
-    /// The path of the vhost-user-blk socket on that host.
-    #[schema(value_type = String)]
-    pub socket: PathBuf,
-    /// `nbd_address` and `nbd_export` as one URI.
-    pub nbd_uri: String,
-    /// The `NAME:PORT` of the host's NBD server.
-    pub nbd_address: String,
-    /// The name of the NBD export. Reconnecting to it is safe, because it is refused once the
-    /// attachment is fenced or acknowledged writes may have been lost.
-    pub nbd_export: String,
-    /// Whether NBD needs the guest's certificate.
-    pub nbd_tls: bool,
 }
 
 /// The query that narrows a list of disks.

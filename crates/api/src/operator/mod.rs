@@ -3,6 +3,7 @@
 //! A request for a change refuses unknown fields. An older controller would otherwise ignore a new
 //! option, and do something that the operator did not ask for.
 
+mod attachments;
 mod backups;
 mod disk_io;
 mod disks;
@@ -16,6 +17,7 @@ mod revocations;
 mod upgrades;
 mod vms;
 
+pub use attachments::*;
 pub use backups::*;
 pub use disk_io::*;
 pub use disks::*;

@@ -86,6 +86,8 @@ pub enum AlertKind {
     MoveStuck,
     /// A VM's migrations or restarts keep failing, or its host's libvirt service does not report.
     VmStuck,
+    /// A guest's requests wait for a handover that has not come.
+    HandoverPending,
 
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
@@ -119,6 +121,7 @@ impl AlertKind {
         Self::StandbyLag,
         Self::MoveStuck,
         Self::VmStuck,
+        Self::HandoverPending,
         Self::StandbySharesRack,
         Self::AttachmentLeftBehind,
     ];

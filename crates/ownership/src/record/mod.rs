@@ -16,7 +16,6 @@ use crate::backups::Backup;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
-use crate::lineage::Lineage;
 use crate::roll_call::RecordMark;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
@@ -105,10 +104,6 @@ pub struct DiskRecord {
     /// is lost.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub protected_with: Vec<DiskId>,
-    /// Where the disk's guest may have come from. It is kept from the first change of attachments once
-    /// the cluster's version allows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lineage: Option<Lineage>,
     /// The registry's generation in which the disk was created, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_in: Option<u64>,
@@ -274,7 +269,6 @@ impl DiskRecord {
             deleted: false,
             known_owner: None,
             protected_with: Vec::new(),
-            lineage: None,
             created_in: None,
         }
     }

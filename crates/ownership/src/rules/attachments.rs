@@ -2,95 +2,52 @@
 //!
 //! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
-use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments, NewcomerStep};
-use crate::ids::{CopyId, HostName};
-use crate::lineage::{Ending, Lineage};
+use crate::attachments::{ATTACHED_MAX, AttachMode, Attachments};
+use crate::ids::HostName;
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
+use crate::runs::RunName;
 
 impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
-        let mut after = self.attachments.clone();
-        after.attach(host, mode)?;
-        // Only the silent owner knows which numbers have been issued since the record's backup.
-        require(
-            self.provisional.is_none() || mode == AttachMode::Force || self.attachments == after,
-            Refusal::AttachmentsUnknown,
-        )?;
-        if let Some(lineage) = &mut self.lineage {
-            lineage.forget_replaced();
+        if mode != AttachMode::Force {
+            return self.change_attachments(|list| list.attach(host, mode));
         }
-        let ending = match mode {
-            // These are for a guest that boots.
-            AttachMode::Exclusive | AttachMode::Force => Ending::Replaced,
-            AttachMode::Migrating => Ending::Fenced,
-        };
-        self.change_attachments(ending, |attachments| *attachments = after);
+        self.attachments.attach(host, mode)?;
         self.give_sockets();
         Ok(())
     }
 
-    /// Every change of the attachments goes through here, so that the lineage follows it.
-    fn change_attachments<T>(
-        &mut self,
-        ending: Ending,
-        change: impl FnOnce(&mut Attachments) -> T,
-    ) -> T {
-        let before = self.attachments.clone();
-        let result = change(&mut self.attachments);
-        if let Some(lineage) = &mut self.lineage {
-            lineage.follow(&before, &self.attachments, ending);
-        }
-        result
+    pub(super) fn resume(&mut self, host: &HostName, saved: RunName) -> Result<(), Refusal> {
+        require(self.run_name(saved.run) == saved, Refusal::OutdatedMemory)?;
+        self.change_attachments(|list| list.resume(host, saved.run))
     }
 
-    pub(super) fn keep_lineage(&mut self) {
-        let has_fenced_host =
-            (self.attached.iter()).any(|host| self.attachments.on(host).is_none());
-        let founder = self.attachments.writer().filter(|_| !has_fenced_host);
-        self.lineage.get_or_insert(Lineage::founded_by(founder));
+    /// Makes a change that relies on the list being complete. That of a provisional record may not be, because
+    /// only the silent owner knows which attachments and runs there have been since the record's backup.
+    pub(super) fn change_attachments(
+        &mut self,
+        change: impl FnOnce(&mut Attachments) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let before = self.attachments.clone();
+        change(&mut self.attachments)?;
+        self.give_sockets();
+        require(
+            self.provisional.is_none() || self.attachments == before,
+            Refusal::AttachmentsUnknown,
+        )
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {
-        self.change_attachments(Ending::Left, |attachments| attachments.detach(host));
+        self.attachments.detach(host);
         self.attached.retain(|attached| attached != host);
-    }
-
-    /// Fences the guest on `host`, which keeps its socket.
-    pub(super) fn fence(&mut self, host: &HostName) {
-        self.change_attachments(Ending::Fenced, |attachments| attachments.detach(host));
-    }
-
-    pub(super) fn fence_attachment(&mut self, number: AttachmentNumber) {
-        self.change_attachments(Ending::Fenced, |attachments| attachments.fence(number));
-    }
-
-    pub(super) fn advance_newcomer(
-        &mut self,
-        copy: CopyId,
-        attachment: AttachmentNumber,
-        step: NewcomerStep,
-    ) -> Result<(), Refusal> {
-        require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        let ending = match step {
-            NewcomerStep::TakeOver => Ending::Replaced,
-            _ => Ending::Fenced,
-        };
-        self.change_attachments(ending, |list| list.advance(attachment, step))?;
-        // A guest that this has fenced may be on its way to the later attachment.
-        if let (Ending::Replaced, Some(lineage), [_, _, ..]) =
-            (ending, &mut self.lineage, self.attachments.live())
-        {
-            lineage.forget_replaced();
-        }
-        Ok(())
     }
 
     /// Updates a record that may have been rolled back with the attachments that a copy has stored.
     pub(crate) fn adopt_attachments(&mut self, stored: &Attachments) {
         if stored.live().len() <= ATTACHED_MAX && !self.attachments.includes(stored) {
-            self.change_attachments(Ending::Fenced, |list| *list = list.merge(stored));
+            self.attachments = self.attachments.merge(stored);
             self.give_sockets();
         }
     }
@@ -100,7 +57,7 @@ impl DiskRecord {
     /// stays attached, for the guest that boots next.
     pub(crate) fn outdate_guests(&mut self) {
         self.no_loss_since = self.epoch;
-        self.change_attachments(Ending::Fenced, Attachments::renumber);
+        self.attachments.renumber();
     }
 
     /// Adds the host of every live attachment to `attached`. If that makes too many hosts, the

@@ -68,10 +68,11 @@ impl DiskRecord {
 
     /// Returns whether a copy's request for `change` may be answered in the registry's present
     /// `generation`. If not, the copy must ask again once a roll call has settled the record. A
-    /// provisional record answers every copy but its owner.
+    /// provisional record answers every copy but its owner, and binds no process.
     pub fn is_settled_for(&self, change: &Change, generation: u64) -> bool {
         let is_from_owner = change.requesting_copy() == Some(self.owner.copy);
-        self.generation == generation && !(self.provisional.is_some() && is_from_owner)
+        let needs_owner = is_from_owner || matches!(change, Change::Bind { .. });
+        self.generation == generation && !(self.provisional.is_some() && needs_owner)
     }
 
     /// Runs the rule for `change`, and returns the move that it ended, if any.
@@ -163,15 +164,24 @@ impl DiskRecord {
             }
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
-            Change::KeepLineage => self.keep_lineage(),
-            Change::FenceAttachment(number) => self.fence_attachment(*number),
+            Change::Resume(host, saved) => self.resume(host, *saved)?,
+            Change::HandOver { from, to } => {
+                self.change_attachments(|list| list.hand_over(*from, *to))?;
+            }
+            Change::Bind { host, run, process } => {
+                self.change_attachments(|list| list.bind(host, *run, *process))?;
+            }
+            Change::EndRun { host, run } => self.attachments.end_run(host, *run),
             Change::Detach(host) => self.detach(host),
-            Change::Fence(host) => self.fence(host),
+            Change::Fence(host) => self.attachments.detach(host),
             Change::Newcomer {
                 copy,
                 attachment,
                 step,
-            } => self.advance_newcomer(*copy, *attachment, *step)?,
+            } => {
+                require(self.owner.copy == *copy, Refusal::Copy(*copy))?;
+                self.attachments.advance(*attachment, *step)?;
+            }
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)
