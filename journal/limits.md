@@ -1,0 +1,83 @@
+# The proved limits
+
+2027-01-08. In force.
+
+Fixing defects one by one had stopped converging: the open ones went from 32 to 36 to 45, and 25 of those were the rest of an earlier one.
+Some cannot be fixed at all, and each further patch of them brought new defects. So `lab/defects/defects.toml` has a third state, `limit`, which must name its argument here.
+Their stories stay, and `scripts/defects --limits` runs them. Nobody should patch these again without refuting the argument.
+
+Most of the arguments about rollbacks have one form. Beside the faulty history there is a *harmless twin*, in which the machine merely lost power at the moment of the snapshot.
+If every party that can be heard is in the same state in both, any rule does the same in both. P79 demands that the twin goes on with no operator, so the faulty history goes on too.
+The ways out are a sync standby, which makes each acknowledgement wait for a second machine, or an operator's word after every reboot.
+
+## History 1
+
+TCP gives the agent no name for the process behind a connection. A proxy that is alive and delivers a dead guest's write late looks exactly like a live guest that has just made it. A Unix socket names the process, and a new attachment has another export, so neither has the problem.
+
+## Review 783
+
+Saved memory is accepted only if it names its run, and libvirt lets the hook add that name to a booted domain only after the boot. Memory without a name could be from any run, so refusing it is the safe choice. Such a guest has done no work yet.
+
+## Review 411
+
+libvirt resumes both guests by itself in this case, and no hook can veto that. Only one of them has the disks.
+
+## History 9
+
+The registry decides which guest has a disk, because that must be decided exactly once. Letting the two hosts decide alone would give two writers after a partition.
+
+## Ownership 23
+
+The harmless twin is a history in which the writes were never made. Only the host, which has gone back, and the memory of the leader, which has restarted, knew of them.
+
+## Review 123
+
+The harmless twin is a power cut before the flush. The destination has the bytes in both histories, and nobody who is left knows that they were flushed. A checksum of every write in the intent log would allow a blind repair, but every write would pay for a window of one second.
+
+## Review 62
+
+The harmless twin is a history in which the other host never joined. Nobody who can be heard has ever known of it. A registry on three machines does not go back with one of them.
+
+## Review 740
+
+The harmless twin is a leader that died before the commit. The controller that confirmed it is dead, and etcd's snapshot has overwritten the last witness. Raft assumes that no member forgets.
+
+## Review 696
+
+The harmless twin is a reboot of the original. The clone says all that the original would, and the original is silent. Only a lease could tell them apart, and guests would then stop whenever the controllers do.
+
+## Review 120
+
+The harmless twin is a move that nobody aborted, because only the store knew. The move that completes is still byte-identical.
+
+## Review 121
+
+The harmless twin is a disk that nobody deleted. Both parties that knew have gone back.
+
+## Review 180
+
+The harmless twin is a history in which the final figures had not been stored or shown yet.
+
+## Review 324
+
+The command never exited 0 or 1, so P84 allows it to take effect. The attempts at a fix are in the entries on review 324 and review 50 in [bugs/](bugs).
+
+## Review 561
+
+Such a host says exactly what its clone would, so this is review 696 from the other side. Refusing it costs an operator's step, and accepting it could give two writers.
+
+## Review 42
+
+The drive reports the loss once, and the kernel tells only the program that asked for that flush. Experiments found no trace that the agent could read afterwards.
+
+## Review 100
+
+A guest that writes to an overlay looks like an idle one from the disk, and Tidewater never confirmed those writes. The only cure is never to restart a VM on NBD after a failover, which costs more than it saves.
+
+## Review 160
+
+Btrfs frees no block that a snapshot still refers to, so deleting the reserve gives no room, and Tidewater may not delete an operator's snapshot.
+
+## Review 430
+
+QEMU 7.2 does not set a vhost-user device up again if it has reconnected while paused. A server cannot ask it to.
