@@ -479,6 +479,9 @@ pub struct CopyReport {
     /// A later list that the copy has learned of and will enforce. A restored registry must not overlook it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unenforced_attachments: Option<Attachments>,
+    /// Whether a guest's request has had to wait for a handover that has not come since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_handover: bool,
     /// Whether this owner has a standby that is in sync, and has yet to store those attachments.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub standby_lacks_attachments: bool,

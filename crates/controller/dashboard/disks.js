@@ -23,7 +23,7 @@ export function guestsOf(disk) {
   const hosts = new Set([...disk.attached, ...disk.fenced, ...disk.failing_guests]);
   const right = (host) => {
     if (host === disk.writer) return badge("may write", "good");
-    return disk.attached.includes(host) ? badge("migrating in", "accent") : disk.fenced.includes(host) && badge("fenced", "bad");
+    return disk.attached.includes(host) ? badge("successor", "accent") : disk.fenced.includes(host) && badge("fenced", "bad");
   };
   return [...hosts].map((host) => [hostLink(host), [right(host), disk.failing_guests.includes(host) && badge("gets errors", "bad")]]);
 }

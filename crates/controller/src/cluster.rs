@@ -170,8 +170,11 @@ impl Cluster<'_> {
             (self.host_status(host))
                 .is_none_or(|status| status.guests.get(&record.name).is_some_and(|it| *it > 0))
         };
-        let mut records = self.catalog.on_host(host);
-        !self.is_up(host) && records.any(|it| it.attachments.on(host).is_some() && had_guest(it))
+        let is_used = |record: &DiskRecord| {
+            (record.attachments.on(host))
+                .is_some_and(|it| it.has_local_process() || had_guest(record))
+        };
+        !self.is_up(host) && self.catalog.on_host(host).any(|it| is_used(it))
     }
 
     /// Whether the owner has reported that it enforces every fence in the record. The report's age

@@ -2,8 +2,8 @@
 
 use tidewater_ownership::{
     ATTACHED_MAX, Access, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
-    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, NewcomerStep, Origin, Refusal,
-    Requester,
+    CopyLocation, DiskId, DiskRecord, Entry, Epoch, GuestFence, HostName, NewcomerStep, Origin,
+    Process, Refusal, Requester, RunId, RunName,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -21,19 +21,36 @@ fn attach(name: &str, mode: AttachMode) -> Change {
 }
 
 fn migrate(name: &str) -> Change {
-    attach(name, AttachMode::Migrating)
+    attach(name, AttachMode::Successor)
 }
 
-fn step(number: u32, step: NewcomerStep) -> Change {
-    Change::Newcomer {
-        copy: OWNER,
-        attachment: AttachmentNumber(number),
-        step,
-    }
+fn run(attachment: u32, count: u32) -> RunId {
+    let attachment = AttachmentNumber(attachment);
+    RunId { attachment, count }
 }
 
-fn take_over(number: u32) -> Change {
-    step(number, NewcomerStep::TakeOver)
+fn process(pid: u32) -> Process {
+    let (boot, started) = (7, 100);
+    Process::Local { boot, pid, started }
+}
+
+fn bind(name: &str, run: RunId, pid: u32) -> Change {
+    let (host, process) = (host(name), process(pid));
+    Change::Bind { host, run, process }
+}
+
+fn end(name: &str, run: RunId) -> Change {
+    let host = host(name);
+    Change::EndRun { host, run }
+}
+
+fn hand_over(from: RunId, to: u32) -> Change {
+    let (from, to) = (Some(from), AttachmentNumber(to));
+    Change::HandOver { from, to }
+}
+
+fn resume(name: &str, saved: RunId) -> Change {
+    Change::Resume(host(name), disk().run_name(saved))
 }
 
 fn apply(record: DiskRecord, changes: &[Change]) -> Result<DiskRecord, Refusal> {
@@ -89,11 +106,7 @@ fn enforce(fence: &mut GuestFence) -> bool {
 fn a_second_host_needs_a_flag_and_the_same_host_keeps_its_attachment() {
     let refused = after(&[attach("birch", AttachMode::Exclusive)]);
     assert_eq!(refused, Err(Refusal::AttachedElsewhere(host("ash"))));
-    for mode in [
-        AttachMode::Exclusive,
-        AttachMode::Migrating,
-        AttachMode::Force,
-    ] {
+    for mode in [AttachMode::Exclusive, AttachMode::Force] {
         assert_eq!(numbers(&list_after(&[attach("ash", mode)])), [1]);
     }
 }
@@ -109,20 +122,16 @@ fn a_host_that_was_fenced_gets_a_new_attachment() {
 }
 
 #[test]
-fn a_late_takeover_neither_revives_a_newcomer_nor_fences_a_later_one() {
-    let aborted = after(&[
-        migrate("birch"),
-        Change::Detach(host("birch")),
-        take_over(2),
-    ]);
-    assert_eq!(aborted, Err(Refusal::Fenced(AttachmentNumber(2))));
-    let repeated = list_after(&[
-        migrate("birch"),
-        take_over(2),
-        migrate("cedar"),
-        take_over(2),
-    ]);
+fn a_late_handover_neither_revives_a_successor_nor_promotes_a_later_one() {
+    let late = || hand_over(run(1, 0), 2);
+    for ending in [Change::Detach(host("birch")), migrate("birch")] {
+        let aborted = after(&[migrate("birch"), ending, late()]);
+        assert_eq!(aborted, Err(Refusal::Fenced(AttachmentNumber(2))));
+    }
+    let repeated = list_after(&[migrate("birch"), late(), migrate("cedar"), late()]);
     assert_eq!(numbers(&repeated), [2, 3]);
+    let booted = after(&[migrate("birch"), bind("ash", run(1, 1), 10), late()]);
+    assert_eq!(booted, Err(Refusal::OutdatedMemory));
 }
 
 #[test]
@@ -141,77 +150,153 @@ fn a_leftover_attachment_does_not_excuse_a_request_from_its_mode() {
         let refused = after(&[migrate("birch"), attach(name, AttachMode::Exclusive)]);
         assert_eq!(refused, Err(Refusal::AttachedElsewhere(host(other))));
     }
-    let there_and_back = [migrate("birch"), migrate("ash"), take_over(3)];
-    assert_eq!(numbers(&list_after(&there_and_back[..2])), [1, 2, 3]);
-    assert_eq!(numbers(&list_after(&there_and_back)), [3]);
-}
-
-#[test]
-fn a_migration_is_given_an_attachment_through_which_nothing_has_been_read() {
-    let again = |mark| {
-        numbers(&list_after(&[
-            migrate("birch"),
-            step(2, mark),
-            migrate("birch"),
-        ]))
-    };
-    assert_eq!(again(NewcomerStep::MarkReading), [1, 2, 3]);
-    assert_eq!(again(NewcomerStep::MarkSecondBoot), [1, 3]);
     assert_eq!(
-        numbers(&list_after(&[migrate("birch"), migrate("birch")])),
-        [1, 2]
+        numbers(&list_after(&[migrate("birch"), migrate("ash")])),
+        [1, 3]
     );
 }
 
-/// The VM on ash was to migrate to birch and back, so ash has attachments 1 and 3.
-fn with_two_on_ash(changes: &[Change]) -> Vec<u32> {
-    let record = after(&[migrate("birch"), migrate("ash")]).unwrap();
-    numbers(&apply(record, changes).unwrap().attachments)
-}
-
 #[test]
-fn forcing_leaves_only_the_attachment_that_the_hosts_guest_has_used_last() {
-    let force = || attach("ash", AttachMode::Force);
-    let mark = |mark| step(3, mark);
-    assert_eq!(with_two_on_ash(&[force()]), [1]);
-    assert_eq!(
-        with_two_on_ash(&[mark(NewcomerStep::MarkReading), force()]),
-        [3]
-    );
-    assert_eq!(
-        with_two_on_ash(&[mark(NewcomerStep::MarkSecondBoot), force()]),
-        [1]
-    );
-    let unread = [migrate("birch"), attach("birch", AttachMode::Force)];
-    assert_eq!(with_two_on_ash(&unread), [4]);
-}
-
-#[test]
-fn attaching_without_a_flag_never_adds_a_second_attachment() {
-    let changes = [
-        Change::Detach(host("birch")),
-        step(3, NewcomerStep::MarkReading),
-        attach("ash", AttachMode::Exclusive),
-    ];
-    assert_eq!(with_two_on_ash(&changes), [1, 3]);
-}
-
-#[test]
-fn a_second_boot_never_becomes_the_writer() {
-    let ending = |change| {
-        let mark = step(2, NewcomerStep::MarkSecondBoot);
-        numbers(&list_after(&[migrate("birch"), mark, change]))
-    };
-    assert_eq!(ending(take_over(2)), [1]);
+fn only_a_handover_makes_a_successor_the_holder() {
+    let ending = |change| numbers(&list_after(&[migrate("birch"), change]));
+    assert_eq!(ending(hand_over(run(1, 0), 2)), [2]);
     assert_eq!(ending(Change::Detach(host("ash"))), [0; 0]);
+    assert_eq!(ending(Change::Fence(host("ash"))), [0; 0]);
     assert_eq!(ending(attach("birch", AttachMode::Force)), [3]);
+    assert_eq!(ending(attach("ash", AttachMode::Force)), [1]);
+    assert_eq!(apply(disk(), &[migrate("birch")]), Err(Refusal::NoHolder));
+    let old_script = after(&[attach("birch", AttachMode::Migrating)]);
+    assert_eq!(old_script, Err(Refusal::Migrating));
+}
+
+/// What becomes of process `pid` on the vhost-user socket of `name`, while only process 10 is alive besides.
+fn entry(changes: &[Change], name: &str, pid: u32) -> Entry {
+    list_after(changes).entry(&host(name), None, process(pid), |it| it != process(10))
 }
 
 #[test]
-fn a_late_step_does_not_harm_a_newcomer_that_has_become_the_writer() {
-    for late in [NewcomerStep::MarkSecondBoot, NewcomerStep::Fence] {
-        let list = list_after(&[migrate("birch"), take_over(2), step(2, late)]);
-        assert_eq!(list, list_after(&[migrate("birch"), take_over(2)]));
+fn an_attachment_serves_one_process_until_that_has_exited() {
+    assert_eq!(entry(&[], "ash", 10), Entry::Bind(run(1, 1)));
+    let alive = [bind("ash", run(1, 1), 10)];
+    assert_eq!(entry(&alive, "ash", 10), Entry::Bound(run(1, 1)));
+    let refusal = Refusal::Running(host("ash"), process(10));
+    assert_eq!(entry(&alive, "ash", 12), Entry::Refused(refusal));
+    let exited = [bind("ash", run(1, 1), 11)];
+    assert_eq!(entry(&exited, "ash", 12), Entry::Bind(run(1, 2)));
+    let refusal = Refusal::NotAttached(host("birch"));
+    assert_eq!(entry(&exited, "birch", 12), Entry::Refused(refusal));
+}
+
+#[test]
+fn neither_side_of_a_migration_gets_a_second_process() {
+    let history = [
+        bind("ash", run(1, 1), 11),
+        migrate("birch"),
+        bind("birch", run(2, 1), 12),
+    ];
+    for name in ["ash", "birch"] {
+        let refusal = Refusal::HasSuccessor(host("birch"));
+        assert_eq!(entry(&history, name, 13), Entry::Refused(refusal));
+    }
+}
+
+#[test]
+fn a_late_or_foreign_request_about_a_run_harms_no_other() {
+    let (first, second) = (|| bind("ash", run(1, 1), 11), || bind("ash", run(1, 2), 12));
+    let list = list_after(&[first(), second()]);
+    for harmless in [second(), end("ash", run(1, 1)), end("birch", run(1, 2))] {
+        assert_eq!(list_after(&[first(), second(), harmless]), list);
+    }
+    for refused in [
+        first(),
+        bind("ash", run(1, 2), 13),
+        bind("birch", run(1, 3), 13),
+    ] {
+        assert!(after(&[first(), second(), refused]).is_err());
+    }
+}
+
+#[test]
+fn saved_memory_is_restored_once_and_never_after_a_later_boot() {
+    let saved = run(1, 1);
+    let running = after(&[bind("ash", saved, 11)]).unwrap();
+    let refusal = Refusal::Running(host("ash"), process(11));
+    assert_eq!(
+        apply(running.clone(), &[resume("ash", saved)]),
+        Err(refusal)
+    );
+    let then = |changes: &[Change]| {
+        let stopped = apply(running.clone(), &[end("ash", saved)])?;
+        apply(apply(stopped, changes)?, &[resume("ash", saved)])
+    };
+    let failed = [
+        resume("ash", saved),
+        bind("ash", run(2, 1), 12),
+        end("ash", run(2, 1)),
+    ];
+    assert_eq!(numbers(&then(&failed).unwrap().attachments), [1, 3]);
+    let detach = Change::Detach(host("ash"));
+    for outdating in [
+        [resume("ash", saved), hand_over(saved, 2)],
+        [bind("ash", run(1, 2), 12), end("ash", run(1, 2))],
+        [detach, attach("ash", AttachMode::Exclusive)],
+    ] {
+        assert_eq!(then(&outdating), Err(Refusal::OutdatedMemory));
+    }
+    let of_namesake = Change::Resume(
+        host("ash"),
+        RunName {
+            disk: 9,
+            run: saved,
+        },
+    );
+    assert_eq!(then(&[of_namesake]), Err(Refusal::OutdatedMemory));
+}
+
+#[test]
+fn only_the_first_run_of_a_former_successor_may_bring_memory() {
+    let admits = |changes: &[Change]| list_after(changes).holder().unwrap().admits_memory();
+    assert!(!admits(&[bind("ash", run(1, 1), 11)]));
+    let history = [
+        migrate("birch"),
+        hand_over(run(1, 0), 2),
+        bind("birch", run(2, 1), 12),
+        bind("birch", run(2, 2), 13),
+    ];
+    assert!(admits(&history[..3]) && !admits(&history));
+}
+
+#[test]
+fn a_boot_ends_a_failed_restore_and_a_new_attachment_fences_no_local_process() {
+    let (boot, new) = (
+        || attach("ash", AttachMode::Exclusive),
+        || attach("ash", AttachMode::New),
+    );
+    assert_eq!(numbers(&list_after(&[migrate("ash"), boot()])), [1]);
+    let running = Err(Refusal::Running(host("ash"), process(11)));
+    assert_eq!(
+        after(&[migrate("ash"), bind("ash", run(2, 1), 11), boot()]),
+        running
+    );
+    assert_eq!(after(&[bind("ash", run(1, 1), 11), new()]), running);
+    let remote = Change::Bind {
+        host: host("ash"),
+        run: run(1, 1),
+        process: Process::Remote,
+    };
+    assert_eq!(numbers(&list_after(&[remote, new()])), [2]);
+}
+
+#[test]
+fn a_runs_name_is_read_back_as_it_was_written() {
+    let name = RunName {
+        disk: 0x0f2c_41ab,
+        run: run(3, 5),
+    };
+    assert_eq!(name.to_string(), "0f2c41ab-3-5");
+    assert_eq!("0f2c41ab-3-5".parse(), Ok(name));
+    for bad in ["", "0f2c41ab-3", "ash-3-5", "0f2c41ab-3-5-1"] {
+        assert!(bad.parse::<RunName>().is_err(), "{bad}");
     }
 }
 
@@ -219,13 +304,17 @@ fn a_late_step_does_not_harm_a_newcomer_that_has_become_the_writer() {
 #[test]
 fn merging_never_revives_a_fenced_attachment() {
     let mut changes = vec![
-        take_over(2),
-        take_over(3),
-        step(2, NewcomerStep::MarkReading),
-        step(2, NewcomerStep::MarkSecondBoot),
+        hand_over(run(1, 0), 2),
+        hand_over(run(1, 1), 2),
+        hand_over(run(1, 0), 3),
+        bind("ash", run(1, 1), 11),
+        bind("ash", run(1, 1), 12),
+        bind("ash", run(1, 2), 13),
+        bind("birch", run(2, 1), 14),
+        end("ash", run(1, 1)),
     ];
     for name in ["ash", "birch"] {
-        changes.push(attach(name, AttachMode::Migrating));
+        changes.push(migrate(name));
         changes.push(attach(name, AttachMode::Force));
         changes.push(Change::Detach(host(name)));
     }
@@ -245,6 +334,9 @@ fn merging_never_revives_a_fenced_attachment() {
             let merged = one.merge(other);
             assert_eq!(merged, other.merge(one));
             assert!(merged.includes(one));
+            assert!(merged.live().len() <= 2);
+            assert_eq!(merged.holder(), merged.live().first());
+            assert!(!(one.live().iter()).any(|it| merged.has_forgotten(it.run())));
             for number in (1..=4).map(AttachmentNumber) {
                 assert!(merged.is_fenced(number) || !one.is_fenced(number));
             }
@@ -264,7 +356,7 @@ fn plain_exports_only_read_while_the_disk_is_attached() {
 }
 
 #[test]
-fn a_successor_writes_only_after_the_last_write_of_the_fenced_guest() {
+fn a_new_holder_writes_only_after_the_last_write_of_the_fenced_guest() {
     let mut fence = GuestFence::new(list_after(&[]));
     assert_eq!(fence.admit(FIRST, WRITE), Admission::Admit);
     assert_eq!(fence.admit(SECOND, READ), Admission::Wait);
@@ -283,221 +375,102 @@ fn a_successor_writes_only_after_the_last_write_of_the_fenced_guest() {
     );
 }
 
-/// The change that the fence waits for, if no older guest is running.
-fn requested(fence: &GuestFence) -> Option<Change> {
-    Some(fence.newcomer_request()?.change(OWNER, false))
-}
-
 #[test]
-fn only_a_write_makes_a_newcomer_take_over() {
-    let reading = step(2, NewcomerStep::MarkReading);
-    let mut fence = GuestFence::new(list_after(&[migrate("birch"), reading.clone()]));
-    assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
-    assert_eq!(requested(&fence), None);
-
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::WaitAndAsk);
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::Wait);
-    assert_eq!(requested(&fence), Some(take_over(2)));
-
-    fence.learn(&list_after(&[migrate("birch"), reading, take_over(2)]));
-    assert_eq!(requested(&fence), None);
-    assert!(enforce(&mut fence));
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
-    assert_eq!(fence.admit(FIRST, READ), Admission::Fenced);
-}
-
-#[test]
-fn a_newcomer_reads_the_first_4_kib_without_being_marked() {
+fn a_successor_is_served_only_the_first_4_kib_until_its_handover_is_in_force() {
     let mut fence = GuestFence::new(list_after(&[migrate("birch")]));
     assert_eq!(fence.admit(SECOND, Access::of_read(4096)), Admission::Admit);
-    assert_eq!(fence.admit(FIRST, WRITE), Admission::Admit);
+    assert_eq!(fence.admit(SECOND, Access::of_read(4608)), Admission::Wait);
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Wait);
+    assert_eq!(fence.admit(FIRST, READ), Admission::Admit);
+
+    fence.learn(&list_after(&[migrate("birch"), hand_over(run(1, 0), 2)]));
+    assert_eq!(fence.admit(FIRST, READ), Admission::Fenced);
+    assert_eq!(fence.admit(SECOND, READ), Admission::Wait);
+    assert!(enforce(&mut fence));
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
+}
+
+#[test]
+fn a_run_is_served_once_it_is_stored_and_the_writes_of_the_one_before_have_ended() {
+    let history = [bind("ash", run(1, 1), 11), bind("ash", run(1, 2), 12)];
+    let [old, new] = [1, 2].map(|count| Requester::Run(run(1, count)));
+    let mut fence = GuestFence::new(list_after(&history[..1]));
+    assert_eq!(fence.admit(old, WRITE), Admission::Admit);
+    assert_eq!(fence.admit(new, Access::Probe), Admission::Wait);
+
+    fence.learn(&list_after(&history));
+    assert_eq!(fence.admit(old, WRITE), Admission::Fenced);
+    assert!(!enforce(&mut fence));
+    assert_eq!(fence.admit(new, Access::Probe), Admission::Wait);
+    assert!(fence.finish_write() && enforce(&mut fence));
+    assert_eq!(fence.admit(new, WRITE), Admission::Admit);
+}
+
+#[test]
+fn two_processes_that_a_restore_has_given_one_run_are_both_fenced() {
+    let [one, other] = [11, 12].map(|pid| list_after(&[bind("ash", run(1, 1), pid)]));
+    assert_eq!(numbers(&one.merge(&other)), [2]);
+}
+
+/// A record with attachments 1, 2 and so on to ash, birch and cedar, as version 9 has stored them.
+fn of_version_9(stages: &[&str]) -> DiskRecord {
+    let live = (1..).zip(["ash", "birch", "cedar"]).zip(stages);
+    let live = live.map(|((number, host), stage)| serde_json::json!({ "number": number, "host": host, "stage": stage }));
+    let stored = serde_json::json!({ "issued": stages.len(), "live": Vec::from_iter(live) });
+    let attachments: Attachments = serde_json::from_value(stored.clone()).unwrap();
     assert_eq!(
-        fence.admit(SECOND, Access::of_read(4608)),
-        Admission::WaitAndAsk
+        serde_json::to_value(attachments.merge(&attachments)).unwrap(),
+        stored
     );
-    assert_eq!(requested(&fence), Some(step(2, NewcomerStep::MarkReading)));
+    DiskRecord {
+        attachments,
+        ..disk()
+    }
 }
 
 #[test]
-fn the_writer_goes_first_when_it_and_a_newcomer_that_has_read_both_want_to_write() {
-    let list = list_after(&[migrate("birch"), step(2, NewcomerStep::MarkReading)]);
-    for guests in [[FIRST, SECOND], [SECOND, FIRST]] {
-        let mut fence = GuestFence::new(list.clone());
-        for guest in guests {
-            assert_ne!(fence.admit(guest, WRITE), Admission::Admit);
+fn the_newcomers_of_version_9_wait_for_a_handover_that_version_9_can_read() {
+    assert_eq!(of_version_9(&["Writer"]).attachments, list_after(&[]));
+    for (stages, from) in [
+        (["Writer", "Reading", "SecondBoot"], Some(run(1, 0))),
+        (["Unread", "Unread", "SecondBoot"], None),
+    ] {
+        let record = of_version_9(&stages);
+        let mut fence = GuestFence::new(record.attachments.clone());
+        for guest in [FIRST, SECOND] {
+            assert_eq!(fence.admit(guest, WRITE), Admission::Wait);
         }
-        assert_eq!(
-            requested(&fence),
-            Some(step(2, NewcomerStep::MarkSecondBoot))
-        );
+        assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::ReadOnly);
+        let to = |to| {
+            apply(
+                record.clone(),
+                &[Change::HandOver {
+                    from,
+                    to: AttachmentNumber(to),
+                }],
+            )
+        };
+        assert!(to(3).is_err());
+        let stored = serde_json::to_value(to(2).unwrap().attachments).unwrap();
+        let holder = serde_json::json!([{ "number": 2, "host": "birch", "stage": "Writer" }]);
+        assert_eq!(stored["live"], holder);
     }
 }
 
-/// The attachments whose hosts are asked about their guests when `guest` makes this request.
-fn rivals(changes: &[Change], guest: Requester, access: Access) -> Vec<u32> {
-    let mut fence = GuestFence::new(list_after(changes));
-    assert_eq!(fence.admit(guest, access), Admission::WaitAndAsk);
-    let rivals = fence.newcomer_request().unwrap().rivals;
-    rivals.iter().map(|rival| rival.number.0).collect()
-}
-
 #[test]
-fn a_guest_on_a_leftover_attachment_yields_to_a_running_guest_on_a_later_one() {
-    let history = [
-        migrate("birch"),
-        migrate("cedar"),
-        step(3, NewcomerStep::MarkReading),
-        step(2, NewcomerStep::MarkReading),
-    ];
-    for access in [READ, WRITE] {
-        assert_eq!(rivals(&history[..2], SECOND, access), [1, 3]);
-        assert_eq!(rivals(&history[..3], SECOND, access), [1, 3]);
-    }
-    assert_eq!(rivals(&history, SECOND, WRITE), [1, 3]);
-}
-
-#[test]
-fn a_newcomer_that_has_read_does_not_yield_to_a_later_one_that_has_not() {
-    let reading = step(2, NewcomerStep::MarkReading);
-    let history = [migrate("birch"), reading, migrate("cedar")];
-    assert_eq!(rivals(&history, SECOND, WRITE), [1]);
-}
-
-#[test]
-fn detaching_the_writer_does_not_decide_between_two_newcomers() {
-    let history = [
-        migrate("birch"),
-        migrate("cedar"),
-        Change::Detach(host("ash")),
-    ];
-    for access in [READ, WRITE] {
-        assert_eq!(rivals(&history, SECOND, access), [3]);
-    }
-    let mut fence = GuestFence::new(list_after(&history));
-    assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::ReadOnly);
-
-    let ending = |last| {
-        apply(after(&history).unwrap(), &[last])
-            .unwrap()
-            .attachments
+fn an_owner_of_version_9_may_end_a_newcomer_but_not_promote_it() {
+    let ask = |number, step| {
+        let (copy, attachment) = (OWNER, AttachmentNumber(number));
+        let change = Change::Newcomer {
+            copy,
+            attachment,
+            step,
+        };
+        apply(of_version_9(&["Writer", "Reading"]), &[change]).map(|it| numbers(&it.attachments))
     };
-    let second_boot = ending(step(2, NewcomerStep::MarkSecondBoot));
-    assert_eq!(numbers(&second_boot), [3]);
-    let mut fence = GuestFence::new(ending(take_over(2)));
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
-}
-
-#[test]
-fn a_newcomer_that_a_detach_leaves_alone_writes_without_asking() {
-    let list = list_after(&[migrate("birch"), Change::Detach(host("ash"))]);
-    let mut fence = GuestFence::new(list);
-    assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
-}
-
-/// The attachments from which a guest may come to the newest one after `changes`.
-fn ancestors(changes: &[Change]) -> Vec<u32> {
-    let record = apply(after(&[Change::KeepLineage]).unwrap(), changes).unwrap();
-    let newest = record.attachments.live().last().unwrap().number;
-    let ancestors = (record.lineage.unwrap()).ancestors(newest, &record.attachments);
-    let mut numbers = Vec::from_iter(ancestors.iter().map(|number| number.0));
-    numbers.sort_unstable();
-    numbers
-}
-
-#[test]
-fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
-    let detach = || Change::Detach(host("ash"));
-    let force = |name| attach(name, AttachMode::Force);
-    assert_eq!(ancestors(&[force("birch"), migrate("cedar")]), [2]);
-    assert!(ancestors(&[detach(), migrate("birch")]).is_empty());
-    // A paused VM passes through birch without running there.
-    let passed = [migrate("birch"), detach(), migrate("cedar")];
-    assert_eq!(ancestors(&passed), [1, 2]);
-    for taken in [take_over(2), force("birch"), Change::Fence(host("ash"))] {
-        let history = [migrate("birch"), taken, migrate("cedar")];
-        assert_eq!(ancestors(&history[..2]), [1]);
-        assert_eq!(ancestors(&history), [2]);
-    }
-}
-
-#[test]
-fn a_detached_guest_cannot_follow_one_that_has_booted_on_a_leftover_attachment() {
-    let boot = attach("birch", AttachMode::Exclusive);
-    let detach = Change::Detach(host("ash"));
-    let history = [migrate("birch"), detach, boot, migrate("cedar")];
-    assert_eq!(ancestors(&history), [2]);
-}
-
-#[test]
-fn a_guest_that_a_takeover_has_fenced_cannot_arrive_on_a_later_attachment() {
-    let (birch, cedar) = (|| migrate("birch"), || migrate("cedar"));
-    assert_eq!(ancestors(&[birch(), cedar(), take_over(2)]), [2]);
-    let detach = Change::Detach(host("ash"));
-    assert_eq!(ancestors(&[birch(), cedar(), detach, take_over(2)]), [2]);
-}
-
-#[test]
-fn a_guest_that_has_read_cannot_come_from_a_host_that_was_detached_before_the_writers() {
-    let after = |first, second| {
-        let reading = step(2, NewcomerStep::MarkReading);
-        let [first, second] = [first, second].map(|name| Change::Detach(host(name)));
-        ancestors(&[migrate("birch"), reading, migrate("cedar"), first, second])
-    };
-    assert_eq!(after("birch", "ash"), [1]);
-    assert_eq!(after("ash", "birch"), [1, 2]);
-}
-
-#[test]
-fn a_guest_may_come_from_a_detached_host_until_an_older_attachment_writes() {
-    let read = |number| step(number, NewcomerStep::MarkReading);
-    let detach = |name| Change::Detach(host(name));
-    // The older attachment is a leftover, which must take the disk over before it writes.
-    let mut history = vec![migrate("cedar"), migrate("birch"), read(3), detach("ash")];
-    history.extend([migrate("ash"), detach("birch")]);
-    assert_eq!(ancestors(&history), [1, 2, 3]);
-    history.push(take_over(2));
-    assert_eq!(ancestors(&history), [2]);
-
-    // The older attachment is the writer, which must first mark a newcomer that has read.
-    let mut history = vec![migrate("birch"), read(2), migrate("cedar"), read(3)];
-    history.extend([detach("birch"), migrate("dogwood")]);
-    assert_eq!(ancestors(&history), [1, 2, 3]);
-    history.push(step(3, NewcomerStep::MarkSecondBoot));
-    assert_eq!(ancestors(&history), [1]);
-}
-
-#[test]
-fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
-    let stops = [
-        attach("ash", AttachMode::Force),
-        Change::Fence(host("birch")),
-        Change::Detach(host("birch")),
-        Change::FenceAttachment(AttachmentNumber(2)),
-        step(2, NewcomerStep::MarkSecondBoot),
-    ];
-    for stop in stops {
-        let history = [migrate("birch"), stop, migrate("cedar")];
-        assert_eq!(ancestors(&history), [1], "{history:?}");
-    }
-}
-
-#[test]
-fn a_guest_from_before_the_lineage_is_admitted_only_if_it_cannot_have_been_replaced() {
-    let admits = |changes: &[Change]| {
-        let record = after(changes).unwrap();
-        let newest = record.attachments.live().last().unwrap().number;
-        (record.lineage.unwrap()).admits_founder(newest, &record.attachments)
-    };
-    let (keep, detach) = (|| Change::KeepLineage, || Change::Detach(host("ash")));
-    let force = |name| attach(name, AttachMode::Force);
-    let onward = || migrate("cedar");
-    assert!(admits(&[keep(), migrate("birch"), detach(), onward()]));
-    assert!(admits(&[keep(), force("ash"), onward()]));
-    assert!(admits(&[force("birch"), detach(), keep(), onward()]));
-    assert!(!admits(&[keep(), force("birch"), onward()]));
-    assert!(!admits(&[force("birch"), keep(), onward()]));
-    assert!(!admits(&[keep(), migrate("birch"), take_over(2), onward()]));
+    assert_eq!(ask(2, NewcomerStep::MarkSecondBoot), Ok(vec![1]));
+    assert_eq!(ask(1, NewcomerStep::Fence), Ok(vec![1, 2]));
+    assert_eq!(ask(2, NewcomerStep::TakeOver), Err(Refusal::Migrating));
 }
 
 #[test]
@@ -512,11 +485,17 @@ fn lists_that_a_restore_has_parted_never_leave_the_disk_to_plain_exports() {
 }
 
 #[test]
-fn a_provisional_record_issues_no_number_without_force() {
-    let mut record = disk();
+fn a_provisional_record_issues_no_number_and_no_run_without_force() {
+    let mut record = after(&[migrate("ash")]).unwrap();
     record.provisional = Some(record.mark());
-    for mode in [AttachMode::Exclusive, AttachMode::Migrating] {
-        let refused = apply(record.clone(), &[attach("cedar", mode)]);
-        assert_eq!(refused, Err(Refusal::AttachmentsUnknown));
+    for change in [
+        attach("ash", AttachMode::New),
+        migrate("cedar"),
+        resume("ash", run(1, 0)),
+        bind("ash", run(1, 1), 11),
+        hand_over(run(1, 0), 2),
+    ] {
+        assert_eq!(record.apply(&change, 0), Err(Refusal::AttachmentsUnknown));
     }
+    assert!(record.apply(&attach("cedar", AttachMode::Force), 0).is_ok());
 }

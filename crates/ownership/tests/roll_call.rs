@@ -8,9 +8,9 @@ use std::cell::Cell;
 use common::{ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
-    Answer, AttachMode, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch,
-    HostName, KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity,
-    Wait,
+    Answer, AttachMode, AttachmentNumber, Attendance, Change, CopyId, Difference, DiskRecord,
+    DurableEpochs, Epoch, HostName, KeepReason, Mode, Obstacle, Position, Process, Refusal, Role,
+    RollCall, RunId, Sequence, Settlement, Validity, Wait,
 };
 
 /// The generation in which the records are made, and the one after a cold start.
@@ -785,26 +785,30 @@ fn attach(copy: CopyId, mode: AttachMode) -> Change {
 }
 
 #[test]
-fn a_restored_record_does_not_let_a_guest_come_from_an_attachment_whose_end_it_has_forgotten() {
-    let backup = record_after(&[Change::KeepLineage, attach(ASH, AttachMode::Exclusive)]);
-    let fenced = backup.attachments.writer().unwrap();
-    let forgotten = backup.apply(&attach(BIRCH, AttachMode::Force), 0).unwrap();
-    let mut answer = owner(ASH, at(1, 5));
-    answer.attachments = forgotten.record.attachments;
-    let record = settle(&backup, COLD, &[answer], Silent).record.unwrap();
-    let successor = record.attachments.writer().unwrap();
-    let onward = attach(CEDAR, AttachMode::Migrating);
-    let record = record.apply(&onward, 0).unwrap().record;
-    let newest = record.attachments.on(&host(CEDAR)).unwrap().number;
-    let ancestors = (record.lineage.unwrap()).ancestors(newest, &record.attachments);
-    assert_eq!(ancestors, [successor], "{fenced} was fenced");
+fn a_restored_record_refuses_memory_from_before_a_run_that_it_had_forgotten() {
+    let attachment = AttachmentNumber(1);
+    let bind = |count| Change::Bind {
+        host: host(ASH),
+        run: RunId { attachment, count },
+        process: Process::Remote,
+    };
+    let backup = record_after(&[attach(ASH, AttachMode::Exclusive), bind(1)]);
+    let saved = backup.run_name(backup.attachments.holder().unwrap().run());
+    let resume = Change::Resume(host(CEDAR), saved);
+    assert!(backup.apply(&resume, 0).is_ok());
+    for forgotten in [bind(2), attach(BIRCH, AttachMode::Force)] {
+        let mut answer = owner(ASH, at(1, 5));
+        answer.attachments = backup.apply(&forgotten, 0).unwrap().record.attachments;
+        let record = settle(&backup, COLD, &[answer], Silent).record.unwrap();
+        assert_eq!(record.apply(&resume, 0), Err(Refusal::OutdatedMemory));
+    }
 }
 
 #[test]
 fn a_start_that_may_lose_flushed_writes_fences_every_guest_and_leaves_its_host_attached() {
     let attached = attach(CEDAR, AttachMode::Exclusive);
     let record = record_after(&[add_standby(BIRCH, Mode::Async), attached]);
-    let guest = record.attachments.writer().unwrap();
+    let guest = record.attachments.holder().unwrap().number;
     let answers = [rebooted(owner(ASH, at(1, 5))), replica(BIRCH, at(1, 5))];
     let waived = settle(&record, WARM, &answers[..1], Waived).record.unwrap();
     let forced = hold(WARM, &answers[..1], Silent, |call| {

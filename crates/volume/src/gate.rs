@@ -6,7 +6,9 @@
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
-use tidewater_ownership::{Access, Admission, Attachments, GuestFence, Requester};
+use tidewater_ownership::{
+    Access, Admission, AttachmentNumber, Attachments, GuestFence, Requester,
+};
 use tokio::sync::Notify;
 
 /// Admits, delays or refuses each request of a guest, and counts the requests that are in progress.
@@ -26,6 +28,8 @@ struct State {
     /// The number of live [`GatePermit`]s.
     inside: usize,
     fence: GuestFence,
+    /// The successor that the disk had when a request last waited for a handover.
+    awaited: Option<AttachmentNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +55,7 @@ impl Gate {
             setting: Setting::Closed,
             inside: 0,
             fence: GuestFence::new(stored),
+            awaited: None,
         };
         Self {
             state: Mutex::new(state),
@@ -129,6 +134,12 @@ impl Gate {
         fence.unenforced().unwrap_or(fence.enforced()).clone()
     }
 
+    /// Whether a request has had to wait for a handover that has not come since.
+    pub fn awaits_handover(&self) -> bool {
+        let state = self.state.lock();
+        (state.fence.enforced().successor()).is_some_and(|it| state.awaited == Some(it.number))
+    }
+
     /// Waits until the attachments that are durable and in force satisfy `is_due`.
     pub async fn await_enforced(&self, is_due: impl Fn(&Attachments) -> bool) {
         self.until(|state| is_due(state.fence.enforced()).then_some(()))
@@ -180,7 +191,15 @@ impl Gate {
                     is_write: access == Access::Write,
                 }))
             }
-            Admission::Wait => None,
+            Admission::Wait => {
+                let list = state.fence.enforced();
+                let successor = list.successor().map(|it| it.number);
+                let is_own = access != Access::Probe && requester.attachment() == successor;
+                if is_own || list.has_reading_successor() {
+                    state.awaited = successor;
+                }
+                None
+            }
             Admission::ReadOnly => Some(Err(Error::ReadOnly)),
             Admission::Fenced => Some(Err(Error::Fenced)),
         }

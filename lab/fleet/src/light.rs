@@ -369,6 +369,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         cannot_open: false,
         is_unreadable: false,
         is_image_apart: false,
+        unenforced_attachments: None,
+        awaits_handover: false,
         standby_lacks_attachments: false,
         may_be_incomplete: false,
         is_retiring: false,

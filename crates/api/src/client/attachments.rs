@@ -16,7 +16,11 @@ impl Client {
         host: &HostName,
         mode: AttachMode,
     ) -> ClientResult<Attachment> {
-        (self.attach_with(disk, host, AttachOptions { mode, resume: None })).await
+        let options = AttachOptions {
+            mode,
+            ..AttachOptions::default()
+        };
+        self.attach_with(disk, host, options).await
     }
 
     /// Adds a successor on `host` for memory that was saved from `run`. Without `force`, this is
@@ -32,11 +36,16 @@ impl Client {
             true => AttachMode::Force,
             false => AttachMode::Successor,
         };
-        let resume = Some(run);
-        (self.attach_with(disk, host, AttachOptions { mode, resume })).await
+        let options = AttachOptions {
+            mode,
+            resume: Some(run),
+            from: None,
+        };
+        self.attach_with(disk, host, options).await
     }
 
-    async fn attach_with(
+    /// Attaches the disk in any of the ways that the API offers.
+    pub async fn attach_with(
         &self,
         disk: &DiskName,
         host: &HostName,

@@ -7,7 +7,7 @@ use tidewater_ownership::{AttachMode, AttachmentNumber, DiskName, HostName, RunN
 use utoipa::{IntoParams, ToSchema};
 
 /// The query of a request to attach a disk.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct AttachOptions {
@@ -21,6 +21,9 @@ pub struct AttachOptions {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>)]
     pub resume: Option<RunName>,
+    /// The host or the run that a `successor` migrates from. The request is refused unless that is the holder's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
 }
 
 /// The query of a request to detach a disk.
@@ -63,7 +66,7 @@ pub struct Attachment {
     /// The name of the NBD export. Reconnecting to it is safe, because it is refused once the
     /// attachment is fenced or acknowledged writes may have been lost.
     pub nbd_export: String,
-    /// Whether NBD needs the guest's certificate.
+    /// Whether NBD over TCP needs the guest's certificate.
     pub nbd_tls: bool,
 }
 

@@ -28,7 +28,7 @@ pub(crate) enum Obstacle {
     UnknownDomains,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
-    /// A guest on NBD was connected when the agent last stopped. It does not reconnect while it is idle.
+    /// A run has not ended, although its process is not connected. QEMU's NBD client stays away while it is idle.
     AbsentGuest,
     /// A copy that has just been retired is storing what a return needs. This only saves time later.
     Retiring,
@@ -58,6 +58,9 @@ pub(crate) fn power_off_obstacles<'a>(
         let is_listening = status.is_some_and(|status| status.sockets.contains_key(&record.name));
         let is_unknown = record.attached.contains(host) && !is_listening;
         let obstacles = obstacles.chain(is_unknown.then_some(Obstacle::UnknownGuest));
+        let is_absent = has_run(cluster, record, host)
+            && status.is_none_or(|status| !status.guests.contains_key(&record.name));
+        let obstacles = obstacles.chain(is_absent.then_some(Obstacle::AbsentGuest));
         obstacles.map(|obstacle| (obstacle, Some(record.name.as_str())))
     });
     let guests = status.into_iter().flat_map(|status| &status.guests);
@@ -85,6 +88,12 @@ pub(crate) fn power_off_obstacles<'a>(
         .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+}
+
+/// Whether a run of the disk on `host` has not ended. Only libvirt can show that one over TCP has.
+fn has_run(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let mut here = (record.attachments.live().iter()).filter(|it| it.host == *host);
+    here.any(|it| it.has_local_process() || (it.process().is_some() && !has_libvirt(cluster, host)))
 }
 
 /// Whether `host` is known to have a libvirt service, even if that does not report now.

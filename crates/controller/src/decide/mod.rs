@@ -5,6 +5,7 @@
 //! conditional on the entries that it was decided from, so a decision that has become outdated
 //! fails with a conflict.
 
+pub(crate) mod attachments;
 mod checks;
 mod cordons;
 pub(crate) mod failover;
@@ -23,7 +24,6 @@ mod removal;
 mod returns;
 mod revise;
 pub(crate) mod scrubbing;
-pub(crate) mod second_boots;
 mod upgrades;
 
 pub(crate) use checks::{

@@ -1,7 +1,6 @@
 //! Decides what a new disk is made from, how large it is, and which host gets it.
 
 use tidewater_api::CreateDisk;
-use tidewater_device::marks::MARKS;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin};
 
 use super::checks::{expect_settled, expect_usable};
@@ -114,7 +113,7 @@ pub(crate) fn new_record(
     Ok(DiskRecord {
         vm,
         created_in: Some(catalog.mark().generation),
-        ..DiskRecord::new(new_disk_id(cluster, &name), name, size_bytes, origin, owner)
+        ..DiskRecord::new(new_disk_id(cluster), name, size_bytes, origin, owner)
     })
 }
 
@@ -122,16 +121,11 @@ pub(crate) fn new_record(
 /// that order decides which of two disks keeps their name.
 ///
 /// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
-/// Its last bits are chosen so that its guests' marks follow those of the name's earlier disks.
-fn new_disk_id(cluster: &Cluster, name: &DiskName) -> DiskId {
+fn new_disk_id(cluster: &Cluster) -> DiskId {
     // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
     const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
     const MILLISECOND: u128 = 1 << 80;
-    let mut id = DiskId::now_v7().as_u128();
-    if let Some(mark) = cluster.catalog.next_mark(name) {
-        let (last_bits, marks) = (id % (1 << 32), u128::from(MARKS));
-        id = id - last_bits + last_bits % ((1 << 32) / marks) * marks + u128::from(mark);
-    }
+    let id = DiskId::now_v7().as_u128();
     let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
     let highest = cluster
         .catalog

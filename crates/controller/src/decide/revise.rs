@@ -1,12 +1,12 @@
 //! The rules that every change by a controller keeps to, beyond those of the disk record itself.
 
-use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
+use tidewater_ownership::{AttachMode, Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
+use tidewater_version::Version;
 
 use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
-use super::machines::fence_outdated_guest;
 use super::preparation::discard_prepared_copies;
-use super::second_boots::note_passage;
+use super::upgrades::expect_version;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, Versioned};
@@ -29,8 +29,7 @@ pub(crate) fn revise(
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A seed that was never used is a stale copy again.
 /// - A copy that was only prepared is discarded when its move ends.
-/// - A migrated guest whose memory may be out of date does not become the writer.
-/// - A VM that has passed through a host without writing can go on after that host is detached.
+/// - There are no successors and no runs until every daemon knows of them.
 /// - A disk of a VM that is being recovered is not attached before all are made.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
@@ -45,29 +44,26 @@ pub(crate) fn revise_within(
     if changes.iter().any(|it| matches!(it, Change::Attach(..))) {
         expect_whole_recovery(cluster, record)?;
     }
-    let mut changes = Vec::from_iter(
-        (note_passage(cluster, record, changes).into_iter()).chain(changes.iter().cloned()),
-    );
-    if changes.iter().any(|it| {
+    let needs_runs = |change: &Change| {
         matches!(
-            it,
-            Change::Attach(..) | Change::Detach(_) | Change::Fence(_)
+            change,
+            Change::Attach(_, AttachMode::Successor) | Change::Resume(..) | Change::Bind { .. }
         )
-    }) && record.lineage.is_none()
-    {
-        // A fenced host that is being detached has no guest left for the lineage to beware of.
-        let detaches = changes
-            .iter()
-            .take_while(|it| matches!(it, Change::Detach(_)));
-        changes.insert(detaches.count(), Change::KeepLineage);
+    };
+    if changes.iter().any(needs_runs) {
+        expect_version(
+            cluster,
+            Version::HANDOVERS,
+            "migrating or restoring a guest",
+        )?;
     }
+    let mut changes = changes.to_vec();
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
     let after = changes
         .iter()
         .try_fold(record.value.clone(), apply)
         .map_err(refuse)?;
 
-    changes.extend(fence_outdated_guest(cluster, record, &changes, &after)?);
     changes.extend(keep_dropped_replicas(cluster, record, &after));
     changes.extend(spare_unused_seeds(cluster, record, &after));
     changes.extend(discard_prepared_copies(cluster, record, &after));

@@ -55,17 +55,17 @@ pub(crate) struct HostStatus {
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
-    pub hypervisors: BTreeSet<DiskId>,
     pub absent_guests: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived. A new attachment begins that time anew, because its guest has yet to come.
     pub vacant_since: BTreeMap<DiskName, Seconds>,
+    /// For each disk that this host owns and whose guest waits for a handover, when that was first reported.
+    pub awaiting_since: BTreeMap<DiskId, Seconds>,
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     pub longest_socket_name: Option<usize>,
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
-    pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
     pub fillings: BTreeMap<DiskId, Filling>,
     /// The drive that the host has chosen for each new disk.
     pub filled_drives: BTreeMap<DiskId, DriveId>,
@@ -114,9 +114,14 @@ impl HostStatus {
             .filter(|disk| !report.guests.contains_key(disk))
             .map(|disk| (disk.clone(), since(disk).unwrap_or(received)))
             .collect();
+        let awaited = previous.as_ref().map(|it| it.awaiting_since.clone());
         let base = previous.filter(|_| report.changed_since.is_some());
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
+        let since = |disk| awaited.as_ref()?.get(disk).copied();
+        let awaiting_since = (copies.values().filter(|copy| copy.awaits_handover))
+            .map(|copy| (copy.disk, since(&copy.disk).unwrap_or(received)))
+            .collect();
         // A stale copy stays in doubt for good once its host has rebooted, and that does not matter.
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
@@ -143,10 +148,9 @@ impl HostStatus {
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
-            hypervisors: report.hypervisors,
             absent_guests: report.absent_guests,
             foreign_disks: report.foreign_disks,
-            used_attachments: report.used_attachments,
+            awaiting_since,
             vacant_since,
             forwarders: report.forwarders,
             sockets: report.sockets,

@@ -1,6 +1,6 @@
 //! The calls that a guest may be waiting for: compare-and-swaps on disks' records, and a look-up of
 //! one record. They read the registry directly, so they need neither a leader nor an up-to-date
-//! catalog. The exceptions are the first write of a VM that has migrated, and the failover of a VM with several disks.
+//! catalog. The exception is the failover of a VM with several disks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,20 +12,20 @@ use serde::Deserialize;
 use tidewater_api::agent::{
     AgentKey, CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
-use tidewater_api::libvirt::Task;
 use tidewater_api::wire::AGENT_HEADER;
-use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
+use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, Refusal};
 use tidewater_registry::Revision;
+use tidewater_version::Version;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
-use crate::cluster::no_such_disk;
+use crate::cluster::{Cluster, no_such_disk};
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
+use crate::decide::expect_version;
 use crate::decide::failover::companions;
-use crate::decide::machines::{Takeover, take_over};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Seconds, WaitingRequest};
 use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
@@ -33,9 +33,6 @@ use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
-
-/// How long a takeover waits for the source's survey. The agent then asks again, before its own wait ends.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a standby's request is kept open for the other standbys of its VM. Like [`PERMIT_TIMEOUT`], it is less
 /// than the second after which an agent asks another controller too.
@@ -51,7 +48,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(locate))
 }
 
-/// One compare-and-swap on a disk's record, for a copy on the host that asks.
+/// One compare-and-swap on a disk's record, for a copy or an attachment on the host that asks.
 #[utoipa::path(post, path = "/v1/agents/{host}/swap", tag = "agents", params(("host" = String, Path)),
     request_body = Object, responses((status = OK, body = Object)))]
 async fn swap(
@@ -60,10 +57,13 @@ async fn swap(
     headers: HeaderMap,
     Json(request): Json<CasRequest>,
 ) -> Reply<CasResponse> {
-    request
-        .change
-        .requesting_copy()
-        .ok_or_else(|| not_its_own(&host))?;
+    let change = &request.change;
+    if change.requesting_copy().is_none() && change.requesting_host() != Some(&host) {
+        return Err(not_its_own(&host));
+    } else if matches!(change, Change::Bind { .. }) {
+        let is_due = |cluster: &Cluster| expect_version(cluster, Version::HANDOVERS, "a run");
+        (controller.read_briefly(is_due)).map_err(ApiError::unavailable)?;
+    }
     let mut results = swap_each(&controller, &host, &headers, &[request]).await?;
     results.remove(0).map(Json)
 }
@@ -135,12 +135,13 @@ async fn swap_each(
         let mut decisions = Vec::new();
         for (request, record) in requests.iter().zip(records.iter().cloned()) {
             let record = changeable(controller, host, &generation, request, record).await;
-            decisions.push(match record {
-                Ok(record) => {
-                    decide(controller, &generation, head, request, record, &mut updates).await
-                }
-                Err(why) => Err(why),
-            });
+            decisions.push(record.map(|record| {
+                let Ok((update, after)) = apply(controller, &generation, request, &record) else {
+                    return Decision::Lost(record);
+                };
+                updates.push(update);
+                Decision::Won(after)
+            }));
         }
         let mut others = Vec::new();
         if let ([request], [Ok(Decision::Won(_))], [Some(record)]) =
@@ -309,54 +310,6 @@ enum Decision {
     Lost(Versioned<DiskRecord>),
 }
 
-/// Decides `request`, and adds what must be committed to `updates`. The `record` was read at about the
-/// revision `head`.
-async fn decide(
-    controller: &Controller,
-    generation: &Versioned<Generation>,
-    head: Revision,
-    request: &CasRequest,
-    record: Versioned<DiskRecord>,
-    updates: &mut Vec<RegistryUpdate>,
-) -> ApiResult<Decision> {
-    let mut request = request.clone();
-    let mut companion = None;
-    // A takeover concerns all the disks of a VM that is migrating, and only the catalog lists those.
-    if let Change::Newcomer {
-        copy,
-        attachment,
-        step: step @ NewcomerStep::TakeOver,
-    } = &mut request.change
-        && *copy == record.owner.copy
-        && record.vm.is_some()
-    {
-        controller.reach(head.max(record.version)).await?;
-        let judge = |is_surveyed| {
-            controller.read_briefly(|cluster| take_over(cluster, &record, *attachment, is_surveyed))
-        };
-        let mut takeover = judge(false)?;
-        if let Takeover::AfterSurvey(source) = &takeover {
-            let survey = timeout(SURVEY_TIMEOUT, controller.ask_libvirt(source, Task::Survey));
-            let lists_vm = |paused: &str| paused.lines().any(|it| record.vm.as_deref() == Some(it));
-            takeover = judge(matches!(survey.await, Ok(Ok(paused)) if lists_vm(&paused)))?;
-        }
-        match takeover {
-            Takeover::AfterSurvey(_) => return Ok(Decision::Lost(record)),
-            Takeover::Now(allowed, update) => (*step, companion) = (allowed, Some(update)),
-            Takeover::Later(update) => {
-                updates.extend(update);
-                return Ok(Decision::Lost(record));
-            }
-        }
-    }
-    let Ok((update, after)) = apply(controller, generation, &request, &record) else {
-        return Ok(Decision::Lost(record));
-    };
-    updates.push(update);
-    updates.extend(companion);
-    Ok(Decision::Won(after))
-}
-
 /// Returns the `record` that was read for `request`, if it is settled and `host` may ask to change it.
 async fn changeable(
     controller: &Controller,
@@ -408,7 +361,9 @@ fn apply(
 }
 
 fn not_its_own(host: &HostName) -> ApiError {
-    ApiError::forbidden(format!("{host} may ask only for its own copies"))
+    ApiError::forbidden(format!(
+        "{host} may ask only for its own copies and attachments"
+    ))
 }
 
 fn unsettled() -> ApiError {

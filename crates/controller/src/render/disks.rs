@@ -1,8 +1,10 @@
 //! Disks as operators see them.
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
-use tidewater_api::{CopyRole, Disk, DiskCopy};
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
+use tidewater_api::{AttachmentState, CopyRole, Disk, DiskCopy};
+use tidewater_ownership::{
+    Attachment, CopyLocation, DiskRecord, HostName, KeepReason, Process, Role,
+};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
@@ -46,6 +48,10 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         vm: record.vm.clone(),
         attached,
         writer: attachments.live().first().map(|writer| writer.host.clone()),
+        holder: attachments.holder().map(|it| attachment_state(record, it)),
+        successor: attachments
+            .successor()
+            .map(|it| attachment_state(record, it)),
         failing_guests: record.attached.iter().filter(is_failing).cloned().collect(),
         fenced: fenced.cloned().collect(),
         moving: record.moving.as_ref().map(|job| job.id),
@@ -58,6 +64,18 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         limits: record.io_limits,
         filling: cluster.filling(record).cloned(),
         recovered_from: None,
+    }
+}
+
+fn attachment_state(record: &DiskRecord, attachment: &Attachment) -> AttachmentState {
+    AttachmentState {
+        host: attachment.host.clone(),
+        attachment: attachment.number,
+        run: record.run_name(attachment.run()),
+        process: attachment.process().map(|process| match process {
+            Process::Local { pid, .. } => pid.to_string(),
+            Process::Remote => "remote".to_owned(),
+        }),
     }
 }
 

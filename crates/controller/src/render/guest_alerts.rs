@@ -2,7 +2,7 @@
 
 use tidewater_api::AlertKind;
 use tidewater_api::libvirt::NOT_CATCHING_UP;
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskRecord, HostName};
 
 use super::alerts::Firing;
 use super::vms::machine_error;
@@ -13,6 +13,9 @@ use crate::fleet::Seconds;
 /// How long one end of a migration may have no guest before its attachment counts as left behind.
 /// It is a judgement, which allows for a hypervisor to start, and for a script to detach the source.
 const VACANT_SECONDS_MAX: Seconds = 15.0;
+/// How long a request may wait for a handover. It is a judgement, and a third of the time after which Linux
+/// begins to complain of a disk.
+const HANDOVER_SECONDS_MAX: Seconds = 10.0;
 /// How many migrations of one VM fail in a row before its alert starts. It is a judgement.
 const FAILURES_MIN: u32 = 3;
 
@@ -47,27 +50,57 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
         );
         firing.about_disk(AlertKind::VmStuck, record, host, message);
     }
+    let awaiting = (status.awaiting_since.iter())
+        .filter(|(_, since)| status.received - **since >= HANDOVER_SECONDS_MAX);
+    for record in cluster.catalog.records(awaiting.map(|(disk, _)| disk)) {
+        check_handover(cluster, record, firing);
+    }
     let left_behind = (status.vacant_since.iter())
         .filter(|(_, since)| status.received - **since >= VACANT_SECONDS_MAX)
         .filter_map(|(disk, _)| cluster.record(disk).ok())
         .filter(|record| record.attached.contains(host));
     for record in left_behind {
-        let disk = &record.name;
-        if let Some(other) = record
-            .attachments
-            .live()
-            .iter()
-            .find(|other| other.host != *host)
+        let (disk, attachments) = (&record.name, &record.attachments);
+        let is_holder = attachments.holder().is_some_and(|it| it.host == *host);
+        if attachments
+            .on(host)
+            .is_some_and(|it| it.has_local_process())
+            || (is_holder && check_handover(cluster, record, firing))
         {
+            continue;
+        }
+        if let Some(other) = attachments.live().iter().find(|other| other.host != *host) {
+            let unused = if is_holder { &other.host } else { host };
             let message = format!(
-                "{disk} is attached to {}, and a migration or a failover has left it attached to \
-                 {host} too, where no guest uses it. Unless a VM is about to migrate there, run \
-                 `tidewater disk detach {disk} --host {host}`",
+                "{disk} is attached to {host} and to {}, and a migration or a failover has left it \
+                 without a guest on {unused}. Unless a VM is about to migrate there, run \
+                 `tidewater disk detach {disk} --host {unused}`",
                 other.host
             );
-            firing.about_disk(AlertKind::AttachmentLeftBehind, record, host, message);
+            firing.about_disk(AlertKind::AttachmentLeftBehind, record, unused, message);
         }
     }
+}
+
+/// Says that a handover is overdue, if the disk's successor has a guest. Returns whether it has.
+fn check_handover(cluster: &Cluster, record: &DiskRecord, firing: &mut Firing) -> bool {
+    let disk = &record.name;
+    let waiting = record.attachments.successor().filter(|successor| {
+        let status = cluster.host_status(&successor.host);
+        successor.has_local_process()
+            || record.attachments.has_reading_successor()
+            || status.is_some_and(|status| status.guests.contains_key(disk))
+    });
+    let Some(to) = waiting.map(|successor| &successor.host) else {
+        return false;
+    };
+    let message = format!(
+        "a guest on {to} is waiting for {disk} to be handed over. If its migration or restore has \
+         succeeded, and the old guest has not run since, run `tidewater disk handover {disk} --to {to}`. \
+         Otherwise stop the guest on {to}, and run `tidewater disk detach {disk} --host {to}`"
+    );
+    firing.about_disk(AlertKind::HandoverPending, record, to, message);
+    true
 }
 
 /// Checks the machines of the VMs on `host`. A host that is down has an alert of its own.

@@ -102,8 +102,8 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
                 assess::libvirt_problem(cluster, host)
             ),
             Obstacle::AbsentGuest => format!(
-                "guests there used {disks} until its agent restarted, and may be idle (if such a guest has \
-                 stopped, run `tidewater disk detach DISK --host {host}`)"
+                "guests there have used {disks}, and may be idle (if one on TCP has stopped, run \
+                 `tidewater disk detach DISK --host {host}`)"
             ),
             Obstacle::UnknownGuest => {
                 format!("its agent has yet to say whether guests there use {disks}")

@@ -326,6 +326,8 @@ fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answ
         kept: copy.kept,
         no_loss_since: copy.no_loss_since,
         size_bytes: copy.size_bytes,
-        attachments: copy.attachments.clone(),
+        attachments: (copy.unenforced_attachments.as_ref())
+            .unwrap_or(&copy.attachments)
+            .clone(),
     }
 }

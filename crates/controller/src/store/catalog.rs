@@ -17,7 +17,6 @@ use tidewater_registry::Revision;
 use tidewater_version::Version;
 
 use super::compatibility::{self, Incompatible};
-use super::entries::next_mark;
 use super::entries::*;
 use super::failovers::FailoverEntry;
 use super::machines::{Machines, VmEntry};
@@ -84,8 +83,6 @@ pub(crate) struct Index {
     /// Disks whose records are provisional, or whose owners have been written off. A deleted record that is
     /// provisional is among them, because its owner's copy is not released until a roll call has confirmed it.
     pub ownerless: BTreeSet<DiskId>,
-    /// Every [`Tombstone::next_mark`].
-    pub next_marks: BTreeMap<(DiskName, DiskId), u16>,
     /// Each host's last arrival, the oldest first.
     pub arrivals: BTreeSet<(u64, HostName)>,
     /// Every move, in the order in which they started.
@@ -220,15 +217,7 @@ impl Catalog {
                 set(&mut self.names, change)?;
             }
             Tombstone::PREFIX => {
-                let disk: DiskId = id.parse()?;
-                let before = set(&mut self.tombstones, change)?;
-                if let Some((name, _)) = before.and_then(|it| it.next_mark) {
-                    self.index.next_marks.remove(&(name, disk));
-                }
-                let after = self.tombstones.get(&disk);
-                if let Some((name, mark)) = after.and_then(|it| it.next_mark.clone()) {
-                    self.index.next_marks.insert((name, disk), mark);
-                }
+                set(&mut self.tombstones, change)?;
             }
             LostStandby::PREFIX => {
                 set(&mut self.lost_standbys, change)?;
@@ -250,19 +239,6 @@ impl Catalog {
             (self.index.by_generation.values()).filter_map(|ids| ids.range(..limit).next_back());
         let deleted = self.tombstones.range(..limit).next_back().map(|(id, _)| id);
         recorded.chain(deleted).max().copied()
-    }
-
-    /// The [`next_mark`] of the latest disk that has had this name and left one.
-    pub(crate) fn next_mark(&self, name: &DiskName) -> Option<u16> {
-        let recorded = (self.records(&self.index.deleted).chain(self.named(name)))
-            .filter(|record| record.name == *name)
-            .filter_map(|record| Some((record.id, next_mark(record)?)));
-        let of_name = (name.clone(), DiskId::nil())..=(name.clone(), DiskId::max());
-        let gone = self.index.next_marks.range(of_name).next_back();
-        let latest = recorded
-            .chain(gone.map(|((_, id), mark)| (*id, *mark)))
-            .max();
-        latest.map(|(_, mark)| mark)
     }
 
     fn set_disk(&mut self, id: DiskId, after: Option<Versioned<DiskRecord>>) -> CatalogChange {

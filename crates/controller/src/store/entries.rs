@@ -16,7 +16,6 @@ use tidewater_api::agent::{CopyReport, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
 use tidewater_api::{EvacuationState, Problem, Revocation};
-use tidewater_device::marks;
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, Move, MoveId,
     MoveStats, Position,
@@ -98,18 +97,6 @@ pub(crate) struct Tombstone {
     pub at: Timestamp,
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
-    /// The disk's name and its [`next_mark`], if it had one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub next_mark: Option<(DiskName, u16)>,
-}
-
-/// Where the marks of the next disk of this name must begin, so that this disk's saved guests do not pass for
-/// its own. It is `None` for a disk without a lineage, whose guests' marks name no disk. That includes
-/// every disk before version 9.
-pub(super) fn next_mark(record: &DiskRecord) -> Option<u16> {
-    let (session, attachment) = (record.write_session(), record.attachments.issued());
-    (record.lineage.as_ref())
-        .map(|_| marks::mark_after(session.disk, session.since.0, attachment.0))
 }
 
 impl Tombstone {
@@ -118,7 +105,6 @@ impl Tombstone {
         Self {
             at: Timestamp::now(),
             last_owner,
-            next_mark: next_mark(record).map(|mark| (record.name.clone(), mark)),
         }
     }
 

@@ -109,7 +109,6 @@ pub(super) fn reconcile(
         }
     }
     updates.extend(decide::note_guests(cluster));
-    updates.extend(decide::second_boots::note_arrivals(cluster));
     updates.extend(decide::machines::advance_machines(cluster));
     for evacuation in catalog.active_evacuations().filter(|it| !it.is_preparing) {
         let cordons = cordons(cluster, evacuation);

@@ -538,6 +538,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         size_bytes: record.size_bytes,
         imported_path: record.imported_path(copy).cloned(),
         is_image_apart: false,
+        unenforced_attachments: None,
+        awaits_handover: false,
         standby_lacks_attachments: false,
         state: if role == Role::Owner {
             CopyState::Closed

@@ -9,9 +9,9 @@ use tidewater_api::{
     AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, RecoverDisk, SetVm,
     VerifyOptions,
 };
-use tidewater_ownership::{AttachMode, DiskName, HostName};
+use tidewater_ownership::{DiskName, HostName};
 
-use super::disk_io;
+use super::{attachments, disk_io};
 use crate::output::Output;
 use crate::wait::until_created;
 
@@ -84,33 +84,11 @@ pub(crate) enum DiskCommand {
         no_vm: bool,
     },
     /// Make a host's guest the disk's only writer, and print the hypervisor's configuration
-    Attach {
-        /// The disk's name
-        disk: DiskName,
-        /// Where the guest runs. It need not be the owner
-        #[arg(long)]
-        host: HostName,
-        // Off by default. Two hosts are then attached at once, which a live migration needs. There is no gain to
-        // measure. It is off because a disk has one writer. Turn it on only for a migration's destination. See
-        // journal/second-boots.md.
-        /// For a live migration: this guest's first write fences the other, unless this one is a second boot
-        #[arg(long, conflicts_with = "force")]
-        migrating: bool,
-        // Off by default. A guest can then start without waiting for the other host. There is no gain to measure.
-        // It is off because it stops a guest that may be healthy. Turn it on when that host is lost. See
-        // journal/fencing.md.
-        /// Fence the guest on the other host at once, even if that host is silent
-        #[arg(long)]
-        force: bool,
-    },
-    /// End a host's attachment permanently. Refused while a guest there uses the disk
-    Detach {
-        /// The disk's name
-        disk: DiskName,
-        /// Where the guest ran
-        #[arg(long)]
-        host: HostName,
-    },
+    Attach(attachments::Attach),
+    /// Make a successor the disk's only writer, once the old guest has stopped for good
+    Handover(attachments::Handover),
+    /// End a host's attachment permanently. Refused while a guest there uses the disk. It never hands over
+    Detach(attachments::Detach),
     /// Grow a disk, and its standby. A guest on vhost-user-blk sees that at once, and one on NBD when it next connects
     Resize {
         /// The disk's name
@@ -237,23 +215,9 @@ impl DiskCommand {
                     .await?,
             ),
             Self::Set { disk, vm, .. } => output.show(&client.set_vm(&disk, &SetVm { vm }).await?),
-            Self::Attach {
-                disk,
-                host,
-                migrating,
-                force,
-            } => {
-                let mode = match (migrating, force) {
-                    (_, true) => AttachMode::Force,
-                    (true, false) => AttachMode::Migrating,
-                    (false, false) => AttachMode::Exclusive,
-                };
-                output.show(&client.attach_disk(&disk, &host, mode).await?)
-            }
-            Self::Detach { disk, host } => output.answer(
-                &client.detach_disk(&disk, &host).await?,
-                format!("Detached {disk} from {host}."),
-            ),
+            Self::Attach(command) => command.run(client, output).await,
+            Self::Handover(command) => command.run(client, output).await,
+            Self::Detach(command) => command.run(client, output).await,
             Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
             Self::Limit(command) => command.run(client, output).await,
             Self::Stats(command) => command.run(client, output).await,

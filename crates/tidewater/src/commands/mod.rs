@@ -2,6 +2,7 @@
 //! them.
 
 mod adoption;
+mod attachments;
 mod backups;
 mod dashboard;
 mod disk_io;

@@ -13,14 +13,10 @@ impl ForPeople for Attachment {
             ..
         } = self;
         let socket = self.socket.display();
-        let (address, port) = self.nbd_address.rsplit_once(':').unwrap_or_default();
-        let address = address.trim_matches(['[', ']']);
-        let (credentials, tls) = match self.nbd_tls {
-            true => (
-                "\n  -object tls-creds-x509,id=disk0-tls,endpoint=client,dir=GUEST_CERTIFICATES",
-                ",tls-creds=disk0-tls",
-            ),
-            false => ("", ""),
+        let (nbd_socket, uri) = (self.nbd_socket.display(), &self.nbd_uri);
+        let certificates = match self.nbd_tls {
+            true => ", and the guest's certificates",
+            false => "",
         };
         format!(
             "\
@@ -47,10 +43,13 @@ libvirt:
 Cloud Hypervisor:
   --memory size=4G,shared=on --disk vhost_user=on,socket={socket}
 
-QEMU over NBD instead. This name is refused once it is fenced, or writes may have been lost; then attach again:{credentials}
-  -blockdev nbd,node-name=disk0,server.type=inet,server.host={address},server.port={port},\
-export={nbd_export},reconnect-delay=60,discard=unmap{tls}
-  -device virtio-blk-pci,drive=disk0"
+QEMU over NBD instead. This name is refused once it is fenced, or writes may have been lost; then attach again:
+  -blockdev nbd,node-name=disk0,server.type=unix,server.path={nbd_socket},\
+export={nbd_export},reconnect-delay=60,discard=unmap
+  -device virtio-blk-pci,drive=disk0
+
+A client on another machine, which needs `disk attach --new` for each boot{certificates}:
+  {uri}"
         )
     }
 }

@@ -1,7 +1,9 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, Filling, RecoveredFrom, Standby, StandbyState, Verification, Waiting};
+use tidewater_api::{
+    AttachmentState, Disk, Filling, RecoveredFrom, Standby, StandbyState, Verification, Waiting,
+};
 use tidewater_ownership::{HostName, Mode};
 
 use super::disk_io::limits;
@@ -63,7 +65,8 @@ impl ForPeople for Disk {
             ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Filling", self.filling.as_ref().map(filling)),
             ("Attach", Some(self.attach_uri.clone())),
-            ("Attached to", attachments(self)),
+            ("Holder", self.holder.as_ref().map(attachment)),
+            ("Successor", self.successor.as_ref().map(attachment)),
             ("May write", Some(writer)),
             ("Fenced on", listed(&self.fenced)),
             ("Guest errors on", listed(&self.failing_guests)),
@@ -195,13 +198,11 @@ impl ForPeople for Verification {
     }
 }
 
-/// Lists the hosts that a disk is attached to. If there are several, it says which one may write.
-fn attachments(disk: &Disk) -> Option<String> {
-    let describe = |host: &HostName| match disk.attached.len() {
-        1 => host.to_string(),
-        _ if disk.writer.as_ref() == Some(host) => format!("{host} (may write)"),
-        _ => format!("{host} (migrating in)"),
+fn attachment(state: &AttachmentState) -> String {
+    let process = match state.process.as_deref() {
+        None => "no process".to_owned(),
+        Some("remote") => "used over TCP".to_owned(),
+        Some(pid) => format!("process {pid}"),
     };
-    let hosts: Vec<_> = disk.attached.iter().map(describe).collect();
-    (!hosts.is_empty()).then(|| hosts.join(", "))
+    format!("{}, run {}, {process}", state.host, state.run)
 }

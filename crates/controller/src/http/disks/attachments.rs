@@ -1,25 +1,35 @@
-//! Attaches disks to hosts, and detaches them. An attachment gives the guest on one host the right
-//! to write. A fence takes that right away, and the disk's owner enforces it.
+//! Attaches disks to hosts, hands them over, and detaches them. An attachment gives the guest on one host
+//! the right to write. A fence takes that right away, and the disk's owner enforces it.
+
+use std::collections::BTreeSet;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::{AttachOptions, Attachment, Disk};
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use tidewater_api::{AttachOptions, Attachment, DetachOptions, Disk, Handover};
 use tidewater_ownership::{
-    AttachMode, AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, Lineage,
-    NewcomerStage,
+    AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, Refusal,
 };
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
-use crate::controller::Caller;
-use crate::decide;
+use crate::controller::{Caller, Controller};
+use crate::decide::{self, attachments};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
 use crate::store::Versioned;
 
+/// The most disks that one transaction of the registry can hand over.
+const HANDOVER_DISKS_MAX: usize = 100;
+
+/// What must be escaped in a path that is part of a URI's query.
+const RESERVED_IN_QUERY: &AsciiSet = &CONTROLS.add(b' ').add(b'#').add(b'%').add(b'&').add(b';');
+
 pub(in crate::http) fn routes() -> Routes {
-    Routes::new().routes(routes!(attach_disk, detach_disk))
+    Routes::new()
+        .routes(routes!(attach_disk, detach_disk))
+        .routes(routes!(hand_over))
 }
 
 /// Gives a host's guest the right to use the disk, with a vhost-user-blk socket and an NBD export
@@ -31,43 +41,34 @@ async fn attach_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((disk, host)): Path<(DiskName, HostName)>,
-    Query(AttachOptions { mode }): Query<AttachOptions>,
+    Query(options): Query<AttachOptions>,
 ) -> Reply<Attachment> {
+    let attach = attachments::attaching(&host, &options)?;
+    let attached = |record: &DiskRecord| {
+        let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
+        attach.iter().try_fold(record.clone(), apply)
+    };
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
-    // The host's guest may have changed attachments since its last report.
-    let is_guest_known = |cluster: &Cluster| {
-        let live = cluster.record(&disk).map(|it| it.attachments.live());
-        let mut own = live.into_iter().flatten().filter(|it| it.host == host);
-        let depends_on_guest = match mode {
-            AttachMode::Force => own.nth(1).is_some(),
-            AttachMode::Exclusive => {
-                (cluster.record(&disk)).is_ok_and(|it| is_repeated(cluster, it, &host))
-            }
-            AttachMode::Migrating => false,
-        };
-        !depends_on_guest || cluster.has_reported_since(&host, asked_at)
+    // The record and the reports may not show yet that a process has just exited.
+    let is_settled = |cluster: &Cluster| {
+        cluster.record(&disk).ok().is_none_or(|record| {
+            !matches!(attached(record), Err(Refusal::Running(..)))
+                && (options.resume.is_none()
+                    || attachments::expect_source(cluster, record, &options).is_ok())
+        })
     };
-    controller
-        .wait_at_most(REPORT_TIMEOUT, is_guest_known)
-        .await;
+    controller.catch_up().await?;
+    controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         decide::expect_up(cluster, &host)?;
         let record = cluster.record(&disk)?;
         expect_socket_fits(cluster, &disk, &host)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
-        let mut attach = match mode {
-            AttachMode::Force => fence_unused(cluster, record, &host),
-            AttachMode::Exclusive | AttachMode::Migrating => Vec::new(),
-        };
-        if mode != AttachMode::Exclusive || !is_repeated(cluster, record, &host) {
-            attach.push(Change::Attach(host.clone(), mode));
-        }
         let edit = decide::revise_within(cluster, edit, record, &attach, None)?;
-        let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
-        let after = attach.iter().try_fold(record.value.clone(), apply);
-        let after = after.map_err(ApiError::conflict)?;
+        attachments::expect_source(cluster, record, &options)?;
+        let after = attached(record).map_err(ApiError::conflict)?;
         let made = after.attachments.on(&host);
         let made = made.expect("a host that is attached has an attachment");
         Ok((edit, (record.id, made.number)))
@@ -108,28 +109,6 @@ fn expect_socket_fits(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Ap
     }
 }
 
-/// Whether a plain request to attach the disk to `host` would only bar the memory of earlier guests, although no guest
-/// can boot there, because a hypervisor has the socket. Its guest may have arrived paused, with just such memory.
-fn is_repeated(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
-    matches!(record.attachments.live(), [only] if only.host == *host)
-        && (record.lineage.as_ref()).is_some_and(Lineage::has_only_replaced)
-        && (cluster.host_status(host)).is_some_and(|it| it.hypervisors.contains(&record.id))
-}
-
-/// The changes that fence the attachments to `host` which have no guest, if another of them has one.
-fn fence_unused(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Vec<Change> {
-    let status = cluster.host_status(host);
-    let used = status.and_then(|status| status.used_attachments.get(&record.name));
-    let own = (record.attachments.live().iter())
-        .filter(|it| it.host == *host && it.stage != NewcomerStage::SecondBoot);
-    let (used, unused): (Vec<_>, Vec<_>) =
-        (own.map(|it| it.number)).partition(|number| used.is_some_and(|it| it.contains(number)));
-    match used.is_empty() {
-        true => Vec::new(),
-        false => unused.into_iter().map(Change::FenceAttachment).collect(),
-    }
-}
-
 /// Fails unless the owner serves in the write session that the record names. The name of an export includes
 /// that session, and an owner that has rebooted ends it with its next claim.
 fn expect_current_session(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
@@ -164,7 +143,6 @@ pub(in crate::http) fn ready_attachment(
              show {disk}` says which host may write now"
         )
     })?;
-    let attachments = &record.attachments;
     let socket = cluster
         .host_status(host)
         .filter(|status| status.attachments.get(disk) == Some(&number))
@@ -176,19 +154,8 @@ pub(in crate::http) fn ready_attachment(
                  --vhost-dir, and run this command again"
             )
         })?;
-    // The destination of a live migration fences nobody until its first write. Until then the owner
-    // need only know which guest writes now, and that the new number has been issued. Otherwise a
-    // restored registry could issue that number again.
-    let is_alone = attachments.live().iter().all(|other| other.host == *host);
-    let is_confirmed = if is_alone || attachments.writer() == Some(number) {
-        cluster.are_fences_enforced(record)
-    } else {
-        let owner = cluster.copy_report(&record.owner);
-        owner.is_some_and(|copy| {
-            copy.attachments.writer() == attachments.writer() && copy.attachments.has_issued(number)
-        })
-    };
-    if !is_confirmed {
+    // A successor fences nobody. But a restored registry could issue its number again, unless the owner has it.
+    if !cluster.are_fences_enforced(record) {
         let owner = &record.owner.host;
         return Err(format!(
             "{disk} is attached to {host}, but its owner {owner} has not confirmed that, so another \
@@ -198,10 +165,15 @@ pub(in crate::http) fn ready_attachment(
     }
     let entry = cluster.host_entry(host).map_err(|why| why.to_string())?;
     let nbd_export = render::export_name(record, number);
+    let nbd_socket = socket.with_extension("nbd");
+    let path = utf8_percent_encode(&nbd_socket.to_string_lossy(), RESERVED_IN_QUERY).to_string();
     Ok(Attachment {
         disk: disk.clone(),
         host: host.clone(),
+        attachment: number,
         socket,
+        nbd_socket,
+        nbd_socket_uri: format!("nbd+unix:///{nbd_export}?socket={path}"),
         nbd_uri: render::uri(cluster, host, &nbd_export),
         nbd_address: entry.registration.nbd_address.clone(),
         nbd_export,
@@ -209,14 +181,60 @@ pub(in crate::http) fn ready_attachment(
     })
 }
 
-/// Ends a host's attachment for good, and removes its socket. Refused while a guest there uses the
-/// disk.
+/// Makes each disk's successor its holder, and fences the former one. Call it only once the old guest has stopped
+/// for good. Either all the disks are handed over, or none. Answers once their owners enforce that.
+#[utoipa::path(post, path = "/v1/handovers", tag = "disks", request_body = Handover,
+    responses((status = OK, body = [Disk])))]
+async fn hand_over(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<Handover>,
+) -> Reply<Vec<Disk>> {
+    let disks = BTreeSet::from_iter(request.disks.iter().map(|part| &part.disk));
+    if disks.len() != request.disks.len() || !(1..=HANDOVER_DISKS_MAX).contains(&disks.len()) {
+        return Err(ApiError::invalid(format!(
+            "a handover needs 1 to {HANDOVER_DISKS_MAX} different disks"
+        )));
+    }
+    controller.await_hosts().await;
+    let decision = |cluster: &Cluster| Ok((attachments::hand_over(cluster, &request)?, ()));
+    controller.decide(&caller, decision).await?;
+    until_enforced(&controller, &Vec::from_iter(disks))
+        .await
+        .map(Json)
+}
+
+/// Returns the disks once their owners enforce a fence that has been committed. No failure is a refusal.
+async fn until_enforced(controller: &Controller, disks: &[&DiskName]) -> ApiResult<Vec<Disk>> {
+    let expect_enforced = |cluster: &Cluster, disk: &DiskName| {
+        let record = cluster.record(disk).map_err(ApiError::unavailable)?;
+        let owner = &record.owner.host;
+        match cluster.are_fences_enforced(record) {
+            true => Ok(render::disk(cluster, record)),
+            false => Err(ApiError::unavailable(format!(
+                "the change to {disk} is in the registry, but its owner {owner} has not confirmed it, so the \
+                 old guest may still write. Start the agent on {owner} or promote the standby, and run \
+                 this command again"
+            ))),
+        }
+    };
+    let all = |cluster: &Cluster| {
+        let each = disks.iter().map(|disk| expect_enforced(cluster, disk));
+        each.collect::<ApiResult<Vec<_>>>()
+    };
+    let enforced = controller.until(|cluster| all(cluster).ok());
+    (tokio::time::timeout(REPORT_TIMEOUT, enforced).await).or_else(|_| controller.read(all))
+}
+
+/// Ends a host's attachment for good, and removes its socket. It never hands over. Without `force`, it is refused
+/// while a guest there uses the disk, or one waits to succeed it.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/attachments/{host}", tag = "disks",
-    params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK, body = Disk)))]
+    params(("disk" = String, Path), ("host" = String, Path), DetachOptions), responses((status = OK, body = Disk)))]
 async fn detach_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((disk, host)): Path<(DiskName, HostName)>,
+    Query(DetachOptions { force }): Query<DetachOptions>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     controller
@@ -224,23 +242,32 @@ async fn detach_disk(
         .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
-    let is_vacant = |cluster: &Cluster| {
-        let status = cluster.host_status(&host).filter(|_| cluster.is_up(&host));
-        status.is_none_or(|status| {
-            status.measured_since(asked_at) && !status.guests.contains_key(&disk)
-        })
+    let expect_vacant = |cluster: &Cluster, record: &DiskRecord| {
+        attachments::expect_no_guest(cluster, record, &host)?;
+        match !cluster.is_up(&host) || cluster.has_reported_since(&host, asked_at) {
+            true => Ok(()),
+            false => Err(ApiError::conflict(format!(
+                "{host} has not said whether a guest is using {disk}. Try again, or pass --force"
+            ))),
+        }
     };
-    let is_vacant = controller.wait_at_most(REPORT_TIMEOUT, is_vacant).await;
+    let is_due = |cluster: &Cluster| {
+        force || (cluster.record(&disk).ok()).is_none_or(|it| expect_vacant(cluster, it).is_ok())
+    };
+    controller.wait_at_most(REPORT_TIMEOUT, is_due).await;
     // The refusal is part of the decision, so that a retry gets the result of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
-        if !is_vacant {
-            return Err(ApiError::conflict(format!(
-                "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first"
-            )));
+        let record = cluster.record(&disk)?;
+        if !force {
+            expect_vacant(cluster, record)?;
         }
-        Ok((decide::revise(cluster, cluster.record(&disk)?, &[Change::Detach(host.clone())])?, ()))
+        let detach = [Change::Detach(host.clone())];
+        Ok((decide::revise(cluster, record, &detach)?, ()))
     });
     decision.await?;
+    if force {
+        return Ok(Json(until_enforced(&controller, &[&disk]).await?.remove(0)));
+    }
     // Wait briefly for an owner that is up, so that plain exports can write when the response
     // comes.
     let is_decided = |cluster: &Cluster| {

@@ -1,49 +1,24 @@
-//! The searches of the fence's model: those that must keep every promise, and those with a flaw.
+//! The searches of the fence's models: those that must keep every promise, and those with a flaw.
+
+use std::fmt::Debug;
+use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tidewater_ownership::AttachMode;
 
-use super::{CONFIRMED, CURRENT, Flaw, IN_ORDER, Search, Succession};
+use super::memory::{CURRENT, Guests, Weakness};
+use super::{CONFIRMED, Flaw, IN_ORDER, Search, Succession, story};
 
-const TWO_MIGRATIONS: &[AttachMode] = &[
-    AttachMode::Exclusive,
-    AttachMode::Migrating,
-    AttachMode::Migrating,
-];
-
-impl Search {
-    /// A guest migrates from ash to birch, and is then started on cedar by force.
-    fn migration_then_force(succession: Succession) -> Self {
-        Self {
-            succession,
-            modes: &[
-                AttachMode::Exclusive,
-                AttachMode::Migrating,
-                AttachMode::Force,
-            ],
-            has_reads: false,
-            attached_at_start: 0,
-            may_crash: true,
-            may_detach: false,
-            flaw: None,
-        }
-    }
-
-    /// The guest on birch may have migrated from ash, or may be a second boot.
-    fn migration_or_second_boot(succession: Succession) -> Self {
-        Self {
-            modes: &[AttachMode::Exclusive, AttachMode::Migrating],
-            has_reads: true,
-            ..Self::migration_then_force(succession)
-        }
-    }
-
+/// Runs a model's search.
+trait Searchable:
+    Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+    + Send
+    + Sync
+    + 'static
+{
     fn keeps_every_promise(self) {
-        let done = self
-            .checker()
-            .finish_when(HasDiscoveries::AnyFailures)
-            .spawn_bfs()
-            .join();
+        let checker = self.checker().finish_when(HasDiscoveries::AnyFailures);
+        let done = checker.spawn_bfs().join();
         let test = std::thread::current();
         println!(
             "{}: {} states",
@@ -64,80 +39,100 @@ impl Search {
     }
 }
 
+impl Searchable for Search {}
+impl Searchable for Guests {}
+
+fn search(succession: Succession, last: AttachMode, flaw: Option<Flaw>) -> Search {
+    Search {
+        succession,
+        story: story(last),
+        flaw,
+    }
+}
+
 #[test]
 fn a_migration_and_a_forced_attachment_fence_through_a_change_of_owner_and_a_crash() {
     for succession in [Succession::Move, Succession::Promotion] {
-        Search::migration_then_force(succession).keeps_every_promise();
+        search(succession, AttachMode::Force, None).keeps_every_promise();
     }
 }
 
 #[test]
 fn two_migrations_fence_through_a_change_of_owner_and_a_crash() {
     for succession in [Succession::Move, Succession::Promotion] {
-        Search {
-            modes: TWO_MIGRATIONS,
-            ..Search::migration_then_force(succession)
-        }
-        .keeps_every_promise();
+        search(succession, AttachMode::Successor, None).keeps_every_promise();
     }
-}
-
-#[test]
-fn a_second_boot_is_told_from_a_migration_through_a_change_of_owner_and_a_crash() {
-    for succession in [Succession::Move, Succession::Promotion] {
-        Search::migration_or_second_boot(succession).keeps_every_promise();
-    }
-}
-
-#[test]
-fn a_second_boot_is_told_from_a_migration_while_an_earlier_migration_is_undecided() {
-    Search {
-        modes: TWO_MIGRATIONS,
-        attached_at_start: 3,
-        may_crash: false,
-        ..Search::migration_or_second_boot(Succession::Promotion)
-    }
-    .keeps_every_promise();
-}
-
-#[test]
-fn two_newcomers_are_kept_apart_when_the_writer_is_detached() {
-    Search {
-        modes: TWO_MIGRATIONS,
-        attached_at_start: 3,
-        may_crash: false,
-        may_detach: true,
-        ..Search::migration_or_second_boot(Succession::Promotion)
-    }
-    .keeps_every_promise();
 }
 
 #[test]
 fn a_fence_that_ignores_writes_in_progress_is_confirmed_too_soon() {
     let flaw = Some(Flaw::ForgetWritesInProgress);
-    Search {
-        flaw,
-        ..Search::migration_then_force(Succession::Move)
-    }
-    .breaks(CONFIRMED);
+    search(Succession::Move, AttachMode::Force, flaw).breaks(CONFIRMED);
 }
 
 #[test]
 fn a_new_owner_that_opens_before_it_learns_the_fences_lets_an_old_guest_write() {
     let flaw = Some(Flaw::OpenBeforeLearning);
-    Search {
-        flaw,
-        ..Search::migration_then_force(Succession::Promotion)
-    }
-    .breaks(IN_ORDER);
+    search(Succession::Promotion, AttachMode::Force, flaw).breaks(IN_ORDER);
+}
+
+const WITHOUT_FAULTS: Guests = Guests {
+    attachments: 3,
+    processes: 4,
+    has_faults: false,
+    weakness: None,
+};
+const WITH_FAULTS: Guests = Guests {
+    attachments: 2,
+    processes: 3,
+    has_faults: true,
+    weakness: None,
+};
+
+#[test]
+fn no_process_writes_from_an_outdated_cache() {
+    WITHOUT_FAULTS.keeps_every_promise();
 }
 
 #[test]
-fn a_fence_that_ignores_reads_lets_a_second_boot_write() {
-    let flaw = Some(Flaw::IgnoreReads);
-    Search {
-        flaw,
-        ..Search::migration_or_second_boot(Succession::Move)
+fn no_process_writes_from_an_outdated_cache_through_a_restore_and_a_change_of_owner() {
+    WITH_FAULTS.keeps_every_promise();
+}
+
+#[test]
+fn each_rule_about_runs_and_handovers_is_needed() {
+    for weakness in [
+        Weakness::SharedRun,
+        Weakness::UncheckedMemory,
+        Weakness::HandoverAtExit,
+        Weakness::HandoverAtFirstRequest,
+        Weakness::UnnamedSource,
+        Weakness::UnnamedSuccessor,
+        Weakness::MemorySnapshot,
+    ] {
+        println!("{weakness:?}");
+        let weakness = Some(weakness);
+        Guests {
+            weakness,
+            ..WITHOUT_FAULTS
+        }
+        .breaks(CURRENT);
     }
-    .breaks(CURRENT);
+}
+
+#[test]
+fn each_rule_about_storing_runs_is_needed() {
+    for weakness in [
+        Weakness::UnstoredRun,
+        Weakness::UnreportedList,
+        Weakness::LateStandby,
+    ] {
+        println!("{weakness:?}");
+        let weakness = Some(weakness);
+        Guests {
+            weakness,
+            ..WITH_FAULTS
+        }
+        .breaks(CURRENT);
+    }
 }

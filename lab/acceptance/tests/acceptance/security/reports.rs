@@ -90,6 +90,8 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         size_bytes: record.size_bytes,
         imported_path: None,
         is_image_apart: false,
+        unenforced_attachments: None,
+        awaits_handover: false,
         standby_lacks_attachments: false,
         state: CopyState::Serving,
         epochs: DurableEpochs {

@@ -1,0 +1,481 @@
+//! Model-checks that no process ever writes from a cache which another has outdated.
+//!
+//! Processes boot, migrate, save their memory, are restored from it, and exit. A migration's source may miss
+//! the last reply and resume. A handover may arrive at any later time, and any number of times. With faults,
+//! the registry may be restored once, the owner may be replaced, and the agents may forget their connections.
+//!
+//! The record's rules, the roll call, the agent's choice of a run and the owner's fence are those that ship.
+//! A write lands at once here, because the parent module checks those that take time.
+
+use std::collections::BTreeSet;
+
+use stateright::{Model, Property};
+use tidewater_ownership::{
+    Access, Admission, Answer, AttachMode, Attachment, AttachmentNumber, Attachments, Attendance,
+    Change, CopyId, DiskRecord, DurableEpochs, Entry, Epoch, GuestFence, HostName, Position,
+    Process, Requester, RollCall, RunId,
+};
+
+use crate::common::{ASH, BIRCH, SIZE_BYTES, location, uninitialized_disk};
+
+pub(super) const CURRENT: &str =
+    "no process writes if another has written since it filled its cache";
+const INHERITS: &str = "a former successor writes";
+
+/// What one search covers.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Guests {
+    pub attachments: u32,
+    pub processes: usize,
+    pub has_faults: bool,
+    pub weakness: Option<Weakness>,
+}
+
+/// A rule left out on purpose, to show that it is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Weakness {
+    /// All of an attachment's clients pass for one process, as they do over TCP.
+    SharedRun,
+    /// Saved memory is restored whichever run it is from.
+    UncheckedMemory,
+    /// The successor gets the disk once the holder's process has exited.
+    HandoverAtExit,
+    /// The successor gets the disk once its guest runs.
+    HandoverAtFirstRequest,
+    /// A handover names only the successor.
+    UnnamedSource,
+    /// A handover names only the holder's run.
+    UnnamedSuccessor,
+    /// Memory is saved from a guest that runs on.
+    MemorySnapshot,
+    /// The owner serves a run before it has stored that.
+    UnstoredRun,
+    /// The owner tells a restored registry only what it enforces, and not what it is about to.
+    UnreportedList,
+    /// The owner serves a run before its standby has stored that.
+    LateStandby,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Cache {
+    Empty,
+    Current,
+    Outdated,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Activity {
+    Running,
+    /// It waits for a migration.
+    Incoming,
+    /// It is loading memory that was saved from this run.
+    Loading(RunId),
+    /// It has sent its memory to this attachment, and waits for the last reply.
+    Sent(AttachmentNumber),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Guest {
+    export: AttachmentNumber,
+    /// The run that the process was first given, by which its memory and its handover are named.
+    stamp: Option<RunId>,
+    /// The run under which its agent serves it.
+    connection: Option<RunId>,
+    activity: Activity,
+    cache: Cache,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct World {
+    registry: Attachments,
+    backup: Option<Attachments>,
+    was_restored: bool,
+    owner: GuestFence,
+    standby: Attachments,
+    /// Every process that has been started, unless it has exited. Its place is its id.
+    guests: Vec<Option<Guest>>,
+    saved: Option<(RunId, Cache)>,
+    handovers: BTreeSet<(RunId, AttachmentNumber)>,
+    has_written_outdated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Step {
+    Attach(CopyId, AttachMode),
+    Start(AttachmentNumber, bool),
+    Restore,
+    Connect(usize),
+    Load(usize),
+    Switch { from: usize, to: usize },
+    Resume(usize),
+    EndAsMigrated(usize),
+    Save(usize),
+    Exit(usize),
+    Read(usize),
+    Write(usize),
+    EndRun(RunId),
+    HandOver(RunId, AttachmentNumber),
+    Learn,
+    Store,
+    RestartAgents,
+    ChangeOwner,
+    BackUp,
+    RestoreRegistry { is_owner_lost: bool },
+}
+
+fn record_with(attachments: &Attachments) -> DiskRecord {
+    DiskRecord {
+        epoch: Epoch(1),
+        attachments: attachments.clone(),
+        ..uninitialized_disk()
+    }
+}
+
+/// The attachments that a roll call gives a record which was restored from `backup`.
+fn after_roll_call(backup: &Attachments, reported: &Attachments) -> Attachments {
+    let position = Position {
+        epoch: Epoch(1),
+        ..Position::default()
+    };
+    let owner = Answer {
+        location: location(ASH),
+        epochs: DurableEpochs {
+            won: position.epoch,
+            asked: position.epoch,
+            ..DurableEpochs::default()
+        },
+        position,
+        furthest: position,
+        doubt: None,
+        is_serving: true,
+        has_point: false,
+        has_proof: true,
+        may_predate_registry: true,
+        may_be_incomplete: false,
+        notes: Default::default(),
+        kept: None,
+        no_loss_since: None,
+        size_bytes: SIZE_BYTES,
+        attachments: reported.clone(),
+    };
+    let settlement = record_with(backup).settle(&RollCall {
+        generation: 1,
+        answers: &[owner],
+        unreadable: &[],
+        attendance: &|_| Attendance::Answered,
+        everyone: Attendance::Answered,
+        high_water_mark: Position::default(),
+        is_move_forgotten: false,
+        is_being_created: false,
+        deletion: None,
+        new_copy_id: &|| unreachable!("no copy is lost"),
+        now: 0,
+    });
+    settlement
+        .record
+        .expect("the owner has answered")
+        .attachments
+}
+
+impl Guests {
+    fn has(&self, weakness: Weakness) -> bool {
+        self.weakness == Some(weakness)
+    }
+
+    fn process(&self, id: usize) -> Process {
+        match self.has(Weakness::SharedRun) {
+            true => Process::Remote,
+            false => Process::Local {
+                boot: 0,
+                pid: id.try_into().expect("there are few processes"),
+                started: 0,
+            },
+        }
+    }
+}
+
+/// Each method returns `None` if its step cannot be taken.
+impl World {
+    fn apply(&mut self, change: &Change) -> Option<()> {
+        let applied = record_with(&self.registry).apply(change, 0).ok()?;
+        self.registry = applied.record.attachments;
+        Some(())
+    }
+
+    fn host(&self, number: AttachmentNumber) -> Option<HostName> {
+        Some(self.registry.get(number)?.host.clone())
+    }
+
+    fn has_exited(&self, process: Process) -> bool {
+        matches!(process, Process::Local { pid, .. } if self.guests[pid as usize].is_none())
+    }
+
+    fn guest(&mut self, id: usize) -> &mut Guest {
+        self.guests[id].as_mut().expect("it has not exited")
+    }
+
+    fn start(&mut self, export: AttachmentNumber, activity: Activity, cache: Cache) {
+        self.guests.push(Some(Guest {
+            export,
+            stamp: None,
+            connection: None,
+            activity,
+            cache,
+        }));
+    }
+
+    /// The agent gives a process its run, or tells a restored registry of that again.
+    fn connect(&mut self, search: &Guests, id: usize) -> Option<()> {
+        let (guest, process) = (*self.guest(id), search.process(id));
+        let host = self.host(guest.export)?;
+        // Nobody has the export's name before the owner has stored its attachment.
+        self.owner.enforced().get(guest.export)?;
+        if let Some(run) = guest.connection {
+            self.registry.has_forgotten(run).then_some(())?;
+            return self.apply(&Change::Bind { host, run, process });
+        }
+        let is_rival = |other: &Guest| other.export == guest.export && other.connection.is_some();
+        if process != Process::Remote && self.guests.iter().flatten().any(is_rival) {
+            return None;
+        }
+        let has_ended = |other| self.has_exited(other);
+        let run = match (self.registry).entry(&host, Some(guest.export), process, has_ended) {
+            Entry::Bound(run) => run,
+            Entry::Bind(run) => self
+                .apply(&Change::Bind { host, run, process })
+                .map(|()| run)?,
+            Entry::Refused(_) => return None,
+        };
+        self.guest(id).connection = Some(run);
+        self.guest(id).stamp.get_or_insert(run);
+        Some(())
+    }
+
+    fn serve(&mut self, search: &Guests, id: usize, access: Access) -> Option<()> {
+        let run = self.guest(id).connection?;
+        let requester = match search.has(Weakness::UnstoredRun) {
+            true => Requester::Attached(run.attachment),
+            false => Requester::Run(run),
+        };
+        (self.owner.clone().admit(requester, access) == Admission::Admit).then_some(())
+    }
+
+    fn write(&mut self, id: usize) {
+        self.has_written_outdated |= self.guest(id).cache == Cache::Outdated;
+        let running = self.guests.iter_mut().flatten().map(|it| &mut it.cache);
+        let caches = running.chain(self.saved.as_mut().map(|(_, cache)| cache));
+        for cache in caches.filter(|cache| **cache == Cache::Current) {
+            *cache = Cache::Outdated;
+        }
+        self.guest(id).cache = Cache::Current;
+    }
+
+    fn restore(&mut self, search: &Guests) -> Option<()> {
+        let (mut saved, cache) = self.saved?;
+        let (holder, export) = (self.registry.holder()?, self.registry.next_number());
+        if search.has(Weakness::UncheckedMemory) {
+            saved = holder.run();
+        }
+        let name = record_with(&self.registry).run_name(saved);
+        self.apply(&Change::Resume(holder.host.clone(), name))?;
+        self.start(export, Activity::Loading(saved), cache);
+        Some(())
+    }
+
+    fn restore_registry(&mut self, search: &Guests, is_owner_lost: bool) -> Option<()> {
+        if is_owner_lost {
+            self.owner = GuestFence::new(self.standby.clone());
+        }
+        let unenforced = self.owner.unenforced();
+        let reported = unenforced.filter(|_| !search.has(Weakness::UnreportedList));
+        let reported = reported.unwrap_or(self.owner.enforced());
+        self.registry = after_roll_call(&self.backup.take()?, reported);
+        self.was_restored = true;
+        Some(())
+    }
+
+    fn take(&mut self, search: &Guests, step: Step) -> Option<()> {
+        match step {
+            Step::Attach(host, mode) => self.apply(&Change::Attach(location(host).host, mode))?,
+            Step::Start(export, is_incoming) => {
+                let activity = [Activity::Running, Activity::Incoming][usize::from(is_incoming)];
+                self.start(export, activity, Cache::Empty);
+                self.connect(search, self.guests.len() - 1)?;
+            }
+            Step::Restore => self.restore(search)?,
+            Step::Connect(id) => self.connect(search, id)?,
+            // A hypervisor has read the disk's first sector before it takes any memory.
+            Step::Load(id) => {
+                self.serve(search, id, Access::Probe)?;
+                let guest = self.guest(id);
+                let (export, before) = (guest.export, guest.activity);
+                guest.activity = Activity::Running;
+                if let Activity::Loading(saved) = before {
+                    self.handovers.insert((saved, export));
+                }
+            }
+            Step::Switch { from, to } => {
+                self.serve(search, to, Access::Probe)?;
+                self.guest(from).activity = Activity::Sent(self.guest(to).export);
+                self.guest(to).activity = Activity::Running;
+                self.guest(to).cache = self.guest(from).cache;
+            }
+            Step::Resume(id) => self.guest(id).activity = Activity::Running,
+            Step::EndAsMigrated(id) => {
+                let guest = self.guests[id].take()?;
+                if let Activity::Sent(heir) = guest.activity {
+                    self.handovers.insert((guest.stamp?, heir));
+                }
+            }
+            Step::Save(id) => {
+                self.saved = Some((self.guest(id).stamp?, self.guest(id).cache));
+                self.guests[id].take_if(|_| !search.has(Weakness::MemorySnapshot));
+            }
+            Step::Exit(id) => self.guests[id] = None,
+            Step::Read(id) => {
+                self.serve(search, id, Access::Read)?;
+                self.guest(id).cache = Cache::Current;
+            }
+            Step::Write(id) => {
+                self.serve(search, id, Access::Write)?;
+                self.write(id);
+            }
+            Step::EndRun(run) => {
+                let host = self.host(run.attachment)?;
+                self.apply(&Change::EndRun { host, run })?;
+            }
+            Step::HandOver(from, to) => {
+                let from = Some(from);
+                self.apply(&Change::HandOver { from, to })?;
+            }
+            Step::Learn => self.owner.learn(&self.registry).then_some(())?,
+            Step::Store => self.store(search),
+            Step::RestartAgents => {
+                (self.guests.iter_mut().flatten()).for_each(|guest| guest.connection = None);
+            }
+            Step::ChangeOwner => {
+                self.owner = GuestFence::new(self.standby.clone());
+                self.owner.learn(&self.registry);
+            }
+            Step::BackUp => self.backup = Some(self.registry.clone()),
+            Step::RestoreRegistry { is_owner_lost } => {
+                self.restore_registry(search, is_owner_lost)?;
+            }
+        }
+        // Without faults, an owner that lags only makes requests wait, or serves a guest a little longer.
+        if !search.has_faults && self.owner.learn(&self.registry) {
+            self.store(search);
+        }
+        (self.registry.issued().0 <= search.attachments).then_some(())
+    }
+
+    fn store(&mut self, search: &Guests) {
+        if let Some(list) = self.owner.unenforced().cloned() {
+            assert!(self.owner.enforce(&list), "no write is in progress");
+            if !search.has(Weakness::LateStandby) {
+                self.standby = list;
+            }
+        }
+    }
+
+    /// The handovers that may arrive now.
+    fn handovers(&self, search: &Guests) -> Vec<Step> {
+        let Some((holder, successor)) = self.registry.holder().zip(self.registry.successor())
+        else {
+            return Vec::new();
+        };
+        let is_running =
+            |it: &Guest| (it.export, it.activity) == (successor.number, Activity::Running);
+        let is_guessed = match search.weakness {
+            Some(Weakness::HandoverAtExit) => holder.run().count > 0 && holder.process().is_none(),
+            Some(Weakness::HandoverAtFirstRequest) => self.guests.iter().flatten().any(is_running),
+            _ => false,
+        };
+        let sent = self
+            .handovers
+            .iter()
+            .map(|&(from, to)| match search.weakness {
+                Some(Weakness::UnnamedSource) => Step::HandOver(holder.run(), to),
+                Some(Weakness::UnnamedSuccessor) => Step::HandOver(from, successor.number),
+                _ => Step::HandOver(from, to),
+            });
+        let guessed = is_guessed.then_some(Step::HandOver(holder.run(), successor.number));
+        sent.chain(guessed).collect()
+    }
+}
+
+impl Model for Guests {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let mut world = World::default();
+        world.take(self, Step::Attach(ASH, AttachMode::Exclusive));
+        world.standby = world.registry.clone();
+        world.owner = GuestFence::new(world.registry.clone());
+        vec![world]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        steps.extend([ASH, BIRCH].map(|host| Step::Attach(host, AttachMode::Force)));
+        steps.push(Step::Attach(BIRCH, AttachMode::Successor));
+        let live = world.registry.live();
+        if world.guests.len() < self.processes {
+            steps.extend(live.iter().map(|it| Step::Start(it.number, false)));
+            steps.extend((world.registry.successor()).map(|it| Step::Start(it.number, true)));
+            steps.push(Step::Restore);
+        }
+        let has_exited = |it: &&Attachment| it.process().is_some_and(|it| world.has_exited(it));
+        steps.extend((live.iter().filter(has_exited)).map(|it| Step::EndRun(it.run())));
+        steps.extend(world.handovers(self));
+        let guests = (world.guests.iter().enumerate()).filter_map(|(id, it)| Some((id, (*it)?)));
+        for (id, guest) in guests.clone() {
+            steps.extend([Step::Connect(id), Step::Exit(id)]);
+            match guest.activity {
+                Activity::Running => {
+                    steps.extend([Step::Write(id), Step::Save(id)]);
+                    steps.extend((guest.cache == Cache::Empty).then_some(Step::Read(id)));
+                    let incoming = guests
+                        .clone()
+                        .filter(|it| it.1.activity == Activity::Incoming);
+                    steps.extend(incoming.map(|(to, _)| Step::Switch { from: id, to }));
+                }
+                Activity::Incoming => {}
+                Activity::Loading(_) => steps.push(Step::Load(id)),
+                Activity::Sent(_) => steps.extend([Step::Resume(id), Step::EndAsMigrated(id)]),
+            }
+        }
+        if self.has_faults {
+            steps.extend([
+                Step::Learn,
+                Step::Store,
+                Step::ChangeOwner,
+                Step::RestartAgents,
+            ]);
+            steps
+                .extend([false, true].map(|is_owner_lost| Step::RestoreRegistry { is_owner_lost }));
+            steps.extend((world.backup.is_none() && !world.was_restored).then_some(Step::BackUp));
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        next.take(self, step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(CURRENT, |_, world: &World| !world.has_written_outdated),
+            Property::sometimes(INHERITS, |search: &Self, world: &World| {
+                let holder = world.owner.enforced().holder();
+                let is_heir = |it: &Guest| {
+                    it.cache == Cache::Current && it.connection == holder.map(Attachment::run)
+                };
+                holder.is_some_and(Attachment::admits_memory)
+                    && matches!(world.saved, Some((_, Cache::Outdated)))
+                    && world.guests.iter().flatten().any(is_heir)
+                    && world.was_restored == search.has_faults
+            }),
+        ]
+    }
+}

@@ -1,0 +1,162 @@
+//! The commands `disk attach`, `disk handover` and `disk detach`.
+
+use anyhow::{bail, ensure};
+use clap::{ArgGroup, Args};
+use tidewater_api::{AttachOptions, Client, Disk, DiskFilter, DiskHandover};
+use tidewater_ownership::{AttachMode, DiskName, HostName, Refusal, RunName};
+
+use crate::output::Output;
+
+#[derive(Debug, Args)]
+pub(crate) struct Attach {
+    /// The disk's name
+    disk: DiskName,
+    /// Where the guest runs. It need not be the owner
+    #[arg(long)]
+    host: HostName,
+    // Off by default. Two guests are then attached at once, which a live migration needs. There is no gain to
+    // measure. It is off because a disk has one writer. Turn it on only for a migration's destination. See
+    // journal/handover.md.
+    /// For a live migration's destination. Its requests wait until `disk handover`
+    #[arg(long, conflicts_with_all = ["force", "new", "resume"])]
+    successor: bool,
+    /// The migration's source. The successor is refused unless that holds the disk
+    #[arg(long, value_name = "HOST|RUN", requires = "successor")]
+    from: Option<String>,
+    /// For memory that was saved from this run, which `disk show` printed. It makes a successor, and is
+    /// refused if another guest has had the disk since
+    #[arg(long, value_name = "RUN")]
+    resume: Option<RunName>,
+    // Off by default. Each client on TCP then gets an export of its own. There is no gain to measure. It is off
+    // because it fences the host's earlier client. Turn it on whenever such a client boots. See journal/handover.md.
+    /// Replace the host's attachment, which fences any client on TCP that has used it
+    #[arg(long, conflicts_with_all = ["force", "resume"])]
+    new: bool,
+    // Off by default. A guest can then start without waiting for the other host. There is no gain to measure.
+    // It is off because it stops a guest that may be healthy. Turn it on when that host is lost. See
+    // journal/fencing.md.
+    /// Fence the guest on the other host at once, even if that host is silent. With --resume, accept
+    /// memory that may not match the disk
+    #[arg(long)]
+    force: bool,
+    // Scripts for earlier versions pass this, and must fail before they migrate.
+    #[arg(long, hide = true, num_args = 0..=1, require_equals = true, default_missing_value = "",
+        value_parser = |_: &str| Err::<bool, _>(Refusal::Migrating))]
+    migrating: Option<bool>,
+}
+
+impl Attach {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        let mode = if self.force {
+            AttachMode::Force
+        } else if self.successor || self.resume.is_some() {
+            AttachMode::Successor
+        } else if self.new {
+            AttachMode::New
+        } else {
+            AttachMode::Exclusive
+        };
+        let options = AttachOptions {
+            mode,
+            resume: self.resume,
+            from: self.from,
+        };
+        output.show(&client.attach_with(&self.disk, &self.host, options).await?)
+    }
+}
+
+#[derive(Debug, Args)]
+#[command(group(ArgGroup::new("disks").required(true).args(["disk", "vm"])))]
+pub(crate) struct Handover {
+    /// The disk's name
+    disk: Option<DiskName>,
+    /// Hand over all the disks that this VM uses, or none
+    #[arg(long)]
+    vm: Option<String>,
+    /// The successor's host
+    #[arg(long, value_name = "HOST")]
+    to: HostName,
+    /// The guest that has stopped for good. The handover is refused unless that holds the disks
+    #[arg(long, value_name = "HOST|RUN")]
+    from: Option<String>,
+}
+
+impl Handover {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        let disks = match &self.disk {
+            Some(disk) => vec![client.disk(disk).await?],
+            None => {
+                let filter = DiskFilter {
+                    vm: self.vm.clone(),
+                    ..DiskFilter::default()
+                };
+                client.disks(&filter).await?
+            }
+        };
+        let parts = disks.iter().filter_map(|disk| self.part(disk).transpose());
+        let disks = parts.collect::<anyhow::Result<Vec<_>>>()?;
+        let to = &self.to;
+        ensure!(
+            !disks.is_empty(),
+            "nothing was handed over, because there is no successor on {to}. `tidewater disk attach \
+             --successor` makes one, before the migration"
+        );
+        let disks = client.hand_over(&tidewater_api::Handover { disks }).await?;
+        let names = Vec::from_iter(disks.iter().map(|disk| disk.name.as_str()));
+        let text = format!("The guest on {to} now holds {}.", names.join(", "));
+        match (self.disk, disks.as_slice()) {
+            (Some(_), [disk]) => output.answer(disk, text),
+            _ => output.answer(&disks, text),
+        }
+    }
+
+    /// The part that `disk` has in the handover. A disk that no guest uses has none.
+    fn part(&self, disk: &Disk) -> anyhow::Result<Option<DiskHandover>> {
+        let (name, to, part) = (&disk.name, &self.to, DiskHandover::to(disk, &self.to));
+        let Some(holder) = &disk.holder else {
+            return Ok(part);
+        };
+        let (host, run) = (&holder.host, holder.run);
+        match (&part, &self.from) {
+            (None, _) if holder.process.is_some() => bail!(
+                "nothing was handed over, because the guest on {host} uses {name}, which has no successor \
+                 on {to}. Stop any guest on {to}, and migrate again"
+            ),
+            (Some(part), Some(from))
+                if part.to != holder.attachment
+                    && ![host.to_string(), run.to_string()].contains(from) =>
+            {
+                bail!(
+                    "nothing was handed over, because {name} is held by the run {run} on {host}, and not \
+                     by {from}. The memory on {to} is out of date, so stop that guest"
+                )
+            }
+            _ => Ok(part),
+        }
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Detach {
+    /// The disk's name
+    disk: DiskName,
+    /// Where the guest ran
+    #[arg(long)]
+    host: HostName,
+    // Off by default. There is no gain to measure. It is off because it stops a guest that may be healthy. Turn it
+    // on when a hypervisor lives on without the disk, or its host is lost. See journal/handover.md.
+    /// Fence a guest that still runs there. If that holds the disk, its successor ends too
+    #[arg(long)]
+    force: bool,
+}
+
+impl Detach {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        let Self { disk, host, force } = self;
+        let detached = match force {
+            true => client.force_detach_disk(&disk, &host).await?,
+            false => client.detach_disk(&disk, &host).await?,
+        };
+        output.answer(&detached, format!("Detached {disk} from {host}."))
+    }
+}
