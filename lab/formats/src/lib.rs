@@ -8,9 +8,12 @@
 //!   so it also covers types that are private or new.
 //! - The other files hold real bytes. They cover what is encoded by hand, such as headers and checksums.
 //!
+//! `retired.txt` lists the members of earlier versions that are no longer used.
+//!
 //! `TIDEWATER_BLESS=1 cargo test -p tidewater-formats` writes the golden files that are missing. It
 //! never replaces one, so a released version's files cannot change by accident.
 
+mod retired;
 mod rules;
 mod schema;
 mod source;
@@ -18,9 +21,10 @@ mod source;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-pub use rules::violations;
+pub use retired::Retirements;
+pub use rules::{Family, violations};
 pub use schema::Schema;
-pub use source::{Build, Schemas};
+pub use source::Schemas;
 
 /// What a developer must do when a golden file no longer fits.
 pub const ADVICE: &str = "A format has changed. Follow \"Changing a format\" in CONTRIBUTING.md. If no \

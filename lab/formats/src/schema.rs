@@ -6,7 +6,7 @@
 //!     background_replacement: bool #[default, skip_serializing_if = "std::ops::Not::not"]
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// The shape of each type, by its crate and name.
@@ -24,6 +24,9 @@ pub(crate) struct Shape {
     /// Each field or variant in order, with its types and its `serde` attributes.
     pub members: Vec<String>,
 }
+
+/// The name under which the registry's keys are listed, as if they were the variants of an enum.
+pub(crate) const KEYS: &str = "controller::keys";
 
 const INDENT: &str = "    ";
 
@@ -51,11 +54,42 @@ impl Schema {
         Self(shapes.into_iter().collect())
     }
 
-    /// Leaves out the types that `other` lacks.
-    #[must_use]
-    pub fn limited_to(mut self, other: &Self) -> Self {
-        self.0.retain(|name, _| other.0.contains_key(name));
-        self
+    /// Returns the types that `is_chosen` accepts, and every type that they contain other than as JSON.
+    pub(crate) fn with_contents(&self, is_chosen: impl Fn(&str) -> bool) -> BTreeSet<String> {
+        let mut pending = Vec::from_iter(self.0.keys().filter(|name| is_chosen(name)).cloned());
+        let mut found = BTreeSet::new();
+        while let Some(name) = pending.pop() {
+            if found.insert(name.clone()) {
+                pending.extend(self.contents(&name));
+            }
+        }
+        found
+    }
+
+    /// Returns the types that the members of `name` hold directly, and other than as JSON.
+    pub(crate) fn contents(&self, name: &str) -> Vec<String> {
+        let (own_crate, _) = name.split_once("::").expect("a name begins with its crate");
+        let shape = &self.0[name];
+        let members = shape.members.iter().filter(|it| !it.contains("as_json"));
+        // A variant's own name comes first, and is not that of a type.
+        let types = members.map(|member| match shape.is_enum {
+            true => member.split_once(['(', '>']).unwrap_or_default().1,
+            false => member,
+        });
+        let crates = [
+            own_crate,
+            "ownership",
+            "volume",
+            "mirror",
+            "transport",
+            "api",
+        ];
+        let resolve = |word| {
+            let mut candidates = crates.iter().map(|it| format!("{it}::{word}"));
+            candidates.find(|it| self.0.contains_key(it))
+        };
+        let words = types.flat_map(|text| text.split(|it: char| !it.is_alphanumeric()));
+        words.filter_map(resolve).collect()
     }
 }
 

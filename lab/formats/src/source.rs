@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use quote::ToTokens;
 use syn::{Attribute, Field, Fields, Item};
 
-use crate::schema::{Schema, Shape};
+use crate::schema::{KEYS, Schema, Shape};
 
 /// The beginnings of the names of the types that agents send each other. These are encoded by position,
 /// and so is every type that they contain.
@@ -19,16 +19,7 @@ const ALSO_STORED: &str = "ownership::Attachments";
 /// The command line's own types are only printed.
 const UNSHARED_CRATE: &str = "tidewater";
 
-/// Which of the two builds of a checkout is described.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Build {
-    /// The build that ships.
-    Current,
-    /// The build with the feature `previous-version`. It lacks every member whose attributes name that.
-    Previous,
-}
-
-/// The types of one build. A type that is both sent and stored in a host's files is in both schemas.
+/// The types of this checkout. A type that is both sent and stored in a host's files is in both schemas.
 #[derive(Debug)]
 pub struct Schemas {
     /// What programs send each other and what the registry stores, with its keys.
@@ -39,17 +30,18 @@ pub struct Schemas {
 
 impl Schemas {
     /// Reads this checkout's source code.
-    pub fn read(build: Build) -> Self {
+    pub fn read() -> Self {
         let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates");
         let shared = list(&crates).filter(|folder| !folder.ends_with(UNSHARED_CRATE));
-        let all = BTreeMap::from_iter(shared.flat_map(|folder| read_crate(&folder, build)));
+        let all = BTreeMap::from_iter(shared.flat_map(|folder| read_crate(&folder)));
+        let all = Schema(all);
         let is_local = |name: &str| STORED.iter().any(|it| name.starts_with(it));
         let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name);
-        let sent = with_contents(&all, is_sent);
-        let stored = with_contents(&all, |name| is_local(name) || name == ALSO_STORED);
+        let sent = all.with_contents(is_sent);
+        let stored = all.with_contents(|name| is_local(name) || name == ALSO_STORED);
 
         let (mut protocol, mut files) = (Schema::default(), Schema::default());
-        for (name, shape) in all {
+        for (name, shape) in all.0 {
             let positional = |is_positional| Shape {
                 is_positional,
                 ..shape.clone()
@@ -62,8 +54,8 @@ impl Schemas {
                 protocol.0.insert(name, shape);
             }
         }
-        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"), build);
-        protocol.0.insert("controller::keys".to_owned(), keys);
+        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"));
+        protocol.0.insert(KEYS.to_owned(), keys);
         Self { protocol, files }
     }
 }
@@ -80,12 +72,12 @@ fn read(file: &Path) -> String {
 
 /// Returns the serialized types of one crate. Only a name that occurs twice there has its file's name
 /// too, so that most types can move without changing the golden files.
-fn read_crate(folder: &Path, build: Build) -> Vec<(String, Shape)> {
+fn read_crate(folder: &Path) -> Vec<(String, Shape)> {
     let stem = |path: &Path| path.file_stem().unwrap_or_default().display().to_string();
     let mut types = Vec::new();
     for path in files_under(folder.join("src")) {
         let file = syn::parse_file(&read(&path)).expect("the source code compiles");
-        let found = file.items.iter().filter_map(|item| describe(item, build));
+        let found = file.items.iter().filter_map(describe);
         types.extend(found.map(|(name, shape)| (name, stem(&path), shape)));
     }
     let qualify = |(name, file, shape): &(String, String, Shape)| {
@@ -106,19 +98,22 @@ fn files_under(path: PathBuf) -> Vec<PathBuf> {
 }
 
 /// Returns the name and the shape of `item`, if it is a type that derives either of serde's traits.
-fn describe(item: &Item, build: Build) -> Option<(String, Shape)> {
+fn describe(item: &Item) -> Option<(String, Shape)> {
     let (name, attributes, members) = match item {
-        Item::Struct(it) => (&it.ident, &it.attrs, describe_fields(&it.fields, build)),
+        Item::Struct(it) => (&it.ident, &it.attrs, describe_fields(&it.fields)),
         Item::Enum(it) => {
-            let variants = (it.variants.iter()).filter(|variant| is_in(build, &variant.attrs));
             let describe = |variant: &syn::Variant| {
-                let fields = match describe_fields(&variant.fields, build).join(", ") {
+                let fields = match describe_fields(&variant.fields).join(", ") {
                     fields if fields.is_empty() => fields,
                     fields => format!("({fields})"),
                 };
                 annotate(format!("{}{fields}", variant.ident), &variant.attrs)
             };
-            (&it.ident, &it.attrs, variants.map(describe).collect())
+            (
+                &it.ident,
+                &it.attrs,
+                it.variants.iter().map(describe).collect(),
+            )
         }
         _ => return None,
     };
@@ -133,17 +128,12 @@ fn describe(item: &Item, build: Build) -> Option<(String, Shape)> {
     is_serialized.then(|| (name.to_string(), shape))
 }
 
-fn describe_fields(fields: &Fields, build: Build) -> Vec<String> {
+fn describe_fields(fields: &Fields) -> Vec<String> {
     let describe = |field: &Field| {
         let name = field.ident.as_ref().map(|name| format!("{name}: "));
         annotate(name.unwrap_or_default() + &tidy(&field.ty), &field.attrs)
     };
-    let present = fields.iter().filter(|field| is_in(build, &field.attrs));
-    present.map(describe).collect()
-}
-
-fn is_in(build: Build, attributes: &[Attribute]) -> bool {
-    build == Build::Current || !arguments_of("cfg_attr", attributes).contains("previous-version")
+    fields.iter().map(describe).collect()
 }
 
 /// Appends the `serde` attributes, if there are any, to `text`.
@@ -167,50 +157,13 @@ fn tidy(tokens: &impl ToTokens) -> String {
     (text.replace(',', ", ").replace(';', "; ")).replace('=', " = ")
 }
 
-/// Returns the types that `is_chosen` accepts, and every type that they contain other than as JSON.
-fn with_contents(
-    all: &BTreeMap<String, Shape>,
-    is_chosen: impl Fn(&str) -> bool,
-) -> BTreeSet<String> {
-    let mut pending = Vec::from_iter(all.keys().filter(|name| is_chosen(name)).cloned());
-    let mut found = BTreeSet::new();
-    while let Some(name) = pending.pop() {
-        if !found.insert(name.clone()) {
-            continue;
-        }
-        let (own_crate, _) = name.split_once("::").expect("a name begins with its crate");
-        let members = all[&name]
-            .members
-            .iter()
-            .filter(|it| !it.contains("as_json"));
-        // A variant's own name comes before its parenthesis, and is not that of a type.
-        let types = members.map(|member| match all[&name].is_enum {
-            true => member.split_once('(').unwrap_or_default().1,
-            false => member,
-        });
-        for word in types.flat_map(|text| text.split(|it: char| !it.is_alphanumeric())) {
-            let crates = [
-                own_crate,
-                "ownership",
-                "volume",
-                "mirror",
-                "transport",
-                "api",
-            ];
-            let mut candidates = crates.iter().map(|it| format!("{it}::{word}"));
-            pending.extend(candidates.find(|it| all.contains_key(it)));
-        }
-    }
-    found
-}
-
 /// Lists the registry's key prefixes and their types, as if they were the variants of an enum.
-fn registry_keys(entries: &Path, build: Build) -> Shape {
+fn registry_keys(entries: &Path) -> Shape {
     let source = read(entries);
     let (_, table) = source.split_once("\nentries! {\n").expect("it has a table");
     let rows = table
         .lines()
-        .filter(|line| build == Build::Current || !line.contains("previous-version"))
+        .filter(|line| !line.trim().starts_with("//"))
         .take_while(|line| *line != "}");
     Shape {
         is_positional: false,
