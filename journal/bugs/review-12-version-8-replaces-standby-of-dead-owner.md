@@ -1,6 +1,6 @@
 # At version 8 an evacuation retired an in-sync standby after its owner had died
 
-Date: 2027-01-05. Finding: review 12. Status: fixed in part, as review 111. The flushed writes are recovered, but the failover is still refused.
+Date: 2027-01-05. Finding: review 12. Status: fixed, by [refusing version 8](#the-end-of-version-8). The sections before that one describe code that has gone.
 Found in session 1, while the replacement of an in-sync standby was being fixed.
 
 ## How it showed
@@ -41,3 +41,15 @@ An owner of version 9 could wait for both copies, but the record would have to s
 ## Cost
 
 If the owner returns, the kept copy stays until an operator discards it. The formats are the same.
+
+## The end of version 8
+
+No fix was possible while an owner of version 8 could run, and no release ever had that version. So version 10 refuses it: a controller stops on a registry or a
+backup of version 8 before it writes anything, and refuses such an agent's reports. Each message gives the way forward, which is version 9 and `upgrade finish`.
+The exchange without enrollment and the search for a former standby that is ahead are deleted.
+
+| was | is now |
+| --- | --- |
+| `version_8_replaces_standby_of_dead_owner.py`, which passed if `disk recover` had the flushed write, and with `failover` if the failover was not refused | `standby_of_dead_owner_is_replaced_during_upgrade.py` plays the same moment in a cluster that still has version 9. It always requires both the failover and the flushed write. With `old-owner` the owner is a real 14f354d1. |
+| | `version_8_is_refused.py` has 14f354d1 run a cluster at version 8. The new controller and agent must refuse it, change nothing, and work after the steps that they name. |
+| the test `a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes` | `a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are` and `agents_of_version_8_and_of_an_early_build_of_version_9_are_refused`, in the same file |

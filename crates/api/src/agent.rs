@@ -134,7 +134,7 @@ impl AgentKey {
         Self(format!("{directory:x}-{machine:x}-{address}"))
     }
 
-    /// Whether this is the key of the registered agent. Its `directory` is not stored before version 9.
+    /// Whether this is the key of the registered agent. An entry that an early build has stored has no `directory`.
     pub fn is_of(
         &self,
         directory: Option<u64>,
@@ -162,7 +162,7 @@ pub struct Report {
     pub protocol_version: Version,
     /// The agent's settings. The first report registers the host.
     pub registration: Registration,
-    /// Which agent this is. An agent of version 8 does not say.
+    /// Which agent this is. Only an early build of version 9 does not say, and it is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<AgentId>,
     /// A random number that is chosen each time the agent starts.
@@ -683,7 +683,7 @@ pub struct RackGrant {
     pub bytes_per_second: u64,
     /// The host's peers that are in other racks.
     pub other_racks: Vec<HostName>,
-    /// Every host in the same rack, in order. A controller of version 8 does not say.
+    /// Every host in the same rack, in order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own_rack: Option<Vec<HostName>>,
 }
@@ -692,10 +692,7 @@ impl RackGrant {
     /// Whether what is sent to `peer` counts against this grant. A peer need not be in the host's orders: it
     /// may be copying a template, for example.
     pub fn applies_to(&self, peer: &HostName) -> bool {
-        match &self.own_rack {
-            Some(own_rack) => own_rack.binary_search(peer).is_err(),
-            None => self.other_racks.contains(peer),
-        }
+        (self.own_rack.as_ref()).is_none_or(|own_rack| own_rack.binary_search(peer).is_err())
     }
 }
 

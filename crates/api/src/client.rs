@@ -145,21 +145,12 @@ impl Client {
             .await
     }
 
-    /// Like [`Client::locate`], for the disk `id`, whatever its name is now. A controller of version 8 goes by
-    /// the `name` that the caller knows, but the result is never another disk's record.
+    /// Like [`Client::locate`], for the disk `id`, whatever its name is now.
     pub async fn locate_id(&self, id: DiskId, name: &DiskName) -> ClientResult<LocatedRecord> {
         let path = format!("/v1/disks/{name}/location");
         let fill = |request: RequestBuilder| request.query(&[("id", id)]);
-        let located: LocatedRecord = self
-            .call(RetryPolicy::Brief, Method::GET, &path, fill)
-            .await?;
-        if located.record.id != id {
-            return Err(ClientError::Refused {
-                kind: ProblemKind::NotFound,
-                message: format!("{name} is now the name of another disk"),
-            });
-        }
-        Ok(located)
+        self.call(RetryPolicy::Brief, Method::GET, &path, fill)
+            .await
     }
 }
 

@@ -426,8 +426,8 @@ impl Controllers {
                 })?;
                 Some(serde_json::to_string(&mark).expect("a mark is plain data"))
             }
-            // An older controller lacks the call. If instead the caller is not allowed to make
-            // it, the change is refused too, and that refusal is the one to show.
+            // If the caller is not allowed to make this call,
+            // the change is refused too, and that refusal is the one to show.
             Err(TryFailure::Refused(_)) => None,
             Err(failure) => return Err(failure),
         };

@@ -21,7 +21,7 @@ def boot(name):
     return guest
 guests = {story: boot(story) for story in ('before', 'after')}
 guests['before'].stop()
-assert tw('upgrade status')['cluster_version'] == 8
+assert tw('upgrade status')['cluster_version'] == 9
 assert until(lambda: run('upgrade finish').returncode == 0, 30, 0.5)
 guests['control'] = boot('control')
 guests['after'].stop(); guests['control'].stop()

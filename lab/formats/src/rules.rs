@@ -92,7 +92,10 @@ mod tests {
     /// Returns whether a type with this heading may change from the members `old` to `new`, if
     /// retired.txt is `list`. The registry stores `controller::T`.
     fn allows_listed(list: &str, heading: &str, old: &[&str], new: &[&str]) -> bool {
-        let keys = "json enum controller::keys\n    \"t\" / str => T,\n";
+        let keys = match heading.contains("controller::") {
+            true => "json enum controller::keys\n    \"t\" / str => T,\n",
+            false => "",
+        };
         let schema = |members: &[&str]| {
             Schema::parse(&(keys.to_owned() + &[&[heading], members].concat().join("\n    ")))
         };

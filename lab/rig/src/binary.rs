@@ -14,8 +14,8 @@ pub fn built_binary() -> Result<PathBuf> {
     given_or_built("TIDEWATER_BINARY", &BUILT, build)
 }
 
-/// Returns `$TIDEWATER_PREVIOUS_BINARY` if it is set. Otherwise it builds the version before this
-/// checkout's once, with `scripts/build-previous`, and returns the path of the result.
+/// Returns `$TIDEWATER_PREVIOUS_BINARY` if it is set. Otherwise it has `scripts/build-previous` build
+/// the last release from the repository's history, and returns the path of the result.
 pub fn previous_binary() -> Result<PathBuf> {
     static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous");

@@ -13,7 +13,6 @@ use tidewater_mirror::{
 };
 use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, interleaved, new_identity};
-use tidewater_version::Version;
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, Volume, WriteOp};
 
 struct NoHandoff;
@@ -82,10 +81,6 @@ fn a_new_stream_folds_what_the_last_one_left_on_another_thread() {
 struct PlainRoute;
 
 impl Route for PlainRoute {
-    fn version(&self) -> Version {
-        Version::CURRENT
-    }
-
     fn overhead(&self) -> f64 {
         1.0
     }

@@ -418,9 +418,8 @@ impl OwnerProxy {
                     no_loss_since,
                     size_bytes,
                 },
-                _,
             )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
-            Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
+            Ok((_, PeerResponse::Moved(redirect))) if redirect.epoch > owner.epoch => {
                 *self.redirect.lock() = Some(redirect);
                 return None;
             }

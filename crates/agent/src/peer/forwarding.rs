@@ -19,8 +19,7 @@ use crate::context::{Context, Traffic, Waiting};
 /// The longest sleep, and the longest that a list of links is kept. A new grant from the controller
 /// takes effect within this time. The mirror's streams use the same.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A forwarding host of version 8 replaces a connection that has had no reply for twice this. A read
-/// that is too large for its link must not wait that long, or it would be tried again for ever.
+/// The longest that pacing holds a guest's read, however large that is for its link. It is a judgement.
 const READ_DELAY_MAX: Duration = Duration::from_secs(4);
 
 /// Charges one forwarded connection's traffic to the token buckets on the way to its peer.

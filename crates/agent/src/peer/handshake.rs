@@ -19,7 +19,6 @@ use tidewater_ownership::{
     Gaps, HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
-use tidewater_version::Version;
 use tidewater_volume::RecoveryPoint;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -303,16 +302,6 @@ pub(crate) async fn dial(
     to: &CopyLocation,
     hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse), DialError> {
-    let (connection, response, _) = dial_with_version(context, to, hello).await?;
-    Ok((connection, response))
-}
-
-/// Like [`dial`], but also returns the version that both agents speak on the connection.
-pub(crate) async fn dial_with_version(
-    context: &Context,
-    to: &CopyLocation,
-    hello: &PeerHello,
-) -> Result<(Connection, PeerResponse, Version), DialError> {
     let host = &to.host;
     let address = context
         .address_of(host)
@@ -320,13 +309,13 @@ pub(crate) async fn dial_with_version(
     dial_at(context, host, address, hello).await
 }
 
-/// Like [`dial_with_version`], at an address that need not have come from a controller.
+/// Like [`dial`], at an address that need not have come from a controller.
 pub(crate) async fn dial_at(
     context: &Context,
     host: &HostName,
     address: String,
     hello: &PeerHello,
-) -> Result<(Connection, PeerResponse, Version), DialError> {
+) -> Result<(Connection, PeerResponse), DialError> {
     let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, hello)).await;
     let result = dialled.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into())));
     result.map_err(|cause| DialError::Handshake {
@@ -341,7 +330,7 @@ async fn connect(
     host: &HostName,
     address: &str,
     hello: &PeerHello,
-) -> Result<(Connection, PeerResponse, Version), HandshakeError> {
+) -> Result<(Connection, PeerResponse), HandshakeError> {
     let security = &context.security;
     let mut connection = match hello.request {
         PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
@@ -352,11 +341,11 @@ async fn connect(
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    let version = exchange_versions(&mut connection).await?;
+    exchange_versions(&mut connection).await?;
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
-        response => Ok((connection, response, version)),
+        response => Ok((connection, response)),
     }
 }
 

@@ -9,7 +9,6 @@ use socket2::SockRef;
 use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, Epoch};
 use tidewater_transport::{Connection, TcpSendCounters};
-use tidewater_version::Version;
 use tidewater_volume::Identity;
 
 use crate::context::Context;
@@ -29,7 +28,6 @@ pub(crate) struct SocketRoute {
     disk: DiskId,
     from: CopyId,
     epoch: Epoch,
-    version: Version,
     overhead: f64,
     /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
     /// from its counters.
@@ -59,7 +57,6 @@ impl SocketRoute {
         to: &CopyLocation,
         from: &Identity,
         epoch: Epoch,
-        version: Version,
     ) -> Self {
         Self {
             context: Arc::clone(context),
@@ -67,7 +64,6 @@ impl SocketRoute {
             disk: from.disk,
             from: from.copy,
             epoch,
-            version,
             overhead: overhead(connection),
             socket: socket_to_sample(connection, context),
             lane_sockets: Mutex::default(),
@@ -90,10 +86,6 @@ impl SocketRoute {
 }
 
 impl Route for SocketRoute {
-    fn version(&self) -> Version {
-        self.version
-    }
-
     fn overhead(&self) -> f64 {
         self.overhead
     }

@@ -18,7 +18,7 @@ pub struct Evacuation {
     /// Whether the evacuation only copies ahead, and has yet to be started. It may be paused as well.
     #[serde(default)]
     pub is_preparing: bool,
-    /// Whether its moves stay `ready` until they are completed. A controller of an earlier version does not say.
+    /// Whether its moves stay `ready` until they are completed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<bool>,
     /// For a return, the id of the evacuation whose disks and standbys it brings back.

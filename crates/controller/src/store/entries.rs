@@ -327,7 +327,7 @@ impl HostEntry {
         self.cordoned || (self.directory.is_some() && !self.has_owned)
     }
 
-    /// Whether a call with this `key` is from the registered agent. An agent of version 8 sends none.
+    /// Whether a call with this `key` is from the registered agent. A call without a key is not checked.
     pub(crate) fn admits(&self, key: Option<&AgentKey>) -> bool {
         key.is_none_or(|key| key.is_of(self.directory, self.machine, &self.registration))
     }

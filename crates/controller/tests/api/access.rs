@@ -196,7 +196,7 @@ async fn a_backup_waits_for_a_host_that_the_registry_remembers_with_an_older_ver
     for host in ["ash", "birch"] {
         cluster.agent(host).stop().await;
         let key = format!("host/{host}");
-        edit_entry(&cluster, &key, |it| it["protocol_version"] = 8.into()).await;
+        edit_entry(&cluster, &key, |it| it["protocol_version"] = 9.into()).await;
     }
     let mut ash = cluster.agents.remove("ash").unwrap();
     ash.script(move |report| report.lost_revocation = Some(lost.clone()));

@@ -5,8 +5,7 @@ use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 use tidewater_api::agent::AgentId;
 use tidewater_api::wire::VERSION_HEADER;
-use tidewater_api::{AlertKind, Disk, DiskFilter, FinishUpgrade, RecoverDisk};
-use tidewater_ownership::Sequence;
+use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 use tokio::net::TcpListener;
@@ -23,7 +22,8 @@ on_both_registries!(
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
-    a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes,
+    a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are,
+    agents_of_version_8_and_of_an_early_build_of_version_9_are_refused,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
@@ -44,7 +44,9 @@ async fn set_cluster_version(cluster: &Cluster, version: Version) {
 }
 
 async fn run_agent_as(cluster: &Cluster, host: &str, version: Version) {
-    cluster.agents[host].script(move |report| report.protocol_version = version);
+    cluster.agents[host].script(move |report| {
+        (report.protocol_version, report.agent) = (version, Some(AgentId::default()));
+    });
     until(async || (cluster.host(host).await.protocol_version == version).then_some(())).await;
 }
 
@@ -255,30 +257,45 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
     assert_eq!(standing.unwrap().cluster_version, Version::CURRENT);
 }
 
-async fn a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes(
+async fn a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are(
     mut cluster: Cluster,
 ) {
+    cluster.create("db", "ash").await;
+    let mut backup = cluster.backup().await;
+    cluster.kill_controllers().await;
+    set_cluster_version(&cluster, Version(8)).await;
+    let contents = async || {
+        let entries = cluster.registry.list("").await.unwrap().entries.into_iter();
+        let stored = entries.filter(|entry| entry.key.contains('/'));
+        Vec::from_iter(stored.map(|entry| (entry.key, entry.value, entry.version)))
+    };
+    let before = contents().await;
+    let advice = "Run version 9 everywhere first, and then `tidewater upgrade finish`";
+    let refusal = error_of_controller(&cluster, async {}).await;
+    assert!(refusal.contains(advice), "{refusal}");
+    assert_eq!(contents().await, before);
+
+    backup["entries"][GENERATION]["format"] = 8.into();
+    let store = cluster.directory.path().join("restored");
+    let json = serde_json::to_vec(&backup).unwrap();
+    let restored =
+        tidewater_controller::restore(store.to_str().unwrap(), &cluster.security, &json).await;
+    assert!(restored.unwrap_err().to_string().contains(advice));
+    assert!(!store.exists());
+}
+
+async fn agents_of_version_8_and_of_an_early_build_of_version_9_are_refused(cluster: Cluster) {
     set_cluster_version(&cluster, PREVIOUS).await;
     let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
     until(async || version().await.filter(|it| *it == PREVIOUS)).await;
-    cluster.create("db", "ash").await;
-    cluster.protect("db", Some("birch"), true).await;
-    cluster.standby_until("db", |it| it.can_promote).await;
-    let old = cluster.record("db").await.standby.unwrap().location.copy;
-    // The owner's last reports arrive, but it does nothing more.
-    cluster.agents["ash"].state.lock().declines = true;
-    let birch = &cluster.agents["birch"];
-    (birch.edit(old, |copy| copy.durable.sequence = Sequence(9))).await;
-    let request = crate::evacuations::of("birch");
-    cluster.client.evacuate(&request).await.unwrap();
-    (cluster.standby_until("db", |it| it.host.as_str() != "birch")).await;
-    cluster.stop_until_down("ash").await;
-
-    let request = RecoverDisk {
-        new_name: name("new"),
-        from: None,
-    };
-    let new = cluster.client.recover_disk(&name("db"), &request).await;
-    assert_eq!(new.unwrap().owner.as_str(), "birch");
-    until(async || cluster.alert(AlertKind::CopyKept).await).await;
+    for (host, version, advice) in [
+        ("ash", Version(8), "Run version 9 everywhere first"),
+        ("birch", Version(9), "runs an early build of protocol 9"),
+    ] {
+        let agent = &cluster.agents[host];
+        agent.script(move |report| (report.protocol_version, report.agent) = (version, None));
+        let refusal = until(async || agent.state.lock().refusal.clone()).await;
+        assert_refused::<()>(Err(refusal), advice);
+        until(async || (!cluster.host(host).await.up).then_some(())).await;
+    }
 }

@@ -194,7 +194,7 @@ pub enum Reply {
     /// The receiver is waiting for its disk. The connection works, so a new one would not help.
     Busy,
     /// The receiver's host has no CPU time to spare for decompressing. This is sent only on a stream that
-    /// has carried [`Content::Zstd`], because older senders do not know it.
+    /// has carried [`Content::Zstd`].
     ShortOfCpu,
     /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
     /// stream that has carried a [`Message::Cut`].

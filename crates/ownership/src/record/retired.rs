@@ -28,7 +28,7 @@ pub struct Retired {
     /// Any other former owner may have been overtaken by a failover.
     pub stopped_first: bool,
     /// Whether a return is likely to take over this copy's image, so that the copy should store its final
-    /// checkpoint. An owner of version 8 also records which blocks change meanwhile.
+    /// checkpoint.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_tracked: bool,
     /// Set if the copy handed the disk over to its standby. The value is the new standby on the same

@@ -77,7 +77,7 @@ impl Sampler {
         (count > 0).then(|| self.entry()).flatten()
     }
 
-    /// Returns the entry that lists the durable samples. The previous file format has none.
+    /// Returns the entry that lists the durable samples, if there are any.
     pub(super) fn entry(&self) -> Option<Entry> {
         (!self.durable.is_empty()).then(|| Entry::Samples(self.durable.clone()))
     }

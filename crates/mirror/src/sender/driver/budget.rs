@@ -7,8 +7,6 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_version::Version;
-
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
 use crate::pacing::precedence::Bottleneck;
@@ -34,9 +32,6 @@ pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 
 /// What a stream needs to know about its connection and that connection's network path.
 pub trait Route {
-    /// Returns the version that both ends speak. The stream sends nothing that is newer.
-    fn version(&self) -> Version;
-
     /// Returns the number of bytes on the link for each byte that is sent, which covers packet
     /// headers.
     fn overhead(&self) -> f64;
