@@ -128,7 +128,13 @@ pub struct Ignored;
 
 impl<'de> Deserialize<'de> for Ignored {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        serde_json::Value::deserialize(deserializer).map(|_| Self)
+        // Serde reads the whole value of an untagged enum before it looks at the variants.
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Whole {
+            Value(serde::de::IgnoredAny),
+        }
+        Whole::deserialize(deserializer).map(|Whole::Value(_)| Self)
     }
 }
 
@@ -149,6 +155,15 @@ mod tests {
             Version(9).agree(Version(11)),
             Err(Mismatch::TooFarApart { next: Version(10) })
         );
+    }
+
+    #[test]
+    fn an_ignored_value_does_not_count_as_unknown() {
+        for json in ["null", "7", r#""text""#, r#"{"a": [1, {"b": null}]}"#] {
+            let mut reader = serde_json::Deserializer::from_str(json);
+            let read = serde_ignored::deserialize(&mut reader, |path| panic!("{path} is unknown"));
+            assert_eq!(read.ok(), Some(Ignored));
+        }
     }
 
     #[test]
