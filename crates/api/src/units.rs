@@ -15,61 +15,109 @@ pub enum BadQuantity {
         "write a rate above zero with its unit, bits or bytes a second, such as 25Gbit or 300MB"
     )]
     Rate,
-    /// The text is not a time of at least a millisecond.
-    #[error("write a time above zero, such as 30s, 10m, 2h or 90d")]
+    /// The text is not a time, or is less than a millisecond.
+    #[error("write a time above zero, such as 30s, 1m30s, 2h or 90d")]
     Duration,
+    /// The text is not a whole number above zero.
+    #[error("write a whole number above zero, such as 500 or 10k")]
+    Count,
+    /// A rate's unit does not say whether it counts bits or bytes.
+    #[error("that could be bits or bytes a second. Write a unit such as Mbit or MB")]
+    BitsOrBytes,
+    /// A time has the unit `M`.
+    #[error("M could be minutes or months. Write m for minutes, or d for days")]
+    MinutesOrMonths,
+    /// A number has a comma.
+    #[error("a comma could set off a fraction or thousands. Write 1.5 or 1500")]
+    Comma,
 }
 
-/// Parses a size such as `4096` or `1.5G` into bytes.
+/// Parses a size such as `4096`, `1.5G`, `10Gi` or `2 TB` into bytes.
 pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
+    let (number, unit) = Decimal::split(text, BadQuantity::Size)?;
     let size = || {
-        let (number, unit) = Decimal::split(text)?;
         let unit = unit.to_ascii_lowercase();
-        let prefix = unit
-            .strip_suffix("ib")
-            .or(unit.strip_suffix('b'))
-            .unwrap_or(&unit);
-        let (bytes, is_exact) = number.times(1024_u64.pow(power(prefix)?))?;
+        let (power, _) = scale(without(&unit, &["bytes", "byte", "b"]).unwrap_or(&unit))?;
+        let (bytes, is_exact) = number.times(1024_u64.pow(power))?;
         is_exact.then_some(bytes)
     };
     size().ok_or(BadQuantity::Size)
 }
 
-/// Parses a rate such as `25Gbit` into bytes per second. `300`, `300M` and `300Mb` could mean bits
-/// or bytes, so they are refused.
+/// Parses a rate such as `25Gbit`, `100Mbps` or `300 MB/s` into bytes per second. `300`, `300M` and
+/// `300Mb` could mean bits or bytes, so they are refused.
 pub fn parse_rate(text: &str) -> Result<u64, BadQuantity> {
-    let rate = || {
-        let (number, unit) = Decimal::split(text.strip_suffix("/s").unwrap_or(text))?;
-        let lower = unit.to_ascii_lowercase();
-        let (prefix, base, per_byte) = if let Some(prefix) = lower.strip_suffix("bit") {
-            (prefix, 1000_u64, 8)
-        } else if let Some(prefix) = unit.strip_suffix("iB") {
-            (prefix, 1024, 1)
-        } else {
-            (unit.strip_suffix('B')?, 1000, 1)
+    let (number, written) = Decimal::split(text, BadQuantity::Rate)?;
+    let unit = without(written, &["/second", "/sec", "/s", "/S", "ps"]).unwrap_or(written);
+    let lower = unit.to_ascii_lowercase();
+    // A lone `b` means bits only in the forms in which links are rated: `Mbps` and `Gb/s`.
+    let is_link_rate = written.ends_with("bps") || (unit != written && unit != lower);
+    let (prefix, per_byte) = if let Some(prefix) = without(&lower, &["bits", "bit"]) {
+        (prefix, Some(8))
+    } else if let Some(prefix) = without(&lower, &["bytes", "byte"]) {
+        (prefix, Some(1))
+    } else {
+        let per_byte = match unit.chars().last() {
+            Some('B') => Some(1),
+            Some('b') if is_link_rate => Some(8),
+            _ => None,
         };
-        let (count, _) = number.times(base.pow(power(&prefix.to_ascii_lowercase())?))?;
-        Some(count / per_byte).filter(|&rate| rate > 0)
+        (without(&lower, &["bps", "b"]).unwrap_or(&lower), per_byte)
     };
-    rate().ok_or(BadQuantity::Rate)
+    let (power, base) = scale(prefix).ok_or(BadQuantity::Rate)?;
+    let per_byte = per_byte.ok_or(BadQuantity::BitsOrBytes)?;
+    let rate = (number.times(base.pow(power))).map(|(count, _)| count / per_byte);
+    rate.filter(|&rate| rate > 0).ok_or(BadQuantity::Rate)
 }
 
-/// Parses a time such as `30s` or `2h`. A bare number is in seconds.
-pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
-    let duration = || {
-        let (number, unit) = Decimal::split(text)?;
-        let unit_ms = match unit {
-            "ms" => 1,
-            "" | "s" => 1000,
-            "m" | "min" => 60_000,
-            "h" => 3_600_000,
-            "d" => 86_400_000,
-            _ => return None,
-        };
-        let (milliseconds, _) = number.times(unit_ms)?;
-        (milliseconds > 0).then_some(Duration::from_millis(milliseconds))
+/// Parses a number of things above zero, such as `500` or `10k`.
+pub fn parse_count(text: &str) -> Result<u64, BadQuantity> {
+    let (number, unit) = Decimal::split(text, BadQuantity::Count)?;
+    let count = || {
+        let (power, base) = scale(&unit.to_ascii_lowercase())?;
+        let (count, is_exact) = number.times(base.pow(power))?;
+        (is_exact && count > 0).then_some(count)
     };
-    duration().ok_or(BadQuantity::Duration)
+    count().ok_or(BadQuantity::Count)
+}
+
+/// Parses a time above zero, such as `30s`, `1m30s` or `2 hours`. A bare number is in seconds.
+pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
+    let duration = match Decimal::split(text, BadQuantity::Duration)? {
+        (_, "") => parse_time_with_units(&format!("{text}s"))?,
+        _ => parse_time_with_units(text)?,
+    };
+    (!duration.is_zero())
+        .then_some(duration)
+        .ok_or(BadQuantity::Duration)
+}
+
+/// Like [`parse_duration`], but every number needs its unit, and the time may be zero.
+pub fn parse_time_with_units(mut text: &str) -> Result<Duration, BadQuantity> {
+    let mut total_ms = 0_u64;
+    loop {
+        let (number, rest) = Decimal::split(text, BadQuantity::Duration)?;
+        let (unit, rest) = rest.split_at(
+            rest.find(|c: char| !c.is_alphabetic())
+                .unwrap_or(rest.len()),
+        );
+        let unit_ms = match unit.to_ascii_lowercase().as_str() {
+            _ if unit == "M" => return Err(BadQuantity::MinutesOrMonths),
+            "ms" | "msec" | "millisecond" | "milliseconds" => 1,
+            "s" | "sec" | "secs" | "second" | "seconds" => 1000,
+            "m" | "min" | "mins" | "minute" | "minutes" => 60_000,
+            "h" | "hr" | "hrs" | "hour" | "hours" => 3_600_000,
+            "d" | "day" | "days" => 86_400_000,
+            "w" | "week" | "weeks" => 7 * 86_400_000,
+            _ => return Err(BadQuantity::Duration),
+        };
+        let sum = (number.times(unit_ms)).and_then(|(part_ms, _)| total_ms.checked_add(part_ms));
+        total_ms = sum.ok_or(BadQuantity::Duration)?;
+        if rest.is_empty() {
+            return Ok(Duration::from_millis(total_ms));
+        }
+        text = rest.strip_prefix(',').unwrap_or(rest);
+    }
 }
 
 /// Formats a size, for example as `1.5 GiB`.
@@ -124,14 +172,25 @@ fn scaled(count: u64, base: f64, units: &[&str]) -> String {
     format!("{} {}", digits.trim_end_matches(".0"), units[unit])
 }
 
-/// The exponent that a unit's prefix stands for: 0 for none, 1 for `k`, and so on.
-fn power(prefix: &str) -> Option<u32> {
-    ["", "k", "m", "g", "t", "p"]
-        .into_iter()
-        .zip(0..)
-        .find(|(name, _)| *name == prefix)?
-        .1
-        .into()
+/// Removes the first of `suffixes` that `text` has.
+fn without<'a>(text: &'a str, suffixes: &[&str]) -> Option<&'a str> {
+    suffixes.iter().find_map(|suffix| text.strip_suffix(suffix))
+}
+
+/// The exponent and the base that a unit's prefix stands for: 1 and 1000 for `k`, 2 and 1024 for `mi`.
+fn scale(prefix: &str) -> Option<(u32, u64)> {
+    const PREFIXES: [[&str; 4]; 6] = [
+        ["", "", "", ""],
+        ["k", "kilo", "ki", "kibi"],
+        ["m", "mega", "mi", "mebi"],
+        ["g", "giga", "gi", "gibi"],
+        ["t", "tera", "ti", "tebi"],
+        ["p", "peta", "pi", "pebi"],
+    ];
+    PREFIXES.iter().zip(0..).find_map(|(names, power)| {
+        let column = names.iter().position(|name| *name == prefix)?;
+        Some((power, if column < 2 { 1000 } else { 1024 }))
+    })
 }
 
 /// The exact number `digits / divisor`. Floating point would round large sizes.
@@ -141,16 +200,22 @@ struct Decimal {
 }
 
 impl Decimal {
-    /// Splits `text` into the number that it starts with and the unit that follows.
-    fn split(text: &str) -> Option<(Self, &str)> {
-        let end = text
-            .find(|c: char| !c.is_ascii_digit() && c != '.')
-            .unwrap_or(text.len());
-        let (number, unit) = text.split_at(end);
+    /// Splits `text` into the number that it starts with and what follows. Fails with `otherwise` if
+    /// there is no number.
+    fn split(text: &str, otherwise: BadQuantity) -> Result<(Self, &str), BadQuantity> {
+        let text = text.trim();
+        let end = text.find(|c: char| !c.is_ascii_digit() && c != '.');
+        let (number, unit) = text.split_at(end.unwrap_or(text.len()));
+        if unit.starts_with(',') {
+            return Err(BadQuantity::Comma);
+        }
         let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
-        let digits = format!("{whole}{fraction}").parse().ok()?;
-        let divisor = 10_u128.checked_pow(fraction.len().try_into().ok()?)?;
-        Some((Self { digits, divisor }, unit.trim_start()))
+        let digits = format!("{whole}{fraction}").parse().ok();
+        let divisor = u32::try_from(fraction.len()).ok();
+        let (digits, divisor) = (digits
+            .zip(divisor.and_then(|places| 10_u128.checked_pow(places))))
+        .ok_or(otherwise)?;
+        Ok((Self { digits, divisor }, unit.trim_start()))
     }
 
     /// The product rounded down, and whether it is exact.
@@ -193,10 +258,51 @@ mod tests {
         for (text, rate) in good.into_iter().chain([("1MiB", 1 << 20), ("1000B", 1000)]) {
             assert_eq!(parse_rate(text), Ok(rate), "{text}");
         }
-        for text in [
-            "", "0", "100", "100/s", "0MB", "1bit", "300M", "300Mb", "fast",
-        ] {
+        for text in ["", "0MB", "1bit", "fast", "3 MB/h", "5XB"] {
             assert_eq!(parse_rate(text), Err(BadQuantity::Rate), "{text}");
+        }
+        for text in [
+            "0", "100", "100/s", "300M", "300Mb", "300mb/s", "300MBPS", "10Mi",
+        ] {
+            assert_eq!(parse_rate(text), Err(BadQuantity::BitsOrBytes), "{text}");
+        }
+    }
+
+    #[test]
+    fn what_people_type_means_the_same_as_the_clean_form() {
+        for text in ["10Gi", "10gi", " 10 GiB\r", "10\u{a0}GB", "10 gigabytes"] {
+            assert_eq!(parse_size(text), Ok(10 << 30), "{text}");
+        }
+        for text in [
+            "100Mbps",
+            "100 mbps",
+            "100 Mb/s",
+            "100Mbits/sec",
+            "12.5MBps",
+            "12.5 MB/s ",
+        ] {
+            assert_eq!(parse_rate(text), Ok(12_500_000), "{text}");
+        }
+        for text in [
+            "1m30s",
+            "1m 30s",
+            "1 minute, 30 seconds",
+            "90S",
+            " 90 ",
+            "1.5 min",
+        ] {
+            assert_eq!(parse_duration(text), Ok(Duration::from_secs(90)), "{text}");
+        }
+        assert_eq!(parse_count("2.5k"), Ok(2500));
+    }
+
+    #[test]
+    fn what_is_ambiguous_is_refused_with_its_cause() {
+        assert_eq!(parse_size("1,024M"), Err(BadQuantity::Comma));
+        assert_eq!(parse_rate("2,5Gbit"), Err(BadQuantity::Comma));
+        assert_eq!(parse_duration("1M"), Err(BadQuantity::MinutesOrMonths));
+        for text in ["1m30", "1:30", "1h ago", "1h,", "99999999999999w"] {
+            assert_eq!(parse_duration(text), Err(BadQuantity::Duration), "{text}");
         }
     }
 

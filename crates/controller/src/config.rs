@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use jiff::SignedDuration;
-use tidewater_api::units::{parse_duration, parse_rate};
+use tidewater_api::units::{BadQuantity, parse_rate, parse_time_with_units};
 
 use crate::fleet::UP_SECONDS;
 
@@ -78,32 +78,24 @@ impl FromStr for OrNever {
 
 /// Reads how long something is kept, such as `0s`, `1h 30m` or `7d`. The unit must be given, since
 /// a number of days that was read as seconds would delete copies early.
-fn parse_retention(text: &str) -> Result<SignedDuration, BadRetention> {
-    if !text.ends_with(char::is_alphabetic) {
-        return Err(BadRetention);
+fn parse_retention(text: &str) -> Result<SignedDuration, String> {
+    match parse_time_with_units(text) {
+        Ok(duration) => SignedDuration::try_from(duration).map_err(|error| error.to_string()),
+        Err(BadQuantity::Duration) => {
+            Err("write a time with its unit, such as 30s, 10m, 24h or 7d".to_owned())
+        }
+        Err(ambiguous) => Err(ambiguous.to_string()),
     }
-    let duration = match parse_duration(text) {
-        Ok(duration) => SignedDuration::try_from(duration),
-        Err(_) => text.parse(),
-    };
-    duration
-        .ok()
-        .filter(|duration| !duration.is_negative())
-        .ok_or(BadRetention)
 }
 
 /// Reads `--failover-after`. A host counts as down after 5 s. The minimum is twice that, so that hosts
 /// which fall silent together have all been counted before any of them is failed over.
 fn parse_silence(text: &str) -> Result<SignedDuration, String> {
-    let duration = parse_retention(text).map_err(|error| error.to_string())?;
+    let duration = parse_retention(text)?;
     (duration.as_secs_f64() >= 2.0 * UP_SECONDS)
         .then_some(duration)
         .ok_or_else(|| format!("it must be at least {}s", 2.0 * UP_SECONDS))
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("write a time with its unit, such as 30s, 10m, 24h or 7d")]
-struct BadRetention;
 
 #[cfg(test)]
 mod tests {

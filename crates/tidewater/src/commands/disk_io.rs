@@ -1,10 +1,9 @@
 //! `disk limit` and `disk stats`.
 
-use std::num::{NonZeroU64, ParseIntError};
 use std::time::Duration;
 
 use clap::{ArgGroup, Args};
-use tidewater_api::units::parse_duration;
+use tidewater_api::units::{BadQuantity, parse_count, parse_duration};
 use tidewater_api::{Client, LimitDisk};
 use tidewater_ownership::DiskName;
 
@@ -24,10 +23,10 @@ pub(crate) struct Limit {
     bandwidth: Option<Cap>,
 }
 
-fn parse_iops(text: &str) -> Result<Cap, ParseIntError> {
+fn parse_iops(text: &str) -> Result<Cap, BadQuantity> {
     match text {
         "none" => Ok(Cap(None)),
-        _ => text.parse().map(|count: NonZeroU64| Cap(Some(count.get()))),
+        _ => parse_count(text).map(Some).map(Cap),
     }
 }
 

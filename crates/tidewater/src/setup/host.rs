@@ -158,5 +158,5 @@ fn parse_rack(text: &str) -> Result<String, String> {
 }
 
 fn check_rate(text: &str) -> Result<String, BadQuantity> {
-    parse_rate(text).map(|_| text.replace(' ', ""))
+    parse_rate(text).map(|_| text.split_whitespace().collect())
 }
