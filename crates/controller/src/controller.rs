@@ -19,6 +19,7 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{DiskName, DiskRecord, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
+use tidewater_version::Version;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -127,6 +128,8 @@ pub(crate) struct Caller {
     pub name: String,
     /// The id that the client gives to every attempt at the same request.
     pub request: Option<uuid::Uuid>,
+    /// A digest of the request, if it is an operator's change. It is the same in every attempt.
+    pub digest: Option<String>,
     /// Whether an earlier attempt at this request may still be in progress somewhere.
     pub is_retry: bool,
     /// Whether the request may be carried out again when the result of an earlier attempt is lost.
@@ -155,6 +158,17 @@ impl Caller {
         }
     }
 
+    /// The result that another try of this request has stored, or a refusal if its id is another request's.
+    pub(crate) fn earlier_result(&self, cluster: &Cluster) -> Option<ApiResult<serde_json::Value>> {
+        let id = self.request?;
+        let earlier = cluster.catalog.requests.get(&id)?;
+        let is_anothers = earlier.digest.is_some() && earlier.digest != self.digest;
+        Some(match is_anothers || id == RequestEntry::EXPIRY {
+            true => Err(reused_id()),
+            false => earlier.result.clone().map_err(ApiError),
+        })
+    }
+
     /// Whether this try may still change anything, because no other try has stored a result, or may have.
     /// Every step that comes before the request's [`Controller::decide`] must check this.
     pub(crate) fn may_act(&self, cluster: &Cluster) -> bool {
@@ -166,6 +180,12 @@ impl Caller {
     fn may_have_lost_result(&self, cluster: &Cluster) -> bool {
         self.is_retry && !self.is_idempotent && cluster.catalog.may_lack_result(self.first_mark)
     }
+}
+
+fn reused_id() -> ApiError {
+    ApiError::invalid(
+        "this idempotency key was used for another request. Give each request a new one",
+    )
 }
 
 impl Controller {
@@ -303,20 +323,14 @@ impl Controller {
     ) -> ApiResult<T> {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
-            let (mark, (mut update, outcome)) = {
+            let (mark, version, (mut update, outcome)) = {
                 let state = self.state.read();
                 let cluster = state.current();
                 let mark = cluster.catalog.mark();
-                if let Some(earlier) = caller
-                    .request
-                    .and_then(|id| cluster.catalog.requests.get(&id))
-                {
+                if let Some(earlier) = caller.earlier_result(&cluster) {
                     caller.decided_at.get_or_init(|| mark);
                     caller.has_result.get_or_init(|| ());
-                    return serde_json::from_value(earlier.result.clone().map_err(ApiError)?)
-                        .map_err(|_| {
-                            ApiError::invalid("this request id was used for another request")
-                        });
+                    return serde_json::from_value(earlier?).map_err(|_| reused_id());
                 }
                 if caller.may_have_lost_result(&cluster) {
                     caller.has_lost_result.get_or_init(|| ());
@@ -334,7 +348,7 @@ impl Controller {
                     }
                     Err(failure) => return Err(failure),
                 };
-                (mark, decided)
+                (mark, cluster.catalog.cluster_version(), decided)
             };
             if let Some(id) = &caller.request {
                 let outcome = match &outcome {
@@ -347,6 +361,8 @@ impl Controller {
                     &RequestEntry {
                         at: Timestamp::now(),
                         result: outcome,
+                        digest: (caller.digest.clone())
+                            .filter(|_| version >= Version::REQUEST_DIGESTS),
                     },
                 );
             }

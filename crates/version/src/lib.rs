@@ -76,6 +76,9 @@ impl Version {
     /// The first version whose agents serve only images of their own.
     pub const OWN_IMAGES: Self = Self(10);
 
+    /// The first version that stores which request each result belongs to.
+    pub const REQUEST_DIGESTS: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
 use super::compare_and_swap::needs_leader;
+use super::parameters;
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
 use crate::cluster::Cluster;
@@ -78,6 +79,9 @@ pub(super) async fn admit(
         );
         return Err(early(ApiError::invalid(why), &caller));
     };
+
+    parameters::expect_known(&parts, &body).map_err(|it| early(it, &caller))?;
+    caller.digest = is_change.then(|| digest(&caller, &parts, &body));
 
     let is_collected = parts.uri.path().ends_with("/swap")
         && serde_json::from_slice(&body).is_ok_and(|it| needs_leader(&controller, &it));
@@ -195,10 +199,18 @@ pub(super) async fn admit(
 
 /// Returns the refusal that another try of the caller's request has stored, if there is one.
 fn stored_refusal(controller: &Controller, caller: &Caller) -> Option<ApiError> {
-    controller.read_briefly(|cluster| {
-        let earlier = cluster.catalog.requests.get(&caller.request?)?;
-        earlier.result.as_ref().err().cloned().map(ApiError)
-    })
+    controller.read_briefly(|cluster| caller.earlier_result(cluster)?.err())
+}
+
+/// Sums up who asks for what, so that a retry can be told from another request with the same id. The
+/// layout of the JSON, and the order of its fields, make no difference.
+fn digest(caller: &Caller, parts: &Parts, body: &[u8]) -> String {
+    let mut body = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+    body.sort_all_objects();
+    let (method, path) = (parts.method.as_str(), parts.uri.path());
+    let query = parts.uri.query().unwrap_or_default();
+    let request = serde_json::json!([caller.name, method, path, query, body]);
+    blake3::hash(request.to_string().as_bytes()).to_hex()[..32].to_owned()
 }
 
 /// Stores the refusal of a retry that its handler has not stored, so that no earlier try can take effect
@@ -328,9 +340,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
             format!("{role} {name}")
         }
     };
-    let request = match header(&parts.headers, REQUEST_ID_HEADER) {
-        Some(id) => id
-            .parse()
+    let request = match parts.headers.get(REQUEST_ID_HEADER) {
+        Some(id) => uuid::Uuid::try_parse_ascii(id.as_bytes())
             .map_err(|_| ApiError::invalid("an idempotency key must be a UUID"))?,
         // The client gave no id, but forwarding may take more than one try, so the request needs
         // one.
@@ -343,6 +354,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
     Ok(Caller {
         name,
         request: Some(request),
+        digest: None,
         is_retry: parts.headers.contains_key(RETRY_HEADER),
         is_idempotent: access::is_idempotent(method, path),
         first_mark,

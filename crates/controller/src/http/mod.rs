@@ -23,6 +23,7 @@ mod libvirt;
 mod metrics;
 mod monitoring;
 mod moves;
+mod parameters;
 mod relayed_reports;
 mod reply;
 mod revocations;
@@ -70,7 +71,7 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
 fn routes() -> OpenApiRouter<Arc<Controller>> {
     let info = InfoBuilder::new().title("Tidewater").version(env!("CARGO_PKG_VERSION")).description(Some(
         "Any controller may be asked. A change with an `Idempotency-Key` header (a UUID) is made \
-         at most once. Status 503 means that the outcome is unknown: retry with the same key \
+         at most once, and the key may not be used for another request. An unknown parameter or field is refused. Status 503 means that the outcome is unknown: retry with the same key \
          and the header `Tidewater-Retry: 1`. If the response has the header `Tidewater-No-Retry`, \
          no retry can tell the outcome either. To make that rare, read `/v1/registry/mark` \
          before the first try, and send it with every try in the header `Tidewater-First-Mark`.",

@@ -351,6 +351,9 @@ pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
     pub result: Result<serde_json::Value, Problem>,
+    /// Which request this is the result of. A cluster at version 9 does not store that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
 }
 
 impl RequestEntry {

@@ -157,7 +157,14 @@ fn expired_results(cluster: &Cluster) -> Vec<RegistryUpdate> {
             ..catalog.mark()
         };
         let result = Ok(serde_json::to_value(mark).expect("a mark is plain data"));
-        let (id, entry) = (&RequestEntry::EXPIRY, RequestEntry { at: now, result });
+        let (id, entry) = (
+            &RequestEntry::EXPIRY,
+            RequestEntry {
+                at: now,
+                result,
+                digest: None,
+            },
+        );
         updates.push((cluster.new_update()).replace(id, catalog.requests.get(id), &entry));
     }
     updates

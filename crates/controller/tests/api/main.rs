@@ -40,6 +40,7 @@ mod protected_vms;
 mod races;
 mod reminders;
 mod replaced_hosts;
+mod requests;
 mod restores;
 mod standbys;
 mod upgrades;
