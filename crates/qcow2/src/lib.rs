@@ -40,6 +40,12 @@ pub enum Error {
     /// The image breaks the format's rules.
     #[error("it is damaged: {0}. `qemu-img check -f qcow2` says more")]
     Damaged(&'static str),
+    /// The image's tables point past the end of the file. QEMU reads zeroes there, so its check may pass.
+    #[error(
+        "it points past its own end, so it may have been cut short. Copy it again. If it is complete, \
+         `qemu-img convert -f qcow2 -O qcow2` makes one that can be imported"
+    )]
+    CutShort,
     /// The file could not be read.
     #[error(transparent)]
     Io(io::Error),
@@ -48,7 +54,7 @@ pub enum Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::UnexpectedEof => Self::Damaged("it points past its own end"),
+            io::ErrorKind::UnexpectedEof => Self::CutShort,
             _ => Self::Io(error),
         }
     }

@@ -135,7 +135,7 @@ fn an_image_that_was_cut_short_is_not_taken_to_end_in_zeroes() {
     file.set_len(file.metadata().unwrap().len() - 512).unwrap();
     assert!(matches!(
         contents(&path, &mut random()),
-        Err(Error::Damaged(_))
+        Err(Error::CutShort)
     ));
 }
 

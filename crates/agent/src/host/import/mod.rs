@@ -30,12 +30,10 @@ pub(crate) enum ImportError {
     #[error("it already holds a copy of disk {0}")]
     AlreadyImported(DiskName),
     #[error(
-        "it looks like a {0} image, and only raw images can be used in place. Convert it with {converter}. \
-         If it is a raw image whose guest wrote that header, do not convert it: import it with \
-         --format raw",
-        converter = converter_of(.0)
+        "it looks like {0}. If it is a raw image whose guest wrote that header, leave it as it is, \
+         and import it with --format raw"
     )]
-    NotRaw(&'static str),
+    NotRaw(format::Foreign),
     #[error("it has {0} bytes; a disk has a multiple of 512, from 512 to 64T")]
     BadSize(u64),
     #[error(
@@ -54,13 +52,6 @@ pub(crate) enum ImportError {
     Qcow2(#[from] tidewater_qcow2::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
-}
-
-fn converter_of(format: &str) -> String {
-    match format {
-        "qcow2" => "--format qcow2".to_owned(),
-        _ => format!("`qemu-img convert -f {format} -O raw`"),
-    }
 }
 
 /// What a host knows that bears on an import.
@@ -202,7 +193,7 @@ fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportErro
     }
 }
 
-fn detect_format(file: &fs::File, size_bytes: u64) -> io::Result<Option<&'static str>> {
+fn detect_format(file: &fs::File, size_bytes: u64) -> io::Result<Option<format::Foreign>> {
     let probe_bytes = size_bytes.min(format::PROBE_BYTES);
     let mut head = vec![0; usize::try_from(probe_bytes).map_err(io::Error::other)?];
     let mut tail = head.clone();
