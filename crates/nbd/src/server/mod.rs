@@ -8,6 +8,7 @@ mod budget;
 mod exports;
 mod handshake;
 mod hang_up;
+mod no_hole;
 mod reply;
 mod request_reader;
 mod transmission;

@@ -17,10 +17,11 @@ use tidewater_device::{BlockDevice, Error, Extent, Polling, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
+use super::no_hole::zero_in_place;
 use super::reply::{self, Dialect};
 use super::request_reader::{Arrival, Load, Piece, RequestReader};
 use crate::outbox::{Frame, Outbox};
-use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
+use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command, command_flag};
 
 /// Reading stops after this many requests or bytes, even if more are waiting, so that the drive can
 /// start on them and finished requests are answered. Batches of 1 to 256 requests gave the same
@@ -61,10 +62,19 @@ pub(super) async fn run(
     // Once a task has used up its budget, tokio makes its futures return `Pending` even if they are
     // ready. That must not hide `stop`, or a request could start after it.
     let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
-    let start = |piece, request| async move {
+    let start = |piece: Piece, request| async move {
         match request {
             // The client wants only the dirty bitmap, so the drive need not be searched for holes.
             Request::Extents { .. } if !dialect.allocation => (piece, Ok(Reply::Done)),
+            Request::Zero {
+                offset,
+                length,
+                fua,
+            } if piece.command.has(command_flag::NO_HOLE) => {
+                // The box keeps the future of every other request small.
+                let zeroing = zero_in_place(device, offset..offset + length, fua);
+                (piece, Box::pin(zeroing).await)
+            }
             request => (piece, device.execute(request).await),
         }
     };

@@ -237,3 +237,29 @@ async fn requests_survive_arriving_and_leaving_a_byte_at_a_time() {
     let (served, ()) = tokio::join!(transmit(far, &disk, pending()), guest);
     served.unwrap();
 }
+
+#[tokio::test]
+async fn zeroes_that_may_make_no_hole_overwrite_data_and_leave_holes() {
+    use tidewater_device::{BlockDevice, Extent};
+    use tokio::io::AsyncReadExt;
+    const WRITE_ZEROES: u16 = 6;
+    const FUA_AND_NO_HOLE: u8 = 3;
+
+    let disk = Disk::default();
+    let (offset, data, fua) = (4096, vec![7; 2 << 20].into(), false);
+    (disk.execute(Request::Write { offset, data, fua }).await).unwrap();
+    let mut served = serve_disk(&disk);
+    let mut command = request(WRITE_ZEROES, 0, 2 << 20);
+    command[5] = FUA_AND_NO_HOLE;
+    served.stream.write_all(&command).await.unwrap();
+    let mut reply = [0; 16];
+    served.stream.read_exact(&mut reply).await.unwrap();
+
+    assert_eq!(disk.flushes.get(), 1);
+    assert_eq!(disk.read(0, 2 << 20), vec![0; 2 << 20]);
+    assert_eq!(disk.read(2 << 20, 4096), vec![7; 4096]);
+    let (offset, length) = (0, 4096 + (2 << 20));
+    let extents = [(4096, true), (2 << 20, false)].map(|(length, hole)| Extent { length, hole });
+    let found = disk.execute(Request::Extents { offset, length }).await;
+    assert_eq!(found.unwrap(), Reply::Extents(extents.into()));
+}

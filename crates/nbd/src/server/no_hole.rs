@@ -1,0 +1,57 @@
+//! Writes zeroes without freeing any space, for a client that sets `NO_HOLE`.
+//!
+//! A range that is a hole already stays one. QEMU sets the flag on every zeroing of a disk that has no
+//! `discard=unmap`, so filling holes would make an adopted disk take its whole size.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use tidewater_device::{BlockDevice, Buffer, Error, Extent, Reply, Request};
+
+/// The data of the largest write that is made. All connections share it.
+static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut buffer = Buffer::new(1 << 20);
+    buffer.fill(0);
+    buffer.freeze()
+});
+
+/// Makes `bytes` read as zeroes, by overwriting the parts that hold data.
+pub(super) async fn zero_in_place(
+    device: &impl BlockDevice,
+    bytes: Range<u64>,
+    fua: bool,
+) -> Result<Reply, Error> {
+    let mut offset = bytes.start;
+    while offset < bytes.end {
+        let length = bytes.end - offset;
+        let Reply::Extents(extents) = device.execute(Request::Extents { offset, length }).await?
+        else {
+            unreachable!("a request for extents is answered with extents");
+        };
+        for Extent { length, hole } in extents {
+            let end = bytes.end.min(offset + length);
+            while offset < end {
+                let (mut length, fua) = (end - offset, false);
+                // A hole is zeroed too, so that a client that may not write is refused.
+                let mut request = Request::Zero {
+                    offset,
+                    length,
+                    fua,
+                };
+                if !hole {
+                    let part = usize::try_from(length).unwrap_or(usize::MAX);
+                    let data = ZEROES.slice(..part.min(ZEROES.len()));
+                    length = data.len() as u64;
+                    request = Request::Write { offset, data, fua };
+                }
+                device.execute(request).await?;
+                offset += length;
+            }
+        }
+    }
+    match fua {
+        true => device.execute(Request::Flush).await,
+        false => Ok(Reply::Done),
+    }
+}
