@@ -303,9 +303,12 @@ impl Volume {
         self.write_with(Staging::OnThisThread, write).await
     }
 
-    /// Saves in steps what a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
+    /// Saves in steps what snapshots and a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
     /// and flush would wait for all of that.
     async fn preserve_ahead_of_trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
+        if let Some(tracker) = self.tracker() {
+            tracker.save_ahead_of_trim(bytes.clone()).await;
+        }
         let step_bytes = self.limits().saved_bytes();
         while self.image().has_preserver() && bytes.end - bytes.start > step_bytes {
             let step = move |volume: &Self| volume.image().preserve_part(bytes, step_bytes);

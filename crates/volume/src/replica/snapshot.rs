@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
@@ -36,7 +36,7 @@ const HEADROOM_BYTES_MIN: u64 = 8 << 20;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader lists at most about this many pieces, which take 1 MiB of memory.
 const PIECES_MAX: usize = 1 << 14;
-/// Why a stream's reader is disconnected by a large trim.
+/// Why a reader is disconnected by a large trim.
 const TRIMMED: &str = "the guest has trimmed much of it";
 
 /// A read-only view of a standby or an owner at one instant, for example for a backup.
@@ -219,6 +219,25 @@ impl SnapshotReader {
             Ok(false) => self.prepare_for(writes),
             Ok(true) => self.disconnect(TRIMMED),
             Err(error) => self.disconnect(&error.to_string()),
+        }
+    }
+
+    /// Saves the data in `bytes` in steps, between which other writes can go on. The reader is disconnected
+    /// if that is not done by `deadline`, because the guest's trim of `bytes` is waiting. It blocks.
+    pub(crate) fn save_ahead_of_trim(&self, mut bytes: ByteRange, deadline: Instant) {
+        while self.disconnected.get().is_none() && !bytes.is_empty() {
+            let data = match self.image.data_in(bytes.clone()).next() {
+                None => return,
+                Some(Err(error)) => return self.disconnect(&error.to_string()),
+                Some(Ok(data)) => data,
+            };
+            let step = data.start..bytes.end.min(data.start + SAVE_BYTES);
+            bytes.start = step.end;
+            let trim = [WriteOp::zero(step)];
+            if Instant::now() >= deadline && self.unsaved(trim.iter()).iter().next().is_some() {
+                return self.disconnect(TRIMMED);
+            }
+            self.prepare_for(&trim);
         }
     }
 

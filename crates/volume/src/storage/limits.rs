@@ -40,6 +40,9 @@ pub struct Limits {
     /// A standby gives up its recovery point or its pins for a block that has been unreadable for this long. The
     /// default is as long as an owner tries a write that its drive refuses.
     pub unreadable_time: Duration,
+    /// A guest's trim waits this long for its old data to be saved for an owner's snapshot, which is then given
+    /// up. The default is well below the 30 s after which a Linux guest calls its disk hung.
+    pub trim_wait: Duration,
 }
 
 impl Limits {
@@ -66,6 +69,7 @@ impl Default for Limits {
             unfolded_bytes: 256 << 20,
             catch_up_slack_bytes: 1 << 30,
             unreadable_time: Duration::from_secs(25),
+            trim_wait: Duration::from_secs(5),
         }
     }
 }

@@ -70,6 +70,8 @@ pub struct Tracker {
     /// Held while batches are written to the image, so that overlapping writes are never in flight
     /// together. It has the snapshots for which each batch must save what it overwrites.
     applying: tokio::sync::Mutex<CopyOnWriteImage>,
+    /// Whether `applying` may have readers. It spares the trims of most disks a wait for that lock.
+    may_have_readers: std::sync::atomic::AtomicBool,
     /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
     flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.

@@ -3,13 +3,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::Ordering;
+use std::time::{Instant, SystemTime};
 
 use super::Tracker;
 use crate::replica::SnapshotReader;
 use crate::state::RecoveryPoint;
 use crate::storage::{block_on, unblock};
 use crate::tracking::{Backlog, PeerTracker};
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 impl Tracker {
@@ -28,7 +30,25 @@ impl Tracker {
             position: self.position(self.applied_sequence()),
             taken_at: u64::try_from(now.as_millis()).unwrap_or(u64::MAX),
         };
+        self.may_have_readers.store(true, Ordering::Relaxed);
         image.open_snapshot(&self.directory, point, pinned_bytes_max)
+    }
+
+    /// Saves what the readers need of `bytes`, which a guest is about to trim. Once the trim is staged,
+    /// every later write and flush would wait for all of that.
+    pub(crate) async fn save_ahead_of_trim(&self, bytes: ByteRange) {
+        if !self.may_have_readers.load(Ordering::Relaxed) {
+            return;
+        }
+        let deadline = Instant::now() + self.directory.limits().trim_wait;
+        let image = self.applying.lock().await;
+        let readers = image.readers();
+        (self.may_have_readers).store(!readers.is_empty(), Ordering::Relaxed);
+        drop(image);
+        for reader in readers {
+            let bytes = bytes.clone();
+            unblock(move || reader.save_ahead_of_trim(bytes, deadline)).await;
+        }
     }
 
     /// Opens a reader of each tracker's disk, all at one instant. It blocks.

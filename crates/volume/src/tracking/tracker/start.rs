@@ -151,6 +151,7 @@ impl Tracker {
             admission: Admission::new(staging_files).into(),
             logs: Arc::new(logs.into()),
             applying: CopyOnWriteImage::new(image).into(),
+            may_have_readers: false.into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),
             progress: Notify::new(),
