@@ -14,7 +14,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The format in which this build writes the files on a host.
 pub const FILE_FORMAT: u32 = 5;
@@ -76,6 +76,9 @@ impl Version {
     /// The first version whose agents serve only images of their own.
     pub const OWN_IMAGES: Self = Self(10);
 
+    /// The first version that stores which request each result belongs to.
+    pub const REQUEST_DIGESTS: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 
@@ -119,6 +122,25 @@ impl fmt::Display for Version {
     }
 }
 
+/// Stands where an earlier version has stored or sent JSON that is no longer used. It accepts any value.
+///
+/// `serde::de::IgnoredAny` would not do, because the controller takes a skipped value for the work of a
+/// newer version, and stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub struct Ignored;
+
+impl<'de> Deserialize<'de> for Ignored {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // Serde reads the whole value of an untagged enum before it looks at the variants.
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Whole {
+            Value(serde::de::IgnoredAny),
+        }
+        Whole::deserialize(deserializer).map(|Whole::Value(_)| Self)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -136,6 +158,15 @@ mod tests {
             Version(9).agree(Version(11)),
             Err(Mismatch::TooFarApart { next: Version(10) })
         );
+    }
+
+    #[test]
+    fn an_ignored_value_does_not_count_as_unknown() {
+        for json in ["null", "7", r#""text""#, r#"{"a": [1, {"b": null}]}"#] {
+            let mut reader = serde_json::Deserializer::from_str(json);
+            let read = serde_ignored::deserialize(&mut reader, |path| panic!("{path} is unknown"));
+            assert_eq!(read.ok(), Some(Ignored));
+        }
     }
 
     #[test]

@@ -313,7 +313,7 @@ impl HostEntry {
         self.cordoned || (self.directory.is_some() && !self.has_owned)
     }
 
-    /// Whether a call with this `key` is from the registered agent. An agent of version 8 sends none.
+    /// Whether a call with this `key` is from the registered agent. A call without a key is not checked.
     pub(crate) fn admits(&self, key: Option<&AgentKey>) -> bool {
         key.is_none_or(|key| key.is_of(self.directory, self.machine, &self.registration))
     }
@@ -337,6 +337,9 @@ pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
     pub result: Result<serde_json::Value, Problem>,
+    /// Which request this is the result of. A cluster at version 9 does not store that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
 }
 
 impl RequestEntry {
