@@ -28,6 +28,12 @@ groups:
           severity: critical
         annotations:
           summary: A guest gets only errors from its disk. Run `tidewater alerts` to see which, and stop or restart its VM.
+      - alert: TidewaterHandoverPending
+        expr: max(tidewater_alerts{kind="handover_pending"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A guest waits for its disk to be handed over. Run `tidewater alerts` to see which, and finish or call off its migration.
       - alert: TidewaterAttachmentLeftBehind
         expr: max(tidewater_alerts{kind="attachment_left_behind"}) > 0
         labels:

@@ -22,6 +22,7 @@ use tidewater_ownership::{
 };
 use tidewater_registry::Revision;
 use tidewater_transport::Role;
+use tidewater_version::Ignored;
 use tidewater_version::Version;
 
 use super::machines::VmEntry;
@@ -97,6 +98,9 @@ pub(crate) struct Tombstone {
     pub at: Timestamp,
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
+    /// Version 9 has stored this, and nothing uses it any more.
+    #[serde(default, skip_serializing, rename = "next_mark")]
+    _next_mark: Ignored,
 }
 
 impl Tombstone {
@@ -105,6 +109,7 @@ impl Tombstone {
         Self {
             at: Timestamp::now(),
             last_owner,
+            _next_mark: Ignored,
         }
     }
 

@@ -31,6 +31,7 @@ mod disks;
 mod etcd;
 mod evacuations;
 mod failover;
+mod handovers;
 mod hostile;
 mod lost_owners;
 mod monitoring;

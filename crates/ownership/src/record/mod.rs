@@ -8,6 +8,7 @@ mod retired;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidewater_version::Ignored;
 
 pub use self::moves::{Move, MoveStats, Outcome};
 pub use self::retired::{KeepReason, Retired};
@@ -104,6 +105,9 @@ pub struct DiskRecord {
     /// is lost.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub protected_with: Vec<DiskId>,
+    /// Version 9 has stored this, and nothing uses it any more.
+    #[serde(default, skip_serializing)]
+    pub lineage: Ignored,
     /// The registry's generation in which the disk was created, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_in: Option<u64>,
@@ -269,6 +273,7 @@ impl DiskRecord {
             deleted: false,
             known_owner: None,
             protected_with: Vec::new(),
+            lineage: Ignored,
             created_in: None,
         }
     }

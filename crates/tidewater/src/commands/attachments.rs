@@ -68,9 +68,9 @@ impl Attach {
 #[derive(Debug, Args)]
 #[command(group(ArgGroup::new("disks").required(true).args(["disk", "vm"])))]
 pub(crate) struct Handover {
-    /// The disk's name
-    disk: Option<DiskName>,
-    /// Hand over all the disks that this VM uses, or none
+    /// The disks. Either all are handed over, or none
+    disk: Vec<DiskName>,
+    /// Hand over all the disks that this VM uses
     #[arg(long)]
     vm: Option<String>,
     /// The successor's host
@@ -83,45 +83,48 @@ pub(crate) struct Handover {
 
 impl Handover {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
-        let disks = match &self.disk {
-            Some(disk) => vec![client.disk(disk).await?],
-            None => {
-                let filter = DiskFilter {
-                    vm: self.vm.clone(),
-                    ..DiskFilter::default()
-                };
-                client.disks(&filter).await?
-            }
-        };
+        let mut disks = Vec::new();
+        for disk in &self.disk {
+            disks.push(client.disk(disk).await?);
+        }
+        if self.vm.is_some() {
+            let filter = DiskFilter {
+                vm: self.vm.clone(),
+                ..DiskFilter::default()
+            };
+            disks = client.disks(&filter).await?;
+        }
         let parts = disks.iter().filter_map(|disk| self.part(disk).transpose());
         let disks = parts.collect::<anyhow::Result<Vec<_>>>()?;
         let to = &self.to;
         ensure!(
             !disks.is_empty(),
-            "nothing was handed over, because there is no successor on {to}. `tidewater disk attach \
+            "nothing was handed over, because no disk of that VM has a successor on {to}. `tidewater disk attach \
              --successor` makes one, before the migration"
         );
         let disks = client.hand_over(&tidewater_api::Handover { disks }).await?;
         let names = Vec::from_iter(disks.iter().map(|disk| disk.name.as_str()));
         let text = format!("The guest on {to} now holds {}.", names.join(", "));
-        match (self.disk, disks.as_slice()) {
-            (Some(_), [disk]) => output.answer(disk, text),
+        match (self.vm, disks.as_slice()) {
+            (None, [disk]) => output.answer(disk, text),
             _ => output.answer(&disks, text),
         }
     }
 
-    /// The part that `disk` has in the handover. A disk that no guest uses has none.
+    /// The part that `disk` has in the handover. A VM's disk that no guest uses has none.
     fn part(&self, disk: &Disk) -> anyhow::Result<Option<DiskHandover>> {
         let (name, to, part) = (&disk.name, &self.to, DiskHandover::to(disk, &self.to));
+        let is_used = (disk.holder.as_ref()).is_some_and(|holder| holder.process.is_some());
+        ensure!(
+            part.is_some() || (self.vm.is_some() && !is_used),
+            "nothing was handed over, because {name} has no successor on {to}. Stop any guest there, \
+             attach the disks with `tidewater disk attach --successor`, and migrate again"
+        );
         let Some(holder) = &disk.holder else {
             return Ok(part);
         };
         let (host, run) = (&holder.host, holder.run);
         match (&part, &self.from) {
-            (None, _) if holder.process.is_some() => bail!(
-                "nothing was handed over, because the guest on {host} uses {name}, which has no successor \
-                 on {to}. Stop any guest on {to}, and migrate again"
-            ),
             (Some(part), Some(from))
                 if part.to != holder.attachment
                     && ![host.to_string(), run.to_string()].contains(from) =>

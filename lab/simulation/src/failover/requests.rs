@@ -193,13 +193,21 @@ impl Cluster {
         self.ledgers[node].continue_from(&found);
     }
 
-    /// Attaches the disk to one of three hosts, by force or for a live migration.
+    /// Attaches the disk to one of three hosts, by force or for a live migration, or ends such a migration.
     pub(super) fn attach(&mut self) {
         let host = format!("guest-host-{}", fastrand::u8(..3));
         let host: tidewater_ownership::HostName = host.parse().expect("the name is valid");
-        let mode = crate::random::any(&[AttachMode::Force, AttachMode::Migrating]);
-        let change = Change::Attach(host.clone(), mode);
-        if self.registry.compare_and_swap(&change)
+        let mode = crate::random::any(&[AttachMode::Force, AttachMode::Successor]);
+        let before = self.registry.record().attachments.clone();
+        // A successor that has been given time to send requests is handed over to, or else replaced.
+        if let Some(successor) = before.successor().filter(|_| fastrand::bool()) {
+            self.registry.compare_and_swap(&Change::HandOver {
+                from: before.holder().map(|holder| holder.run()),
+                to: successor.number,
+            });
+        } else if self
+            .registry
+            .compare_and_swap(&Change::Attach(host.clone(), mode))
             && let Some(attachment) = self.registry.record().attachments.on(&host)
         {
             self.attachments.push(attachment.number);

@@ -291,6 +291,10 @@ impl World {
         let reported = reported.unwrap_or(self.owner.enforced());
         self.registry = after_roll_call(&self.backup.take()?, reported);
         self.was_restored = true;
+        // A request to attach that has not been answered yet fails, so its process is never started.
+        for guest in &mut self.guests {
+            guest.take_if(|it| !self.owner.enforced().has_issued(it.export));
+        }
         Some(())
     }
 
