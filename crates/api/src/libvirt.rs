@@ -2,26 +2,28 @@
 //!
 //! The service sends the leader a [`Report`] of the host's domains, and long-polls it for [`Orders`],
 //! which list [`Task`]s. Both are complete, so a new leader or a restarted service needs no history.
-//! The hook asks for [`Admission`] before libvirt starts a domain that has Tidewater's disks.
+//! The hook asks for [`Admission`] before libvirt starts a domain that has Tidewater's disks, and sends
+//! a [`Handover`] once a guest's memory has passed from one hypervisor to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskId, DiskName, HostName};
+use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, HostName, Process, RunName};
 
+use crate::Attachment;
 use crate::agent::RegistryMark;
 
 /// Identifies one task. It is random, so that a result is never taken for that of another task.
 pub type TaskId = u64;
 
-/// The output of [`Task::AwaitIdle`] for a domain whose guest a migration has paused.
-pub const AT_THE_SWITCH: &str = "at the switch";
+/// For each disk, the run that a guest's memory belongs to. It is kept in the running domain's metadata, and so
+/// goes wherever libvirt takes that memory.
+pub type Stamp = BTreeMap<DiskName, RunName>;
 
 /// The output of [`Task::AwaitIdle`] for a domain that libvirt has ended because its migration succeeded.
 pub const MIGRATED: &str = "migrated";
-
-/// The output of [`Task::Receive`] for a domain whose guest has been booted there, and so has no memory from the source.
-pub const BOOTED: &str = "booted";
+/// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's switch.
+pub const PAST_THE_SWITCH: &str = "past the switch";
 
 /// The progress of a [`Task::Migrate`] that waits for the registry to learn that the domain is marked for autostart.
 pub const MARKED: &str = "marked for autostart";
@@ -34,10 +36,6 @@ pub const RUNNING: &str = "the guest runs";
 pub const SUSPENDED: &str = "the guest is paused";
 /// The output of a [`Task::Migrate`] that has resumed the guest at the destination.
 pub const RESUMED: &str = "resumed";
-
-/// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's
-/// switch. The service of an earlier version tells none of the three apart, and its output is empty.
-pub const PAST_THE_SWITCH: &str = "past the switch";
 
 /// The progress of a [`Task::Adopt`] begins with this while its copy comes no closer to its end.
 pub const NOT_CATCHING_UP: &str = "the copy is not catching up";
@@ -190,6 +188,9 @@ pub struct Resident {
     pub definition: Option<String>,
     /// The exports of the VM's attachments to this host.
     pub exports: Exports,
+    /// The runs that go on in those attachments, each with its process.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub runs: BTreeMap<DiskName, (RunName, Process)>,
 }
 
 /// For each disk, the NBD export of its attachment.
@@ -264,7 +265,6 @@ pub enum Task {
         vm: String,
     },
     /// Changes nothing. The report that shows it as done lists the domains as they were after it was given.
-    /// The output has a line with the name of each domain that a migration in the orders has paused.
     Survey,
     /// Finishes what a migration has left undone on the host that keeps the domain. It resumes a guest that
     /// the migration has left paused.
@@ -358,7 +358,8 @@ impl Definition {
 }
 
 /// The hook's request to let a domain use its disks on the hook's host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Admission {
     /// The domain's name.
     pub vm: String,
@@ -366,16 +367,58 @@ pub struct Admission {
     pub disks: Vec<DiskName>,
     /// The domain's memory.
     pub memory_bytes: u64,
-    /// Whether the domain is known to be migrating here. Otherwise libvirt is about to start a
-    /// hypervisor, which it does both for a boot and for a migration that was announced before.
+    /// Whether the domain is about to migrate here. libvirt does not say whether it runs.
     pub is_migration: bool,
     /// Whether the domain is about to resume from saved memory.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restore: bool,
-    /// A writable disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Whether libvirt is starting the hypervisor for a migration or a restore that has been admitted. If none of
+    /// the three is set, it is starting one for a boot.
+    pub is_arrival: bool,
+    /// The stamp in the domain's XML. That of a boot means nothing.
+    pub stamp: Stamp,
+    /// The attachments whose NBD exports the domain's XML names.
+    pub exported: BTreeMap<DiskName, AttachmentNumber>,
+    /// What this host knows of the memory that is to be restored.
+    pub memory: SavedMemory,
+    /// A random number that the hook keeps while it repeats the request.
+    pub attempt: u64,
+    /// A disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
     pub formatted_disk: Option<DiskName>,
     /// The domain's UUID.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<String>,
+}
+
+/// What a host knows of saved memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SavedMemory {
+    /// Nothing shows that the guest has stopped at this memory.
+    #[default]
+    Unproven,
+    /// libvirt has ended the stamp's runs on this host in order to save the memory.
+    Final,
+    /// An operator has vouched for the memory, whatever its stamp says.
+    Trusted,
+}
+
+/// One disk of a domain that has been admitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admitted {
+    /// How the hypervisor reaches the disk.
+    #[serde(flatten)]
+    pub attachment: Attachment,
+    /// If the guest brings its memory, the holder's run and the one that is to succeed it.
+    #[serde(default)]
+    pub succession: Option<(RunName, RunName)>,
+}
+
+/// A host's word that a guest's memory has left the runs `from` for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The domain's name.
+    pub vm: String,
+    /// The runs that have ended.
+    pub from: Stamp,
+    /// The runs into which the memory has been restored. A migration's source does not know its successors, so
+    /// the registry keeps those.
+    pub to: Option<Stamp>,
 }

@@ -1,20 +1,24 @@
-//! libvirt's hook for QEMU, which has a domain's disks attached before the hypervisor starts.
+//! libvirt's hook for QEMU, which has a domain's disks attached before the hypervisor starts, and handed over once
+//! a guest's memory has moved.
 //!
 //! libvirt waits for the hook, and answers no question about the domain meanwhile. So the hook never calls
 //! libvirt, and never waits for long. If it fails, libvirt refuses the domain and shows the hook's message.
 
 use std::time::Duration;
 
-use tidewater_api::libvirt::{Admission, Exports, NbdExport};
-use tidewater_api::{Attachment, Client, ClientError};
+use tidewater_api::libvirt::{Admission, Admitted, Exports, Handover, NbdExport, Stamp};
+use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{DiskName, HostName};
 use tokio::time::{sleep, timeout};
 
 use crate::adoption::bypass;
 use crate::config::HookConfig;
 use crate::deferred::Deferred;
+use crate::handovers::{self, Arrival};
+use crate::metadata::REFUSAL;
+use crate::virsh::Outcome;
 use crate::xml::{DomainXml, Source};
-use crate::{refusal, starts};
+use crate::{ends, stamps};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -48,45 +52,55 @@ pub async fn run_hook<E: ToString>(
     xml: &str,
     connect: impl FnOnce() -> Result<Client, E>,
 ) -> Result<Option<String>, HookError> {
-    match (config.operation.as_str(), refusal::find(xml)) {
-        ("prepare", Some(message)) => Err(HookError::OfRestore(message)),
-        ("stopped", Some(_)) => Ok(None),
-        ("restore", _) => (handle(config, xml, connect).await)
-            .or_else(|error| refusal::add(xml, &error.to_string()).map(Some).ok_or(error)),
-        _ => handle(config, xml, connect).await,
-    }
+    let (host, vm) = (&config.host, &config.domain);
+    let refused = |why: String| HookError::Refused(vm.clone(), why);
+    let connect = || connect().map_err(|why| why.to_string());
+    let done = match (config.operation.as_str(), REFUSAL.read(xml)) {
+        ("prepare", Some(message)) => return Err(HookError::OfRestore(message)),
+        (_, Some(_)) => Ok(()),
+        ("prepare" | "migrate", _) => return attach(config, xml, connect).await,
+        // libvirt 11.3 takes a failure of this call for a success, and deletes the saved memory. So the call
+        // succeeds, and returns the XML with a note. libvirt passes that on to `prepare`, which fails.
+        ("restore", _) => {
+            let note = |error: HookError| REFUSAL.put(xml, &error.to_string()).ok_or(error);
+            return (attach(config, xml, connect).await).or_else(|error| note(error).map(Some));
+        }
+        ("started", _) => note_started(config, xml, connect).await,
+        ("stopped", _) => bypass::note_stop(host, vm, xml),
+        ("release", _) => note_release(config, xml, connect).await,
+        _ => Ok(()),
+    };
+    done.map(|()| None).map_err(refused)
 }
 
-/// Like [`run_hook`], but fails at once if a restore must not go on.
-async fn handle<E: ToString>(
+/// Has the disks attached for a boot, a migration or a restore. The last two call the hook twice, and the first
+/// call stamps the XML with the runs of their successors.
+async fn attach(
     config: &HookConfig,
     xml: &str,
-    connect: impl FnOnce() -> Result<Client, E>,
+    connect: impl FnOnce() -> Outcome<Client>,
 ) -> Result<Option<String>, HookError> {
-    let (vm, operation) = (&config.domain, config.operation.as_str());
+    let (host, vm, operation) = (&config.host, &config.domain, config.operation.as_str());
     let refused = |why: String| HookError::Refused(vm.clone(), why);
-    if operation == "stopped" {
-        let noted = bypass::note_stop(&config.host, vm, xml);
-        return noted.map(|()| None).map_err(refused);
-    } else if !matches!(operation, "prepare" | "migrate" | "restore") {
-        return Ok(None);
-    }
-    let xml = DomainXml::parse(xml, &config.host.vhost_dir).map_err(refused)?;
-    if operation == "prepare" {
-        bypass::forget_earlier_renaming(&config.host, vm, &xml.text).map_err(refused)?;
+    let is_start = operation == "prepare";
+    let xml = DomainXml::parse(xml, &host.vhost_dir).map_err(refused)?;
+    if is_start {
+        bypass::forget_earlier_renaming(host, vm, &xml.text).map_err(refused)?;
     }
     if xml.disks.is_empty() {
         return Ok(None);
     }
-    if operation == "prepare" {
-        bypass::note_start(&config.host, vm, &xml.text).map_err(refused)?;
+    if is_start {
+        bypass::note_start(host, vm, &xml.text).map_err(refused)?;
     }
     for (disk, _) in &xml.disks {
-        bypass::expect_not_bypassed(&config.host, disk).map_err(refused)?;
+        bypass::expect_not_bypassed(host, disk).map_err(refused)?;
     }
     let bad_name = |why| refused(format!("{why}. Change it with `virsh domrename`"));
     vm.parse::<DiskName>().map_err(bad_name)?;
-    let client = connect().map_err(|why| refused(why.to_string()))?;
+    let client = connect().map_err(refused)?;
+    let stamp = stamps::read(&xml.text);
+    let arrival = Arrival::take(host, vm, &stamp).filter(|_| is_start);
     let request = Admission {
         vm: vm.clone(),
         disks: xml.disk_names(),
@@ -94,14 +108,19 @@ async fn handle<E: ToString>(
         uuid: xml.uuid.clone(),
         is_migration: operation == "migrate",
         is_restore: operation == "restore",
+        is_arrival: arrival.is_some(),
+        exported: xml.exported(),
+        memory: handovers::saved_memory(host, vm, &stamp),
+        stamp,
+        attempt: fastrand::u64(..),
         formatted_disk: xml.formatted_disk.clone(),
     };
 
-    let deferred = Deferred::under(&config.host.run_dir);
-    let is_hurried = deferred.has_recent() && !request.is_migration;
+    let deferred = Deferred::under(&host.run_dir);
+    let is_hurried = deferred.has_recent() && !request.is_migration && !request.is_arrival;
     let patience = if is_hurried { BRIEF_PATIENCE } else { PATIENCE };
-    let attached = admit(&client, &config.host.name, &request, patience).await;
-    let outcome = attached.and_then(|attachments| adapt(vm, &xml, operation, attachments));
+    let admitted = admit(&client, &host.name, &request, patience).await;
+    let outcome = admitted.and_then(|disks| Ok((adapt(vm, &xml, is_start, &disks)?, disks)));
     match &outcome {
         Err(HookError::NotReady(..)) if !request.is_migration => {
             let unnoted = |why| refused(format!("the cluster is not ready, and {why}"));
@@ -109,15 +128,105 @@ async fn handle<E: ToString>(
         }
         _ => deferred.remove(vm),
     }
-    if outcome.is_ok() && operation == "prepare" {
-        // A domain that has never run here has no log.
-        let log_dir = starts::log_directory(&config.host);
-        let _absent = starts::note(&config.host.run_dir, &log_dir, vm);
+    let (edited, disks) = outcome?;
+    if let Some(edited) = &edited {
+        bypass::note_renaming(host, vm, edited).map_err(refused)?;
     }
-    if let Ok(Some(edited)) = &outcome {
-        bypass::note_renaming(&config.host, vm, edited).map_err(refused)?;
+    if !is_start {
+        let text = edited.unwrap_or(xml.text);
+        return announce(config, &disks, &text).map(Some).map_err(refused);
     }
-    outcome
+    // A domain that has never run here has no log.
+    let _absent = ends::note_start(&host.run_dir, &ends::log_directory(host), vm);
+    let Some(mut arrival) = arrival else {
+        return (handovers::end_trust(host, vm).map(|()| None)).map_err(refused);
+    };
+    // QEMU reads such a disk before it loads the memory, and would wait for ever.
+    if let Some(handover) = (arrival.handover).take_if(|_| xml.formatted_disk.is_some()) {
+        (handovers::send(host, Ok(client), &handover).await).map_err(refused)?;
+    }
+    arrival.note(host, vm).map(|()| None).map_err(refused)
+}
+
+/// Notes the successors of a guest that is about to bring its memory, and returns `xml` with their stamp.
+fn announce(config: &HookConfig, disks: &[Admitted], xml: &str) -> Outcome {
+    let is_restore = config.operation == "restore";
+    let successions = disks.iter().filter_map(|it| {
+        let (disk, (from, to)) = (&it.attachment.disk, it.succession?);
+        Some(((disk.clone(), from), (disk.clone(), to)))
+    });
+    let (from, stamp): (Stamp, Stamp) = successions.unzip();
+    if stamp.len() < disks.len() {
+        // libvirt stores for good what the hook returns for a domain that migrates while it is shut off.
+        return match is_restore {
+            true => Err("no VM is restored until `tidewater upgrade finish` has been run".into()),
+            false => Ok(xml.to_owned()),
+        };
+    }
+    let stamped = stamps::put(xml, &stamp).ok_or("its XML is unreadable")?;
+    let handover = is_restore.then(|| Handover {
+        vm: config.domain.clone(),
+        from,
+        to: Some(stamp.clone()),
+    });
+    (Arrival { stamp, handover }.note(&config.host, &config.domain)).map(|()| stamped)
+}
+
+/// Handles a hypervisor that has started, and has loaded any saved memory. Its guest has yet to run.
+async fn note_started(
+    config: &HookConfig,
+    xml: &str,
+    connect: impl FnOnce() -> Outcome<Client>,
+) -> Outcome<()> {
+    let (host, vm) = (&config.host, &config.domain);
+    match Arrival::take(host, vm, &stamps::read(xml)) {
+        Some(Arrival { handover, .. }) => {
+            if let Some(handover) = handover {
+                handovers::send(host, connect(), &handover).await?;
+            }
+            // The memory has been used up, so a failure to remove a file must not stop its guest.
+            let _kept = handovers::end_trust(host, vm);
+            Ok(())
+        }
+        // libvirt reverts to a snapshot's memory without calling the hook for a restore.
+        None if ends::loads_memory(vm)
+            && !DomainXml::parse(xml, &host.vhost_dir)?.disks.is_empty() =>
+        {
+            Err(
+                "it is being given memory that is not known to match its disks. Boot it anew, or \
+                 run `tidewater upgrade finish` if an upgrade is under way"
+                    .to_owned(),
+            )
+        }
+        None => Ok(()),
+    }
+}
+
+/// Handles a hypervisor that has ended. Only the reason shows that its guest has stopped at the memory that was
+/// migrated or saved. Before version 10.5, libvirt gives that only in the domain's log.
+async fn note_release(
+    config: &HookConfig,
+    xml: &str,
+    connect: impl FnOnce() -> Outcome<Client>,
+) -> Outcome<()> {
+    let (host, vm, stamp) = (&config.host, &config.domain, stamps::read(xml));
+    if stamp.is_empty() {
+        return Ok(());
+    }
+    let given = config.rest.get(1).filter(|reason| *reason != "-").cloned();
+    let logged = || ends::logged(&ends::log_directory(host), &host.run_dir, vm);
+    match given.unwrap_or_else(logged).as_str() {
+        "saved" => handovers::note_save(host, vm, &stamp),
+        "migrated" => {
+            let handover = Handover {
+                vm: vm.clone(),
+                from: stamp,
+                to: None,
+            };
+            handovers::send(host, connect(), &handover).await
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Asks the controllers for the domain's disks, until they give a final answer or `patience` has run out.
@@ -126,7 +235,7 @@ async fn admit(
     host: &HostName,
     request: &Admission,
     patience: Duration,
-) -> Result<Vec<Attachment>, HookError> {
+) -> Result<Vec<Admitted>, HookError> {
     let vm = request.vm.clone();
     let mut reason = "no controller has answered".to_owned();
     let tries = async {
@@ -149,11 +258,11 @@ async fn admit(
 fn adapt(
     vm: &str,
     xml: &DomainXml,
-    operation: &str,
-    attachments: Vec<Attachment>,
+    is_start: bool,
+    disks: &[Admitted],
 ) -> Result<Option<String>, HookError> {
     let mut exports = Exports::new();
-    for attachment in attachments {
+    for Admitted { attachment, .. } in disks {
         let mut sources = xml
             .disks
             .iter()
@@ -161,30 +270,21 @@ fn adapt(
         if sources
             .any(|(_, it)| matches!(it, Source::VhostUser(path) if *path != attachment.socket))
         {
-            let (disk, socket) = (attachment.disk, attachment.socket.display());
+            let (disk, socket) = (&attachment.disk, attachment.socket.display());
             let why = format!(
                 "the agent puts the socket of {disk} at {socket}. Give every agent the same --vhost-dir"
             );
             return Err(HookError::Refused(vm.to_owned(), why));
         }
-        if operation == "restore" && xml.names_another_attachment(&attachment) {
-            let why = format!(
-                "its saved memory may not match its disks, because {} has not stayed attached to this \
-                 host, so another guest may have written it. Discard that memory, with `virsh \
-                 managedsave-remove {vm}` if libvirt keeps it, and boot the VM anew",
-                attachment.disk
-            );
-            return Err(HookError::Refused(vm.to_owned(), why));
-        }
         let export = NbdExport {
-            name: attachment.nbd_export,
-            address: attachment.nbd_address,
+            name: attachment.nbd_export.clone(),
+            address: attachment.nbd_address.clone(),
         };
-        exports.insert(attachment.disk, export);
+        exports.insert(attachment.disk.clone(), export);
     }
     match xml.with_exports(&exports) {
         // libvirt takes new XML from the hook of a migration or a restore, but not from that of a boot.
-        Some(_) if operation == "prepare" => Err(HookError::NotReady(
+        Some(_) if is_start => Err(HookError::NotReady(
             vm.to_owned(),
             "it names an NBD export that is out of date, which is being replaced now".to_owned(),
         )),

@@ -2,10 +2,13 @@
 //!
 //! The *service* ([`run`]) reports the host's domains to the leader, and carries out the tasks that it is
 //! given, such as a migration. The *hook* ([`run_hook`]) is run by libvirt before it starts a domain. It has
-//! the domain's disks attached, or stops a second boot. Neither decides anything, and the only state that
+//! the domain's disks attached, or stops a second boot. It also hands the disks over after a migration or a
+//! restore. Neither decides anything, and the only state that
 //! they keep is in `marks`: the controller does the rest.
 //!
-//! - `virsh` runs libvirt's command line, and `xml` reads and edits a domain's XML.
+//! - `virsh` runs libvirt's command line, and `xml` and `metadata` read and edit a domain's XML.
+//! - `stamps` notes in a running domain which runs its memory belongs to, and `handovers` passes the disks on
+//!   when that memory moves. `ends` finds out why a hypervisor has ended.
 //! - `survey` lists the domains, and `tasks` carries out the tasks.
 //! - `adoption` takes over the disks that a running domain has in files or on block devices.
 //! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
@@ -17,11 +20,13 @@ mod adoption;
 mod config;
 mod deferred;
 mod definitions;
+mod ends;
+mod handovers;
 mod hook;
 mod marks;
-mod refusal;
+mod metadata;
 mod service;
-mod starts;
+mod stamps;
 mod survey;
 mod tasks;
 mod variables;

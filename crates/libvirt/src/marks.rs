@@ -6,6 +6,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::config::Host;
 use crate::virsh::Outcome;
 
 /// One fact, which holds for as long as its file exists.
@@ -44,4 +48,41 @@ impl Mark {
     fn cannot(&self, verb: &str, why: &io::Error) -> String {
         format!("cannot {verb} {}: {why}", self.0.display())
     }
+}
+
+/// Reads the file at `path`, if there is one.
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
+    let read = match fs::read(path) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    };
+    read.map_err(|why| format!("cannot read {}: {why}", path.display()))
+}
+
+/// Writes the file of `vm` in `directory`, atomically and durably.
+pub(crate) fn write_json(
+    host: &Host,
+    directory: &Path,
+    vm: &str,
+    value: &impl Serialize,
+) -> Outcome<()> {
+    let write = || {
+        fs::create_dir_all(directory)?;
+        let new = host
+            .state_dir
+            .join(format!("{vm}.{}.new", std::process::id()));
+        let mut file = File::create(&new)?;
+        file.write_all(&serde_json::to_vec(value)?)?;
+        file.sync_all()?;
+        fs::rename(new, directory.join(vm))?;
+        (directory.ancestors().take(3)).try_for_each(|it| File::open(it)?.sync_all())
+    };
+    write().map_err(|why| format!("cannot write in {}: {why}", directory.display()))
+}
+
+/// The names of the files in `directory`, which may be absent.
+pub(crate) fn names_in(directory: &Path) -> Vec<String> {
+    let files = fs::read_dir(directory).into_iter().flatten();
+    let names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
+    names.collect()
 }

@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::survey::Survey;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
-use crate::{adoption, deferred, definitions, starts, tasks};
+use crate::{adoption, deferred, definitions, ends, handovers, stamps, tasks};
 
 /// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ pub(crate) struct Service {
 /// migration that has begun, and the next run finds out how that ended.
 pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
-    if let Err(error) = starts::publish_log_directory(&config.host, &config.log_dir) {
+    if let Err(error) = ends::publish_log_directory(&config.host, &config.log_dir) {
         tracing::warn!(%error, "cannot tell the hook where the domains' logs are");
     }
     let service = Arc::new(Service::new(config, client));
@@ -68,6 +68,8 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         () = tasks::keep_running(&service) => {}
         () = definitions::keep_current(&service) => {}
         () = adoption::bypass::keep_watching(&service) => {}
+        () = stamps::keep_current(&service) => {}
+        () = handovers::keep_delivering(&service) => {}
         () = deferred::keep_starting(&service) => {}
         () = shutdown => {}
     }

@@ -4,13 +4,13 @@
 //! or an export such as `follow/db@1-9f2c41ab/3`. A disk that is reached through a plain export is left alone,
 //! because attaching it would make that export read-only.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
-use tidewater_api::Attachment;
 use tidewater_api::libvirt::Exports;
-use tidewater_ownership::DiskName;
+use tidewater_ownership::{AttachmentNumber, DiskName};
 
 /// What Tidewater needs to know of a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,8 +25,8 @@ pub(crate) struct DomainXml {
     /// Whether the guest can write to storage that is not reached through an attachment, so that
     /// Tidewater can neither fence a guest there nor tell that another host sees the same data.
     pub has_foreign_storage: bool,
-    /// A writable disk on NBD which QEMU does not pass to the guest as it is. QEMU then reads beyond the disk's
-    /// first 4 KiB as soon as it starts, so a migration's destination cannot be told from a second boot.
+    /// A disk on NBD which QEMU does not pass to the guest as it is. QEMU then reads beyond the disk's
+    /// first 4 KiB as soon as it starts, which it may not before a handover.
     pub formatted_disk: Option<DiskName>,
     /// Whether the guest has a TPM, whose keys only a live migration takes to another host.
     pub has_tpm: bool,
@@ -76,7 +76,7 @@ impl DomainXml {
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             has_foreign_storage: foreign().next().is_some(),
-            formatted_disk: (disks().filter(|disk| is_writable(*disk) && has_format(*disk)))
+            formatted_disk: (disks().filter(|disk| has_format(*disk)))
                 .find_map(|disk| Some(source(disk, vhost_dir)?.0)),
             has_tpm,
             nvram,
@@ -92,20 +92,16 @@ impl DomainXml {
         self.disks.iter().map(|(name, _)| name.clone()).collect()
     }
 
-    /// Whether the domain reaches the disk over NBD through another attachment than `current`, or through one
-    /// of another disk of that name. An export's name says both, after the epoch of its write session.
-    pub(crate) fn names_another_attachment(&self, current: &Attachment) -> bool {
-        fn after_epoch(export: &str) -> Option<&str> {
-            let (_, rest) = export.rsplit_once('-')?;
-            rest.contains('/').then_some(rest)
-        }
-        self.disks.iter().any(|(disk, source)| match source {
-            Source::Nbd { export, .. } if *disk == current.disk => {
-                let named = after_epoch(&self.text[export.clone()]);
-                named.is_some() && named != after_epoch(&current.nbd_export)
+    /// The attachment through which the domain reaches each disk that it has on NBD.
+    pub(crate) fn exported(&self) -> BTreeMap<DiskName, AttachmentNumber> {
+        let number = |(disk, source): &(DiskName, Source)| match source {
+            Source::Nbd { export, .. } => {
+                let (_, number) = self.text[export.clone()].rsplit_once('/')?;
+                Some((disk.clone(), number.parse().ok()?))
             }
-            _ => false,
-        })
+            Source::VhostUser(_) => None,
+        };
+        self.disks.iter().filter_map(number).collect()
     }
 
     /// The XML with each NBD disk pointed at its entry in `exports`, or `None` if that changes nothing.
@@ -280,7 +276,7 @@ mod tests {
     }
 
     #[test]
-    fn a_format_encryption_or_offset_on_a_writable_export_is_noticed() {
+    fn a_format_encryption_or_offset_on_an_export_is_noticed() {
         let is_formatted = |in_source: &str, beside: &str| {
             let xml = format!(
                 "<domain><devices><disk type='network'><source protocol='nbd' name='follow/db@1-aa/1'>\
@@ -296,7 +292,7 @@ mod tests {
             ("<slices/>", ""),
         ] {
             assert!(is_formatted(in_source, beside), "{in_source}{beside}");
-            assert!(!is_formatted(in_source, &format!("{beside}<readonly/>")));
+            assert!(is_formatted(in_source, &format!("{beside}<readonly/>")));
         }
         assert!(!is_formatted("", "<driver type='raw'/>"));
     }

@@ -7,8 +7,7 @@ use tidewater_ownership::HostName;
 use super::{Client, ClientResult, segment};
 use crate::agent::this_boot;
 use crate::failover::RetryPolicy;
-use crate::libvirt::{Admission, Definition, Orders, Report};
-use crate::operator::Attachment;
+use crate::libvirt::{Admission, Admitted, Definition, Handover, Orders, Report};
 
 /// Says which machine is asking, because a machine that has been replaced still has its host's name.
 fn with_boot(request: RequestBuilder) -> RequestBuilder {
@@ -43,9 +42,18 @@ impl Client {
         &self,
         host: &HostName,
         request: &Admission,
-    ) -> ClientResult<Vec<Attachment>> {
+    ) -> ClientResult<Vec<Admitted>> {
         let path = format!("/v1/agents/{host}/libvirt/admissions");
         self.call(RetryPolicy::Poll, Method::POST, &path, |it| {
+            with_boot(it).json(request)
+        })
+        .await
+    }
+
+    /// Hands all of a domain's disks over to their successors. Repeating it does no harm.
+    pub async fn hand_domain_over(&self, host: &HostName, request: &Handover) -> ClientResult<()> {
+        let path = format!("/v1/agents/{host}/libvirt/handovers");
+        self.call(RetryPolicy::Brief, Method::POST, &path, |it| {
             with_boot(it).json(request)
         })
         .await

@@ -6,9 +6,8 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
-use tidewater_api::Attachment;
-use tidewater_api::libvirt::{Admission, Definition, Orders, Report, Task};
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_api::libvirt::{Admission, Admitted, Definition, Handover, Orders, Report, Task};
+use tidewater_ownership::{DiskName, HostName, RunId};
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
@@ -27,12 +26,15 @@ use crate::store::{Versioned, VmEntry};
 const DISKS_MAX: usize = 100;
 /// The longest definition that is stored. One with 24 disks has about 12 KiB.
 const DEFINITION_BYTES_MAX: usize = 128 << 10;
+/// How long a migration waits for its source's list of domains. The hook gives up after ten seconds.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(report_domains))
         .routes(routes!(libvirt_orders))
         .routes(routes!(admit_domain))
+        .routes(routes!(hand_domain_over))
         .routes(routes!(show_definition, store_definition))
 }
 
@@ -138,14 +140,14 @@ async fn libvirt_orders(
 /// Attaches the disks of a domain that libvirt is about to start or to receive. Refused if the VM runs on
 /// another host, and this is no migration. Answers once the disks can be used.
 #[utoipa::path(post, path = "/v1/agents/{host}/libvirt/admissions", tag = "agents", params(("host" = String, Path), MachineQuery),
-    request_body = Object, responses((status = OK, body = [Attachment])))]
+    request_body = Object, responses((status = OK, body = Object)))]
 async fn admit_domain(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path(host): Path<HostName>,
     Query(machine): Query<MachineQuery>,
     Json(mut request): Json<Admission>,
-) -> Reply<Vec<Attachment>> {
+) -> Reply<Vec<Admitted>> {
     controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     request.vm.parse::<DiskName>().map_err(ApiError::invalid)?;
     if !request.uuid.as_deref().is_none_or(is_uuid) {
@@ -180,10 +182,18 @@ async fn admit_domain(
     )
     .await?;
 
+    let source =
+        controller.read(|cluster| machines::migration_source(cluster, &host, &request).cloned());
+    let is_surveyed = match &source {
+        Some(source) => survey(&controller, source).await,
+        None => false,
+    };
+
     let caller = caller.without_request();
     let decision = controller.decide(&caller, |cluster| {
-        let update = machines::admit(cluster, &host, &request)?;
+        let update = machines::admit(cluster, &host, &request, is_surveyed)?;
         let is_unchanged = machines::hosts_to_ask(cluster, &host, &request)?.is_subset(&others)
+            && machines::migration_source(cluster, &host, &request) == source.as_ref()
             && (others.is_empty() || version(cluster) == checked_version);
         let changed = || ApiError::unavailable("the VM has just changed");
         is_unchanged.then_some((update, ())).ok_or_else(changed)
@@ -193,12 +203,38 @@ async fn admit_domain(
         let each = request
             .disks
             .iter()
-            .map(|disk| usable_attachment(cluster, disk, &host));
+            .map(|disk| usable_attachment(cluster, disk, &host, &request));
         each.collect::<Result<Vec<_>, _>>()
             .map_err(ApiError::unavailable)
     };
     (controller.wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())).await;
     controller.read(ready).map(Json)
+}
+
+/// Makes a domain's successors the holders of its disks, because its memory has migrated or has been restored.
+/// Refused if the holders' runs or the successors have changed since.
+#[utoipa::path(post, path = "/v1/agents/{host}/libvirt/handovers", tag = "agents", params(("host" = String, Path), MachineQuery),
+    request_body = Object, responses((status = OK)))]
+async fn hand_domain_over(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    Query(machine): Query<MachineQuery>,
+    Json(request): Json<Handover>,
+) -> Reply<()> {
+    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
+    let caller = caller.without_request();
+    let decision = controller.decide(&caller, |cluster| {
+        Ok((machines::hand_over(cluster, &host, &request)?, ()))
+    });
+    decision.await.map(Json)
+}
+
+/// Has `host` list its domains afresh, and returns whether it has. It may have started or stopped one just now.
+async fn survey(controller: &Controller, host: &HostName) -> bool {
+    let look = controller.ask_libvirt(host, Task::Survey);
+    controller.read(|cluster| cluster.libvirt(host).is_some())
+        && matches!(timeout(SURVEY_TIMEOUT, look).await, Ok(Ok(_)))
 }
 
 /// Waits until the reports of `host` show whether the VM runs there now. A domain that has only just been
@@ -229,7 +265,8 @@ fn usable_attachment(
     cluster: &Cluster,
     disk: &DiskName,
     host: &HostName,
-) -> Result<Attachment, String> {
+    request: &Admission,
+) -> Result<Admitted, String> {
     let record = cluster.record(disk).map_err(|why| why.to_string())?;
     let attachment = record.attachments.on(host);
     let attachment = attachment.ok_or_else(|| format!("{disk} has been detached again"))?;
@@ -239,7 +276,18 @@ fn usable_attachment(
             "{owner} does not serve {disk}. `tidewater alerts` says why"
         ));
     }
-    ready_attachment(cluster, disk, host, (record.id, attachment.number))
+    let migration =
+        (cluster.catalog.machines.get(&request.vm)).and_then(|it| it.migration.as_ref());
+    let brings_memory = request.is_restore || migration.is_some_and(|it| it.is_live());
+    let holder = (record.attachments.holder()).filter(|_| brings_memory && !attachment.is_holder());
+    let first = RunId {
+        attachment: attachment.number,
+        count: 1,
+    };
+    Ok(Admitted {
+        attachment: ready_attachment(cluster, disk, host, (record.id, attachment.number))?,
+        succession: holder.map(|it| (record.run_name(it.run()), record.run_name(first))),
+    })
 }
 
 /// The entry of `vm`, provided that its machine belongs on `host`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
-use tidewater_ownership::{AttachmentNumber, DiskRecord, HostName};
+use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, HostName, Process, RunName};
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -46,6 +46,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
             let resident = Resident {
                 definition: entry.definition.clone(),
                 exports: exports(cluster, host, vm),
+                runs: runs(cluster, host, vm),
             };
             orders.residents.insert(vm.clone(), resident);
         }
@@ -149,16 +150,11 @@ fn migration_task(
             };
             (Stage::Sending, migrate)
         }
-        stage @ (Stage::Watching | Stage::Confirming) if is_source => {
-            (stage, Task::AwaitIdle { vm })
-        }
-        // A source that was silent is still asked, because the destination may be unable to answer before it has.
-        Stage::Receiving
-            if is_source && migration.may_bring_guest() && !migration.is_confirmed() =>
-        {
+        // A source that was silent is still asked, because only its word ends a guest's wait for its disks.
+        Stage::Watching | Stage::Receiving if is_source => {
             (Stage::Watching, Task::AwaitIdle { vm })
         }
-        Stage::Receiving | Stage::Confirming if !is_source => {
+        Stage::Receiving => {
             // An operator who migrates a domain by hand also decides whether it starts by itself.
             let autostart = entry.autostart && migration.evacuation.is_some();
             (Stage::Receiving, Task::Receive { vm, autostart })
@@ -184,4 +180,16 @@ fn exports(cluster: &Cluster, host: &HostName, vm: &str) -> Exports {
         Some((record.name.clone(), export))
     });
     exports.collect()
+}
+
+/// The runs that go on in the disks that `host` holds. A disk gets its label only some time after it has been
+/// plugged in, and never if that is only until the next boot. So the disks without one are listed too.
+fn runs(cluster: &Cluster, host: &HostName, vm: &str) -> BTreeMap<DiskName, (RunName, Process)> {
+    let unlabelled = cluster.catalog.on_host(host).filter(|it| it.vm.is_none());
+    let runs = (cluster.catalog.of_vm(vm).chain(unlabelled)).filter_map(|record| {
+        let holder = record.attachments.holder().filter(|it| it.host == *host)?;
+        let run = (record.run_name(holder.run()), holder.process()?);
+        Some((record.name.clone(), run))
+    });
+    runs.collect()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::libvirt::TaskId;
-use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, Epoch, HostName};
+use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, HostName, RunId};
 
 use super::entries::Versioned;
 
@@ -45,9 +45,6 @@ pub(crate) struct VmEntry {
     /// machine, and the entry only keeps its leftovers barred and its definition at hand.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_absent: bool,
-    /// How the guest found each disk. Memory that it saves is resumed only while that still holds.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub found: BTreeMap<DiskName, FoundDisk>,
     /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adoption: Option<Adoption>,
@@ -78,16 +75,6 @@ pub(crate) struct Settling {
     /// Whether the guest was made to arrive paused, and may have yet to be resumed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub resume: bool,
-}
-
-/// A disk as it was when a running guest began to use it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct FoundDisk {
-    pub id: DiskId,
-    pub epoch: Epoch,
-    /// The guest's latest host, and its attachment there.
-    pub host: HostName,
-    pub attachment: AttachmentNumber,
 }
 
 /// The taking over of the disks that the domain on `host` has in files or on block devices.
@@ -121,8 +108,16 @@ pub(crate) struct Migration {
     pub bytes_per_second: Option<u64>,
     /// The disks that the destination's hook has attached.
     pub disks: Vec<DiskId>,
-    /// What libvirt on the source has said of the migration, once that has ended. It is also an
-    /// error once the source's agent and libvirt service have both fallen silent before the verdict.
+    /// The handover that each of those disks is to get. Version 9 has noted none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub successions: BTreeMap<DiskId, Succession>,
+    /// Whether the domain was shut off when the destination's hook ran, so that only its definition moves.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_offline: bool,
+    /// The hook's number for its request, so that a repeat of that makes no further successors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
+    /// What libvirt on the source has said of the migration. Only a success is final.
     pub result: Option<Result<(), String>>,
     pub started_at: Timestamp,
     /// The incarnation of the destination's agent when its hook last ran.
@@ -136,17 +131,24 @@ pub(crate) struct Migration {
     pub was_paused: bool,
 }
 
-/// The steps of a migration. It begins with one of the first two, and then takes the last two.
+/// Both sides of one disk's handover.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Succession {
+    /// The holder's run when the successor was made.
+    pub from: Option<RunId>,
+    pub to: AttachmentNumber,
+}
+
+/// The steps of a migration. One that an operator has begun lacks the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {
     /// The source has been told to migrate the domain.
     Sending,
-    /// The source waits for the end of a migration that an operator began, or that was called off.
+    /// The source waits for the migration's end, and says how its guest has fared.
     Watching,
     /// The destination waits until its domain runs or has gone.
+    #[serde(alias = "Confirming")]
     Receiving,
-    /// The source is asked once more, so that its answer is newer than the destination's.
-    Confirming,
 }
 
 /// The latest of a row of failed migrations.
@@ -178,7 +180,6 @@ impl VmEntry {
             moved_by: None,
             leftovers: BTreeMap::new(),
             is_absent: false,
-            found: BTreeMap::new(),
             adoption: None,
             uuid: None,
             disks: BTreeSet::new(),
@@ -253,9 +254,9 @@ impl Migration {
         !self.disks.is_empty()
     }
 
-    /// Whether a guest may be arriving. Only an ordered migration can be known to move a domain that is shut off.
-    pub(crate) fn may_bring_guest(&self) -> bool {
-        self.evacuation.is_none() || self.is_held || self.was_paused
+    /// Whether the destination's hook has made successors for a guest that runs.
+    pub(crate) fn is_live(&self) -> bool {
+        self.is_announced() && !self.is_offline
     }
 
     /// The id of the task of `stage`.

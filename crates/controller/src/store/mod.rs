@@ -31,7 +31,7 @@ pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
 pub(crate) use machines::{
-    Adoption, Failure, FoundDisk, Migration, NamedMachine, Settling, Stage, VmEntry,
+    Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
 };
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;

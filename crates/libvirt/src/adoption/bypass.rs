@@ -15,7 +15,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use tidewater_ownership::DiskName;
@@ -26,13 +25,12 @@ use super::switch::stored_xml;
 use super::watermark::{self, Watermark};
 use super::{renamed, running_xml};
 use crate::config::Host;
+use crate::ends::last_change;
 use crate::marks::Mark;
 use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};
 
-/// libvirt rewrites a running domain's file in this directory whenever the domain changes.
-pub(crate) const STATUS_DIRECTORY: &str = "/run/libvirt/qemu";
-/// How often those files are looked at. Until then the controllers know nothing of a snapshot.
+/// How often libvirt's files of the running domains are looked at. Until then the controllers know nothing of a snapshot.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a domain is read if it has no such file, or if it could not be read. It is a judgement.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
@@ -284,9 +282,4 @@ async fn look(
     };
     (noted.inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")))
         == Ok(true)
-}
-
-fn last_change(vm: &str) -> Option<SystemTime> {
-    let status = fs::metadata(Path::new(STATUS_DIRECTORY).join(format!("{vm}.xml")));
-    status.ok()?.modified().ok()
 }

@@ -9,9 +9,8 @@ use std::path::PathBuf;
 
 use tidewater_ownership::DiskName;
 
-use super::watermark::{read_json, write_json};
 use crate::config::Host;
-use crate::marks::Mark;
+use crate::marks::{Mark, read_json, write_json};
 use crate::virsh::Outcome;
 
 /// The disk at each target, such as `vda`.

@@ -151,9 +151,11 @@ async fn await_tracking(virsh: &Virsh, vm: &str, target: &str) -> Outcome<()> {
 
 /// Flushes the copy on a connection of its own. That shortens the pause, and shows that the disk is being
 /// served. If it were not, QEMU would wait for it while pausing the guest, and would take no other command.
+/// The connection is to the disk's plain export, because the attachment serves only QEMU.
 async fn flush(socket: &Path, export: &str) -> Outcome<()> {
     let socket = socket.with_extension(NBD_EXTENSION);
-    let uri = format!("nbd+unix:///{export}?socket={}", socket.display());
+    let plain = export.split('@').next().unwrap_or_default();
+    let uri = format!("nbd+unix:///{plain}?socket={}", socket.display());
     let flush = async {
         let client = Client::connect(&uri, &Security::insecure()).await;
         let client = client.map_err(|why| why.to_string())?;

@@ -5,18 +5,16 @@
 //! modification time as of the latest look at the domain. It is removed as the domain stops. So one that is left
 //! over, and that the file no longer matches, means that the guest may have been put on other storage unseen.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::DiskName;
 
 use super::switch::DEFINITIONS_DIRECTORY;
 use crate::config::Host;
-use crate::marks::Mark;
+use crate::marks::{Mark, names_in, read_json, write_json};
 use crate::virsh::Outcome;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,41 +45,9 @@ impl Watermark {
     }
 }
 
-/// Reads the file at `path`, if there is one.
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
-    let read = match fs::read(path) {
-        Err(why) if why.kind() == io::ErrorKind::NotFound => return Ok(None),
-        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-    };
-    read.map_err(|why| format!("cannot read {}: {why}", path.display()))
-}
-
-/// Writes the file of `vm` in `directory`, atomically and durably.
-pub(super) fn write_json(
-    host: &Host,
-    directory: &Path,
-    vm: &str,
-    value: &impl Serialize,
-) -> Outcome<()> {
-    let write = || {
-        fs::create_dir_all(directory)?;
-        let new = host
-            .state_dir
-            .join(format!("{vm}.{}.new", std::process::id()));
-        let mut file = File::create(&new)?;
-        file.write_all(&serde_json::to_vec(value)?)?;
-        file.sync_all()?;
-        fs::rename(new, directory.join(vm))?;
-        (directory.ancestors().take(3)).try_for_each(|it| File::open(it)?.sync_all())
-    };
-    write().map_err(|why| format!("cannot write in {}: {why}", directory.display()))
-}
-
 /// The domains that have a watermark.
 pub(super) fn domains(host: &Host) -> Vec<String> {
-    let files = fs::read_dir(directory(host)).into_iter().flatten();
-    let names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
-    names.collect()
+    names_in(&directory(host))
 }
 
 /// When libvirt last stored the definition of `vm`.

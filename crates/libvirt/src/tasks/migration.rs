@@ -1,7 +1,7 @@
 //! The tasks of a migration, at its source and at its destination.
 //!
 //! The source's libvirt drives the migration itself (`--p2p`), so it goes on if this service dies. Nothing here
-//! concludes where the machine runs. The controller does that, from the reports of both hosts.
+//! concludes where the machine runs. The controller does that, from what the source says of its guest's end.
 //!
 //! A source that does not hear of the migration's success resumes its guest. So a guest that runs is made to arrive
 //! paused, and is resumed only once its source has ended.
@@ -12,24 +12,22 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{
-    AT_THE_SWITCH, BOOTED, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING,
-    SUSPENDED, Task, UNMARKED,
+    DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, Task, UNMARKED,
 };
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
-use crate::adoption::bypass::STATUS_DIRECTORY;
-use crate::starts;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
+use crate::{ends, handovers};
 
 /// How often libvirt is asked whether a domain is still busy.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a migration's progress is read, and its reasons to stop are checked.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-/// A migrated guest's first read and first write wait for a controller. So a migration is aborted once none has
+/// A migrated guest's requests wait for a controller to hand its disks over. So a migration is aborted once none has
 /// answered for this long, which outlasts an election, and the guest carries on where it is.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A migration is aborted once it has had this long, plus the time to send the memory [`PASSES_MAX`] times.
@@ -272,26 +270,28 @@ async fn await_no_job(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<()> {
     Ok(())
 }
 
-/// Says what libvirt has done with the guest of `vm` at the end of a migration from this host.
+/// Says whether libvirt has ended the guest of `vm` because its migration from this host succeeded.
 ///
 /// A guest that has resumed, and whose domain was then removed, leaves the same list of domains as a success
 /// does. So a success needs libvirt's own word, which does not depend on anybody having watched.
 pub(super) async fn judge_end(run: &Run, vm: &str) -> Outcome {
-    let (config, virsh) = (&run.service.config, &run.virsh);
+    let (service, virsh) = (&run.service, &run.virsh);
+    // The hook may have heard what the log has no room for.
+    handovers::deliver(&service.config.host, &service.client, vm).await?;
     let shown = match virsh.state(vm).await? {
         Some(_) => Some(virsh.on(vm, "domstate", &["--reason"]).await?),
         None => None,
     };
-    let reason = match shown.filter(|state| !hides_end(state)) {
-        Some(state) => state,
-        None => logged_end(&config.log_dir, &config.host.run_dir, vm).await,
+    let has_migrated = match shown.filter(|state| !hides_end(state)) {
+        Some(state) => state.trim() == "shut off (migrated)",
+        None => ends::logged(&service.config.log_dir, &service.config.host.run_dir, vm) == MIGRATED,
     };
-    let end = match reason {
-        reason if is_stopped_for_switch(&reason) => AT_THE_SWITCH,
-        reason if reason.trim() == "shut off (migrated)" => MIGRATED,
-        _ => PAST_THE_SWITCH,
-    };
-    Ok(end.to_owned())
+    Ok(if has_migrated {
+        MIGRATED
+    } else {
+        PAST_THE_SWITCH
+    }
+    .to_owned())
 }
 
 /// Whether `state` may have replaced the reason for which the domain's last hypervisor ended. A restart of libvirt
@@ -307,66 +307,9 @@ fn hides_end(state: &str) -> bool {
     reasons.iter().any(|reason| state.contains(reason))
 }
 
-/// What `virsh domstate --reason` said of `vm` when its latest hypervisor ended, according to its log. That
-/// outlives the domain and libvirt's process. The result is empty if the log has no such end.
-///
-/// Only the first end after the latest start counts. libvirt logs another for each start that the hook refuses, and
-/// if it restarts before it has cleared up.
-async fn logged_end(directory: &Path, run_dir: &Path, vm: &str) -> String {
-    let mut end = String::new();
-    // The log may just have been rotated.
-    for file in [format!("{vm}.log"), format!("{vm}.log.0")] {
-        let path = directory.join(file);
-        let log = match tokio::fs::read(&path).await {
-            Ok(log) => log,
-            Err(error) => {
-                tracing::warn!(%error, path = %path.display(), "cannot find out how a domain has ended");
-                break;
-            }
-        };
-        let latest = starts::earlier_bytes(run_dir, vm, &path).and_then(|bytes| log.get(bytes..));
-        for line in String::from_utf8_lossy(latest.unwrap_or(&log))
-            .lines()
-            .rev()
-        {
-            // libvirt's own lines begin with the time, and QEMU's have its name after that.
-            let event = line.split_once(": ").filter(|it| it.0.ends_with("+0000"));
-            let event = event.map_or("", |it| it.1);
-            if let Some(reason) = event.strip_prefix("shutting down, reason=") {
-                end = format!("shut off ({reason})");
-            } else if event.starts_with("starting up") {
-                return end;
-            }
-        }
-        if latest.is_some() {
-            break;
-        }
-    }
-    end
-}
-
-/// Returns the domains that are migrating from this host and are stopped for the switch, one on each line.
-pub(super) async fn list_paused(run: &Run) -> String {
-    let tasks = run.service.orders.borrow().tasks.clone();
-    let mut paused = Vec::new();
-    for task in tasks.into_values() {
-        if let Task::Migrate { vm, .. } | Task::AwaitIdle { vm } = task
-            && is_paused_by_migration(&run.virsh, &vm).await
-        {
-            paused.push(vm);
-        }
-    }
-    paused.join("\n")
-}
-
 async fn is_paused_by_migration(virsh: &Virsh, vm: &str) -> bool {
     let state = virsh.on(vm, "domstate", &["--reason"]).await;
-    state.is_ok_and(|state| is_stopped_for_switch(&state))
-}
-
-/// Whether `state`, as `virsh domstate --reason` prints it, is that of a guest which a migration has paused.
-fn is_stopped_for_switch(state: &str) -> bool {
-    state.contains("(migrating)") || state.contains("(post-copy")
+    state.is_ok_and(|state| state.contains("(migrating)") || state.contains("(post-copy"))
 }
 
 async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
@@ -385,26 +328,6 @@ async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
 pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
     await_no_job(virsh, vm, "Incoming migration").await?;
     keep(virsh, vm, autostart).await
-}
-
-/// Says whether the guest of `vm` has been booted on this host. The hook cannot tell that from a migration, and
-/// libvirt's reason for a guest's state is replaced when that is paused. The hypervisor's arguments last.
-pub(super) async fn judge_arrival(vm: &str) -> String {
-    let arguments = async {
-        let pid = tokio::fs::read_to_string(format!("{STATUS_DIRECTORY}/{vm}.pid")).await;
-        let pid: u32 = pid.ok()?.trim().parse().ok()?;
-        tokio::fs::read(format!("/proc/{pid}/cmdline")).await.ok()
-    };
-    match arguments.await.is_some_and(|it| is_boot(vm, &it)) {
-        true => BOOTED.to_owned(),
-        false => String::new(),
-    }
-}
-
-/// Whether `arguments`, each of which ends with a zero byte, are those of a QEMU that boots `vm`.
-fn is_boot(vm: &str, arguments: &[u8]) -> bool {
-    let text = String::from_utf8_lossy(arguments);
-    text.contains(&format!("\0-name\0guest={vm},")) && !text.contains("\0-incoming\0")
 }
 
 /// Like [`receive`], once the other host has been detached. libvirt leaves a guest paused if it cannot tell
@@ -439,64 +362,4 @@ pub(super) async fn keep(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_hypervisor_boots_its_guest_unless_it_is_given_memory() {
-        let boot = "qemu\0-name\0guest=web,debug-threads=on\0-S\0";
-        assert!(is_boot("web", boot.as_bytes()));
-        assert!(!is_boot(
-            "web",
-            format!("{boot}-incoming\0defer\0").as_bytes()
-        ));
-        assert!(!is_boot("db", boot.as_bytes()) && !is_boot("web", b""));
-    }
-
-    #[tokio::test]
-    async fn only_the_end_of_the_latest_hypervisor_counts() {
-        const START: &str = "2027-01-05 10:00:00.000+0000: starting up libvirt version: 11.3.0\n";
-        const END: &str = "2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\n";
-        const QEMU: &str = "2027-01-05T10:00:09.1Z qemu-system-x86_64: terminating on signal 15\n";
-        let destroyed = END.replace("migrated", "destroyed");
-        let failed = END.replace("migrated", "failed");
-        for (rotated, log, expected) in [
-            ("", vec![START, END, QEMU, &failed], "shut off (migrated)"),
-            ("", vec![START, END, START, &failed], "shut off (failed)"),
-            ("", vec![START, END, QEMU], "shut off (migrated)"),
-            (END, vec![QEMU], "shut off (migrated)"),
-            (END, vec![START, &destroyed], "shut off (destroyed)"),
-            ("", vec![START, END, START], ""),
-            ("", vec![], ""),
-        ] {
-            let directory = tempfile::tempdir().unwrap();
-            std::fs::write(directory.path().join("web.log.0"), rotated).unwrap();
-            std::fs::write(directory.path().join("web.log"), log.concat()).unwrap();
-            let path = directory.path();
-            assert_eq!(logged_end(path, path, "web").await, expected);
-            assert_eq!(logged_end(path, path, "db").await, "");
-        }
-    }
-
-    #[tokio::test]
-    async fn an_end_from_before_a_start_that_was_not_logged_does_not_count() {
-        const END: &str = "2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\n";
-        let destroyed = END.replace("migrated", "destroyed");
-        for (added, expected) in [
-            ("", ""),
-            (destroyed.as_str(), "shut off (destroyed)"),
-            (END, "shut off (migrated)"),
-        ] {
-            let directory = tempfile::tempdir().unwrap();
-            let (path, log) = (directory.path(), directory.path().join("web.log"));
-            std::fs::write(path.join("web.log.0"), END).unwrap();
-            std::fs::write(&log, END).unwrap();
-            starts::note(path, path, "web").unwrap();
-            std::fs::write(&log, [END, added].concat()).unwrap();
-            assert_eq!(logged_end(path, path, "web").await, expected);
-        }
-    }
 }

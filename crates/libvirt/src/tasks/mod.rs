@@ -146,8 +146,7 @@ impl Run {
                 migration::judge_end(self, vm).await
             }
             Task::Receive { vm, autostart } => {
-                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await?;
-                Ok(migration::judge_arrival(vm).await)
+                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
             }
             Task::Settle {
                 vm,
@@ -163,7 +162,7 @@ impl Run {
                 let restart = restart::restart(self, vm, *start, *autostart, exports);
                 self.unless_cancelled(restart).await
             }
-            Task::Survey => Ok(migration::list_paused(self).await),
+            Task::Survey => Ok(String::new()),
             Task::Inspect { vm } => {
                 adoption::inspect(virsh, vm, &self.service.config.host.vhost_dir).await
             }

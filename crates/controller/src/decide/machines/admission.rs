@@ -6,17 +6,19 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::libvirt::{Admission, DomainState};
-use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName};
+use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, Process};
+use tidewater_version::Version;
 
-use super::migration::new_migration;
-use super::{saved_memory, store};
+use super::migration::{arrive, new_migration};
+use super::succession::{self, Disks};
+use super::{has_guest, store};
 use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
-use crate::decide::revise_within;
+use crate::decide::{expect_version, revise_within};
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Migration, RegistryUpdate, Stage, Versioned, VmEntry};
+use crate::store::{Migration, RegistryUpdate, Stage, Succession, Versioned, VmEntry};
 
 type Records<'a> = Vec<&'a Versioned<DiskRecord>>;
 
@@ -28,30 +30,18 @@ pub(crate) fn hosts_to_ask(
     request: &Admission,
 ) -> ApiResult<BTreeSet<HostName>> {
     let records = records(cluster, host, request)?;
-    let entry = cluster.catalog.machines.get(&request.vm);
-    if let Some(entry) = entry {
+    if request.is_arrival {
+        return succession::expect_awaited(&records, host, request).map(|()| BTreeSet::new());
+    } else if request.is_migration || request.is_restore {
+        expect_version(cluster, Version::HANDOVERS, "a migration or a restore")?;
+    }
+    if let Some(entry) = cluster.catalog.machines.get(&request.vm) {
         expect_no_namesake(cluster, host, request, entry)?;
     }
     if let Some(entry) = cluster.catalog.machines.stored(&request.vm) {
         check_entry(cluster, host, request, entry)?;
     }
-    // libvirt does not tell the hook whether a migration is live. Every boot is noted in the entry before it happens.
-    if let Some(disk) = &request.formatted_disk
-        && request.is_migration
-        && entry.is_none_or(|it| it.is_running)
-    {
-        return Err(ApiError::conflict(format!(
-            "QEMU keeps an image format, encryption or an offset on {disk}, so it would read that disk on {host} while \
-             the VM still writes it, and be fenced as a second boot. Shut the VM down to move it, or give it a raw disk"
-        )));
-    }
-    for record in records.iter().filter(|_| request.is_restore) {
-        saved_memory::expect_unchanged(cluster, host, &request.vm, record)?;
-    }
-    if let Some(entry) = entry.filter(|it| request.is_migration && it.host != *host) {
-        expect_no_other_guest(cluster, entry, request)?;
-    }
-    if is_arriving(entry, request) {
+    if request.is_migration || request.is_restore {
         return Ok(BTreeSet::new());
     }
     let others = other_hosts(&records, host);
@@ -70,70 +60,89 @@ pub(crate) fn hosts_to_ask(
     Ok(others)
 }
 
+/// The host from which the domain migrates to `host`. There is none if no other host has the machine or its disks.
+pub(crate) fn migration_source<'a>(
+    cluster: &Cluster<'a>,
+    host: &HostName,
+    request: &Admission,
+) -> Option<&'a HostName> {
+    let home = cluster.catalog.machines.get(&request.vm).map(|it| &it.host);
+    let records = (request.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
+    let holders = records.filter_map(|it| Some(&it.attachments.holder()?.host));
+    (home.into_iter().chain(holders)).find(|source| request.is_migration && *source != host)
+}
+
 /// The update that attaches the domain's disks to `host`, and notes that the machine is there or is coming.
 /// The hosts that [`hosts_to_ask`] names must have reported since the machine's entry last changed.
+/// `is_surveyed` says that the [`migration_source`] has listed its domains since the request came.
 pub(crate) fn admit(
     cluster: &Cluster,
     host: &HostName,
     request: &Admission,
+    is_surveyed: bool,
 ) -> ApiResult<RegistryUpdate> {
     let vm = &request.vm;
     let others = hosts_to_ask(cluster, host, request)?;
     let records = records(cluster, host, request)?;
     let entry = cluster.catalog.machines.get(vm);
+    let earlier = entry.and_then(|entry| entry.migration.as_ref());
+    if request.is_arrival || earlier.is_some_and(|it| it.attempt == Some(request.attempt)) {
+        return Ok(cluster.new_update());
+    }
     for other in &others {
         expect_unused(cluster, other, host, vm, &records)?;
     }
-    let source = other_hosts(&records, host).pop_first();
-    let source = entry.map(|it| it.host.clone()).or(source);
-    let mut next = entry.map_or(VmEntry::on(source.as_ref().unwrap_or(host)), |it| {
-        it.value.clone()
-    });
+    let source = migration_source(cluster, host, request);
+    let mut next = entry.map_or(VmEntry::on(source.unwrap_or(host)), |it| it.value.clone());
     next.memory_bytes = request.memory_bytes;
     // The domain on the entry's host remains the machine until a migration has ended.
-    if !is_arriving(entry, request) || entry.is_none() {
+    if source.is_none() || entry.is_none() {
         next.uuid.clone_from(&request.uuid);
         next.disks.clear();
     }
     next.disks.extend(records.iter().map(|record| record.id));
-    let mode = if is_arriving(entry, request) && next.host != *host {
+    next.leftovers.remove(host);
+    if let Some(source) = source {
+        // libvirt does not tell the hook whether a migration is live. Every boot is noted in the entry before it
+        // happens, and only a running domain has a stamp.
+        let is_live = match is_surveyed {
+            true => cluster.is_domain_active(source, vm),
+            false => entry.is_none_or(|it| it.is_running) || !request.stamp.is_empty(),
+        };
+        check_migration(cluster, source, request, &records, earlier, is_live)?;
         // The latest report may be from before a restore, and the entry knows of that.
         let state = next.may_be_paused.then_some(DomainState::Paused);
-        let state = state.or(cluster.domain_state(&next.host, vm));
+        let state = state.or(cluster.domain_state(source, vm));
+        next.host = source.clone();
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
+            is_offline: !is_live,
+            attempt: Some(request.attempt),
             ..announced(next.migration.take(), host, &records, state)
         });
-        AttachMode::Migrating
     } else {
+        if let Some(ended) = next.migration.take().filter(|it| it.to == *host) {
+            arrive(cluster, &mut next, &ended, false);
+        }
         boot(cluster, &mut next, vm, host);
-        next.found.clear();
         // libvirt does not tell the hook whether the memory is that of a paused guest.
         next.may_be_paused |= request.is_restore;
-        saved_memory::note_disks(cluster, &mut next, records.iter().copied());
-        match (request.is_migration, others.is_empty()) {
-            (true, _) => AttachMode::Migrating,
-            (false, true) => AttachMode::Exclusive,
-            (false, false) => AttachMode::Force,
-        }
-    };
-    next.leftovers.remove(host);
+    }
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
-        .note(format!("{vm} is admitted to {host} ({mode:?})"));
-    // libvirt calls the hook twice for a restore, and the first call has noted that the machine runs.
-    let may_resume =
-        entry.is_some_and(|it| it.host == *host && (request.is_restore || it.is_running));
+        .note(format!("{vm} is admitted to {host}"));
     for record in records {
-        // A guest that is resumed where its machine already is replaces nobody. Its memory may still name the
-        // attachment which it has migrated from, and only this mode keeps that in the lineage. A boot must not
-        // keep it, because memory may have been saved there.
-        let mode = match (mode, record.attachments.live()) {
-            (AttachMode::Exclusive, [_]) if may_resume => AttachMode::Migrating,
-            _ => mode,
+        let mut changes = if request.is_restore {
+            vec![succession::resume(cluster, host, request, record)?]
+        } else if source.is_some() && is_held_elsewhere(record, host) {
+            vec![Change::Attach(host.clone(), AttachMode::Successor)]
+        } else {
+            changes_for_boot(record, host, earlier)
         };
-        let mut changes = vec![Change::Attach(host.clone(), mode)];
-        changes.extend(others.iter().cloned().map(Change::Detach));
+        // The hosts that the changes leave without an attachment need no socket either.
+        let former = others.iter().chain(earlier.map(|it| &it.to));
+        let unused = former.filter(|it| *it != host && Some(*it) != source);
+        changes.extend(unused.cloned().map(Change::Detach));
         if record.vm.is_none() && record.foreground_move().is_none() {
             changes.push(Change::SetVm(Some(vm.clone())));
         }
@@ -142,11 +151,27 @@ pub(crate) fn admit(
     Ok(update)
 }
 
-/// Whether the request is part of a migration, and not a boot. libvirt announces a migration to the hook
-/// before it starts the hypervisor for it.
-fn is_arriving(entry: Option<&Versioned<VmEntry>>, request: &Admission) -> bool {
-    let migration = entry.and_then(|entry| entry.migration.as_ref());
-    request.is_migration || migration.is_some_and(Migration::is_announced)
+fn is_held_elsewhere(record: &DiskRecord, host: &HostName) -> bool {
+    (record.attachments.holder()).is_some_and(|holder| holder.host != *host)
+}
+
+/// The changes after which the next process on `host` begins a new run as the disk's holder.
+fn changes_for_boot(
+    record: &DiskRecord,
+    host: &HostName,
+    earlier: Option<&Migration>,
+) -> Vec<Change> {
+    // A definition that has just moved here names the export of its successor.
+    let moved = earlier.filter(|it| it.is_offline && it.to == *host);
+    let mut changes = Vec::from_iter(moved.and_then(|it| succession::handover(record, it)));
+    // An agent cannot tell one client on TCP from the next, but libvirt runs only one for each domain.
+    let remote = (record.attachments.holder()).filter(|it| it.process() == Some(Process::Remote));
+    changes.extend(remote.map(|holder| Change::EndRun {
+        host: holder.host.clone(),
+        run: holder.run(),
+    }));
+    changes.push(Change::Attach(host.clone(), AttachMode::Force));
+    changes
 }
 
 /// The migration to `host` once its hook has run. Any stage but the first begins again, because the hosts
@@ -167,8 +192,13 @@ fn announced(
         },
         None => new_migration(host, Stage::Watching, state),
     };
+    let succession = |record: &DiskRecord| Succession {
+        from: record.attachments.holder().map(|holder| holder.run()),
+        to: record.attachments.next_number(),
+    };
     Migration {
         disks: records.iter().map(|record| record.id).collect(),
+        successions: records.iter().map(|it| (it.id, succession(it))).collect(),
         ..migration
     }
 }
@@ -281,61 +311,90 @@ fn check_entry(
             "{vm} must stay on {there}, because {bypass}"
         )));
     }
-    match entry.migration.as_ref().map(|migration| &migration.to) {
-        Some(to) if to == host && is_arriving(Some(entry), request) => Ok(()),
-        // The source may be asked again just after a migration that has only now been seen to end.
-        // So may the destination of a machine that has moved while it was shut off.
-        Some(to) if there == host || request.is_migration || (to == host && !entry.is_running) => {
-            Err(ApiError::unavailable(format!(
-                "the migration of {vm} to {to} has not ended"
-            )))
-        }
-        Some(to) => Err(ApiError::conflict(format!(
+    let Some(migration) = &entry.migration else {
+        return match entry.restart.is_some() && there != host {
+            true => Err(ApiError::conflict(format!(
+                "{vm} is being started on {there} after a failover"
+            ))),
+            false => Ok(()),
+        };
+    };
+    let to = &migration.to;
+    // libvirt answers nothing about a domain while the hook runs for it, so no start can wait for a verdict that
+    // needs this host's answer.
+    let is_over = match migration.is_offline {
+        true => migration.evacuation.is_none() || to == host,
+        false => to == host && succession::disks(cluster, migration) == Disks::HandedOver,
+    };
+    if is_over || (to == host && request.is_migration) {
+        Ok(())
+    } else if there == host
+        || request.is_migration
+        || (to == host && (request.is_restore || migration.is_confirmed() || !entry.is_running))
+    {
+        Err(has_not_ended(vm, migration))
+    } else {
+        Err(ApiError::conflict(format!(
             "{vm} is already running, and is migrating from {there} to {to}"
-        ))),
-        None if entry.restart.is_some() && there != host => Err(ApiError::conflict(format!(
-            "{vm} is being started on {there} after a failover"
-        ))),
-        None => Ok(()),
+        )))
     }
 }
 
-/// The state of the machine's domain. While its host's libvirt service is silent, that is the last one known.
-fn last_state(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<DomainState> {
-    match cluster.libvirt(&entry.host) {
-        Some(_) => cluster.domain_state(&entry.host, vm),
-        None => (!entry.is_running).then_some(DomainState::ShutOff),
+fn has_not_ended(vm: &str, Migration { to, .. }: &Migration) -> ApiError {
+    ApiError::unavailable(format!("the migration of {vm} to {to} has not ended"))
+}
+
+/// Refuses a migration from `source` whose successors would be of no use, or would do harm.
+fn check_migration(
+    cluster: &Cluster,
+    source: &HostName,
+    request: &Admission,
+    records: &Records,
+    earlier: Option<&Migration>,
+    is_live: bool,
+) -> ApiResult<()> {
+    let vm = &request.vm;
+    // Only a source that still runs shows that the successors of an earlier try will never be needed.
+    if let Some(earlier) = earlier.filter(|it| it.is_live() && (it.is_confirmed() || !is_live)) {
+        return Err(has_not_ended(vm, earlier));
+    } else if let Some(disk) = request.formatted_disk.as_ref().filter(|_| is_live) {
+        return Err(ApiError::conflict(format!(
+            "QEMU keeps an image format, encryption or an offset on {disk}, so its destination would read that disk \
+             while the VM still writes it. Shut the VM down to move it, or give it a raw disk"
+        )));
     }
+    records.iter().try_for_each(|record| match is_live {
+        true => succession::expect_holder(record, source, request),
+        false => expect_no_other_guest(cluster, source, vm, record),
+    })
 }
 
 /// Refuses to move a domain that is shut off while a guest on its host uses one of its disks. That is another
 /// VM's guest, which needs the disk. The reports may be a moment old, so the refusal is not final.
-fn expect_no_other_guest(cluster: &Cluster, entry: &VmEntry, request: &Admission) -> ApiResult<()> {
-    let (vm, source) = (&request.vm, &entry.host);
-    let status = (cluster.host_status(source))
-        .filter(|_| last_state(cluster, vm, entry) == Some(DomainState::ShutOff));
+fn expect_no_other_guest(
+    cluster: &Cluster,
+    source: &HostName,
+    vm: &str,
+    record: &DiskRecord,
+) -> ApiResult<()> {
+    let disk = &record.name;
     // A guest that has yet to reconnect may have been this VM's own, and surely was if no other VM runs there.
-    let is_absent = |disk: &&DiskName| status.is_some_and(|it| it.absent_guests.contains(*disk));
+    let is_absent = (cluster.host_status(source)).is_some_and(|it| it.absent_guests.contains(disk));
     let has_other_vm = cluster
         .libvirt(source)
         .is_none_or(|it| (it.report.domains.values()).any(|domain| domain.state.is_active()));
-    if let Some(disk) = request
-        .disks
-        .iter()
-        .find(is_absent)
-        .filter(|_| has_other_vm)
-    {
-        return Err(ApiError::unavailable(format!(
+    if is_absent && has_other_vm {
+        Err(ApiError::unavailable(format!(
             "{vm} is shut off, but a guest that used {disk} on {source} before its agent restarted may be idle \
              there. If no other VM uses that disk, run `tidewater disk detach {disk} --host {source}`"
-        )));
-    }
-    let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(*disk));
-    request.disks.iter().find(has_guest).map_or(Ok(()), |disk| {
+        )))
+    } else if has_guest(cluster, record, source) {
         Err(ApiError::unavailable(format!(
             "{vm} is shut off, but a guest on {source} is using {disk}. Stop that guest first"
         )))
-    })
+    } else {
+        Ok(())
+    }
 }
 
 /// The hosts other than `host` that any of the disks is attached to.
@@ -356,9 +415,8 @@ fn expect_unused(
     vm: &str,
     records: &Records,
 ) -> ApiResult<()> {
-    let status = cluster.host_status(other);
-    let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(disk));
-    let used = records.iter().map(|record| &record.name).find(has_guest);
+    let used = records.iter().find(|it| has_guest(cluster, it, other));
+    let used = used.map(|record| &record.name);
     let domain = cluster.domain(other, vm);
     // A transient domain takes the machine's entry with it as it stops, and only the attachments remain.
     let may_have_been_there = match cluster.catalog.machines.get(vm) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{DiskId, HostName};
+use tidewater_version::Version;
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -123,6 +124,8 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
     });
     let obstacle = if cluster.libvirt(&entry.host).is_none() {
         Some(assess::libvirt_problem(cluster, &entry.host))
+    } else if cluster.catalog.cluster_version() < Version::HANDOVERS {
+        Some("no VM migrates until `tidewater upgrade finish` has been run".to_owned())
     } else if entry.adopting().is_some() {
         Some("it is being adopted".to_owned())
     } else if entry.bypassed.is_some() {

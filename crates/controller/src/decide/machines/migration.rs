@@ -1,16 +1,18 @@
 //! The steps of a migration, from its order to the detaching of the host that has lost the machine.
 //!
 //! Each [`Stage`] is a task for one of the two hosts, and ends when that host reports its result or
-//! falls silent. The stage is in the registry, so any leader can take the next step.
+//! falls silent. The stage is in the registry, so any leader can take the next step. The disks wait for no
+//! stage: the source's word hands them over, or ends their successors.
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::libvirt::{
-    BOOTED, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, UNMARKED,
+    DomainState, MARKED, MIGRATED, RESUMED, RUNNING, SUSPENDED, UNMARKED,
 };
-use tidewater_ownership::{DiskRecord, HostName, NewcomerStage};
+use tidewater_ownership::{DiskRecord, HostName};
 
-use super::verdict::{Evidence, Fence, Seen, Verdict};
-use super::{detach, saved_memory, store};
+use super::succession::{self, Disks};
+use super::verdict::{Evidence, Seen, Verdict};
+use super::{detach, has_guest, revise_each, store};
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::planner::Transit;
@@ -20,7 +22,7 @@ use crate::store::{
 use crate::{assess, clock};
 
 /// A destination that has no domain this long after a migration began is taken to get none. That matters
-/// only if the source cannot be asked. The value is a judgement.
+/// only if the source cannot tell. The value is a judgement.
 const ARRIVAL_TIMEOUT: SignedDuration = SignedDuration::from_secs(30);
 
 /// A new migration to `to`, in its first `stage`, of a domain whose state was last reported as `state`.
@@ -32,6 +34,9 @@ pub(super) fn new_migration(to: &HostName, stage: Stage, state: Option<DomainSta
         evacuation: None,
         bytes_per_second: None,
         disks: Vec::new(),
+        successions: Default::default(),
+        is_offline: false,
+        attempt: None,
         result: None,
         started_at: Timestamp::now(),
         agent: None,
@@ -80,19 +85,25 @@ pub(super) fn advance(
     let mut next = migration.clone();
     let source = &entry.host;
     let result = |host| stage_result(cluster, host, migration, migration.stage);
+    let said = |stage| {
+        cluster
+            .libvirt(source)?
+            .outcome(migration.task(stage))?
+            .as_ref()
+            .ok()
+    };
+    if migration.is_live() && succession::disks(cluster, migration) == Disks::Waiting {
+        let word = said(Stage::Watching);
+        if migration.is_confirmed() || word.is_some_and(|word| word == MIGRATED) {
+            return succession::complete(cluster, vm, entry, migration).ok();
+        } else if word.is_some() {
+            let end = |it: &DiskRecord| succession::end(it, &migration.to);
+            return revise_each(cluster, store(cluster, vm, entry), vm, end).ok();
+        }
+    }
     match migration.stage {
-        // The new guest's first write must not wait for its own host, whose libvirt may be waiting for that write.
-        _ if !migration.is_confirmed() && has_been_seen_to_succeed(cluster, source, migration) => {
-            next.result = Some(Ok(()));
-        }
-        Stage::Receiving | Stage::Confirming
-            if migration.result.is_none()
-                && cluster.is_known_down(source)
-                && cluster.is_libvirt_down(source) =>
-        {
-            next.result = Some(Err(format!("{source} fell silent")));
-        }
-        Stage::Sending if is_called_off(cluster, migration) => {
+        Stage::Sending if result(source).is_none() && migration.is_confirmed() => return None,
+        Stage::Sending if is_called_off(cluster, migration) && !migration.is_confirmed() => {
             next.stage = Stage::Watching;
             next.result = Some(Err("it was called off".to_owned()));
         }
@@ -106,33 +117,20 @@ pub(super) fn advance(
             return correct_entry(cluster, vm, entry, migration);
         }
         Stage::Sending => {
-            next.stage = Stage::Receiving;
-            next.result = Some(result(source)?);
-            let said =
-                (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(Stage::Sending)));
-            next.is_held &= !matches!(said, Some(Ok(said)) if said == RESUMED);
+            next.stage = Stage::Watching;
+            if !migration.is_confirmed() {
+                next.result = Some(result(source)?);
+            }
+            next.is_held &= said(Stage::Sending).is_none_or(|said| said != RESUMED);
         }
         Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
-        Stage::Receiving => next.stage = result(&migration.to).map(|_| Stage::Confirming)?,
-        Stage::Confirming => return conclude(cluster, vm, entry, migration),
+        Stage::Receiving => return conclude(cluster, vm, entry, migration),
     }
     let advanced = VmEntry {
         migration: Some(next),
         ..entry.clone()
     };
     Some(store(cluster, vm, &advanced))
-}
-
-/// Whether `source` says that libvirt has ended its guest for the migration. An ordered migration that has failed
-/// may have left its definition there, so only its first answer counts.
-fn has_been_seen_to_succeed(cluster: &Cluster, source: &HostName, migration: &Migration) -> bool {
-    let has_said = |stage| {
-        let said = (cluster.libvirt(source)).and_then(|it| it.outcome(migration.task(stage)));
-        matches!(said, Some(Ok(said)) if said == MIGRATED)
-    };
-    migration.is_announced()
-        && (has_said(Stage::Watching)
-            || (migration.evacuation.is_none() && has_said(Stage::Confirming)))
 }
 
 /// The update that corrects the machine's mark for autostart, or whether its guest runs, if the source waits for
@@ -174,7 +172,7 @@ fn is_disconnected(cluster: &Cluster, vm: &str, entry: &VmEntry, migration: &Mig
 
 /// The result of the task that `host` has in `stage`, or `None` while it is awaited. A host that has fallen
 /// silent counts as having failed.
-pub(super) fn stage_result(
+fn stage_result(
     cluster: &Cluster,
     host: &HostName,
     migration: &Migration,
@@ -187,40 +185,6 @@ pub(super) fn stage_result(
     Some(outcome.clone().map(drop))
 }
 
-/// Whether the agent on `host` reports that no hypervisor there has any of the migration's disks open.
-pub(super) fn has_no_guest(cluster: &Cluster, host: &HostName, migration: &Migration) -> bool {
-    let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
-    let mut records = cluster.catalog.records(&migration.disks);
-    status.is_some_and(|status| !records.any(|record| status.guests.contains_key(&record.name)))
-}
-
-/// The verdict on the migration, if there is one yet.
-pub(super) fn verdict(
-    cluster: &Cluster,
-    vm: &str,
-    entry: &VmEntry,
-    migration: &Migration,
-) -> Option<Verdict> {
-    evidence(cluster, vm, entry, migration)?.verdict()
-}
-
-/// Whether the source has said that it has ended its guest for the migration. A guest that writes at the
-/// destination then has the machine, even if the libvirt service there does not report.
-pub(super) fn has_source_let_go(
-    cluster: &Cluster,
-    vm: &str,
-    entry: &VmEntry,
-    migration: &Migration,
-) -> bool {
-    evidence(cluster, vm, entry, migration).is_some_and(|known| {
-        let writing = Evidence {
-            destination: Seen::Running,
-            ..known
-        };
-        !known.source.may_be_active() && writing.verdict() == Some(Verdict::Arrived)
-    })
-}
-
 /// What is known of the migration's end, once both hosts have answered or fallen silent.
 fn evidence(
     cluster: &Cluster,
@@ -228,44 +192,36 @@ fn evidence(
     entry: &VmEntry,
     migration: &Migration,
 ) -> Option<Evidence> {
-    (migration.stage == Stage::Confirming).then_some(())?;
-    let (from, to) = (&entry.host, &migration.to);
     let seen = |host, stage| {
         let result = stage_result(cluster, host, migration, stage)?;
         let status = cluster.libvirt(host).filter(|_| result.is_ok());
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
-    let said = (cluster.libvirt(from)).and_then(|it| it.outcome(migration.task(Stage::Confirming)));
-    let source = match (seen(from, Stage::Confirming)?, said) {
-        // It may have been resumed, and have written, before something else paused it.
-        (Seen::Paused, Some(Ok(said))) if said.starts_with(PAST_THE_SWITCH) => Seen::Running,
-        // Somebody is trying to start the domain again, which the hook refuses until the verdict.
-        (Seen::Paused, Some(Ok(said))) if said == MIGRATED => Seen::ShutOff,
-        (source, _) => source,
-    };
-    let has_migrated = matches!(said, Some(Ok(said)) if said == MIGRATED);
-    // The service of an earlier version says nothing, and is believed as it always was.
-    let has_ended_well = has_migrated || matches!(said, Some(Ok(said)) if said.is_empty());
-    let has_memory = !has_booted(cluster, vm, from, migration);
     Some(Evidence {
-        source,
-        may_have_resumed: has_memory && !has_ended_well && !migration.is_confirmed(),
-        destination: seen(to, Stage::Receiving)?,
-        fence: fence(cluster, from, migration),
+        source: seen(&entry.host, Stage::Watching)?,
+        destination: seen(&migration.to, Stage::Receiving)?,
+        disks: (migration.is_live()).then(|| succession::disks(cluster, migration)),
         is_confirmed: migration.is_confirmed(),
+        has_failed: matches!(migration.result, Some(Err(_))),
         is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
-        has_failed: has_memory && matches!(migration.result, Some(Err(_))) && !has_migrated,
     })
 }
 
-/// Whether the destination's guest is a boot that may have the disks, as one is that follows `virsh migrate --offline`
-/// at once. It has no memory from a switch, so it does not matter how the source's guest has ended.
-fn has_booted(cluster: &Cluster, vm: &str, from: &HostName, migration: &Migration) -> bool {
-    let status = cluster.libvirt(&migration.to);
-    let said = status.and_then(|it| it.outcome(migration.task(Stage::Receiving)));
-    matches!(said, Some(Ok(said)) if said == BOOTED)
-        && fence(cluster, from, migration) != Fence::Lost
-        && !cluster.domain(from, vm).is_some_and(|it| it.is_saved)
+/// Notes in `entry` that its `migration` has brought the machine to its destination. `resume` says that the guest
+/// may still be paused for it.
+pub(super) fn arrive(cluster: &Cluster, entry: &mut VmEntry, migration: &Migration, resume: bool) {
+    let autostart = entry.autostart
+        && migration.evacuation.is_some()
+        && stage_result(cluster, &migration.to, migration, Stage::Receiving) != Some(Ok(()));
+    entry.settling = (autostart || resume).then(|| Settling {
+        task: random_id(),
+        autostart,
+        resume,
+    });
+    entry.host = migration.to.clone();
+    entry.wants_disks = true;
+    (entry.migration, entry.failure) = (None, None);
+    entry.moved_by = migration.evacuation.clone().or(entry.moved_by.take());
 }
 
 /// The update that ends the migration, once there is a verdict.
@@ -277,95 +233,62 @@ fn conclude(
 ) -> Option<RegistryUpdate> {
     let (from, to) = (&entry.host, &migration.to);
     let evidence = evidence(cluster, vm, entry, migration)?;
+    let (source, destination) = (evidence.source, evidence.destination);
     let verdict = evidence.verdict()?;
     assess::are_disks_settled(cluster, vm).then_some(())?;
-    let mut ended = VmEntry {
-        migration: None,
-        ..entry.clone()
-    };
-    let settling = |autostart, resume| Settling {
-        task: random_id(),
-        autostart,
-        resume,
-    };
+    let mut ended = entry.clone();
     let was_held = entry.settling.is_some_and(|it| it.resume);
-    let is_boot = verdict == Verdict::Arrived && has_booted(cluster, vm, from, migration);
     let (loser, may_linger) = match verdict {
         Verdict::Arrived => {
-            ended.host = to.clone();
-            ended.wants_disks = true;
-            ended.failure = None;
-            if is_boot {
-                ended.found.clear();
-                ended.is_running = true;
-            }
-            // The guest may save its memory before its new host next reports it as running.
-            if ended.is_running && !migration.disks.is_empty() {
-                let records = cluster.catalog.records(&migration.disks);
-                saved_memory::note_disks(cluster, &mut ended, records);
-            }
-            let is_owed = entry.autostart
-                && migration.evacuation.is_some()
-                && stage_result(cluster, to, migration, Stage::Receiving) != Some(Ok(()));
-            let is_held = (migration.is_held || was_held)
-                && matches!(evidence.destination, Seen::Paused | Seen::Unknown);
-            ended.settling = (is_owed || is_held).then(|| settling(is_owed, is_held));
-            ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
+            let may_be_paused = matches!(destination, Seen::Paused | Seen::Unknown);
+            let resume = (migration.is_held || was_held) && may_be_paused;
+            arrive(cluster, &mut ended, migration, resume);
             // An ordered migration undefines its source, unless libvirt has died before that.
-            let is_defined = evidence.source == Seen::ShutOff && migration.evacuation.is_some();
-            let is_left = match evidence.is_confirmed {
-                true => is_defined && matches!(evidence.destination, Seen::Running | Seen::Paused),
-                false => is_defined || evidence.source.may_be_active(),
-            };
-            (from, is_left)
+            let is_defined = migration.evacuation.is_some()
+                && source != Seen::Absent
+                && matches!(destination, Seen::Running | Seen::Paused);
+            let is_fenced = source.may_be_active() && !evidence.is_confirmed;
+            (from, is_defined || is_fenced)
         }
         Verdict::Stayed => {
+            ended.migration = None;
             ended.failure = Some(failure(entry, migration));
             // libvirt gives a guest that was restored paused the same reason as one that a migration has stopped.
-            if matches!(evidence.source, Seen::Paused | Seen::Unknown) && !migration.was_paused {
-                let is_owed = entry.settling.is_some_and(|it| it.autostart);
-                ended.settling = Some(settling(is_owed, was_held));
+            if matches!(source, Seen::Paused | Seen::Unknown) && !migration.was_paused {
+                ended.settling = Some(Settling {
+                    task: random_id(),
+                    autostart: entry.settling.is_some_and(|it| it.autostart),
+                    resume: was_held,
+                });
             }
-            // The only guest that runs is given up, so the machine boots anew.
-            ended.restart = evidence.is_arrival_outdated().then(random_id);
-            (to, evidence.destination.may_be_active())
+            let is_saved = cluster.domain(from, vm).is_some_and(|it| it.is_saved);
+            ended.restart = (evidence.has_lost_only_guest() && !is_saved).then(random_id);
+            (to, destination.may_be_active())
         }
     };
     if may_linger {
         ended.leftovers.insert(loser.clone(), random_id());
     }
     let note = format!("the migration of {vm} from {from} to {to} ends: {verdict:?}, {evidence:?}");
-    let update = store(cluster, vm, &ended).note(note);
-    // If neither host has a hypervisor of this VM, a guest on the source is another VM's, and keeps its disk.
-    let has_moved_shut_off = verdict == Verdict::Arrived
-        && !evidence.source.may_be_active()
-        && !evidence.destination.may_be_active();
-    let source = cluster.host_status(from).filter(|_| has_moved_shut_off);
-    let loser_of = |record: &DiskRecord| {
-        let is_used = source.is_some_and(|it| it.guests.contains_key(&record.name));
-        match is_used && record.attachments.on(from).is_some() {
-            true => to,
-            false => loser,
+    let changes_of = |record: &DiskRecord| {
+        let successor = record.attachments.successor();
+        match verdict {
+            Verdict::Stayed => succession::end(record, to),
+            // No hypervisor of this VM has run, so a guest on the source is another VM's, and keeps its disk.
+            _ if migration.is_offline && has_guest(cluster, record, from) => {
+                succession::end(record, to)
+            }
+            _ if migration.is_offline => {
+                let handover = succession::handover(record, migration).into_iter();
+                handover.chain(detach(cluster, vm, record, from)).collect()
+            }
+            // A restored registry has forgotten which run this guest's memory is from, so an operator must say.
+            _ if successor.is_some_and(|it| it.process().is_some()) => Vec::new(),
+            _ => detach(cluster, vm, record, from),
         }
     };
-    detach(cluster, update, vm, loser_of, is_boot).ok()
-}
-
-/// What the attachments of the migration's disks say about the guest at its destination.
-pub(super) fn fence(cluster: &Cluster, from: &HostName, migration: &Migration) -> Fence {
-    let records = (cluster.catalog.records(&migration.disks)).filter(|record| !record.deleted);
-    let disks = Vec::from_iter(records.map(|record| &record.attachments));
-    let may_write = |attachments: &&tidewater_ownership::Attachments| {
-        let newcomer = attachments.on(&migration.to);
-        newcomer.is_some_and(|newcomer| newcomer.stage != NewcomerStage::SecondBoot)
-    };
-    if (disks.iter()).any(|disk| may_write(disk) && disk.on(from).is_none()) {
-        Fence::Won
-    } else if disks.is_empty() || !disks.iter().all(may_write) {
-        Fence::Lost
-    } else {
-        Fence::Open
-    }
+    let update = store(cluster, vm, &ended).note(note);
+    revise_each(cluster, update, vm, changes_of).ok()
 }
 
 fn failure(entry: &VmEntry, migration: &Migration) -> Failure {

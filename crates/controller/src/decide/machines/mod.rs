@@ -5,36 +5,35 @@
 //! - `admission`: libvirt's hook asks whether a domain may start on its host, or migrate there.
 //! - `adoption`: an operator has a running domain's disks taken over.
 //! - `migration`: an evacuation orders a migration, or one that is under way takes its next step. Its end
-//!   is judged by `verdict`, from what both hosts really run and from the disks' attachments.
+//!   is judged by `verdict`.
 //! - `observation`: a host's report shows that a domain has appeared, changed or gone.
 //! - `restart`: a failover has the machine started on another host.
 //!
-//! `arrival` says when a migrated guest may take the disks, and `saved_memory` when a saved one may.
+//! `succession` has the rules by which a guest that brings its memory gets the disks.
 //! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
 
 mod admission;
 mod adoption;
-mod arrival;
 mod input;
 mod migration;
 mod observation;
 mod restart;
-mod saved_memory;
+mod succession;
 mod verdict;
 mod vm_move;
 
-pub(crate) use admission::{admit, hosts_to_ask};
+pub(crate) use admission::{admit, hosts_to_ask, migration_source};
 pub(crate) use adoption::{
     begin_adoption, cancel_adoption, expect_adoptable, expect_not_being_adopted, note_switches,
     unconfirmed_switch,
 };
-pub(crate) use arrival::{Takeover, fence_outdated_guest, take_over};
 pub(crate) use input::MachineInput;
 pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;
 pub(crate) use observation::{forget_machine, note_service, observe};
 pub(crate) use restart::order_restart;
 pub(super) use restart::{has_usable_definition, restart_machine};
+pub(crate) use succession::hand_over;
 use tidewater_ownership::{Change, DiskRecord, HostName};
 pub(crate) use vm_move::{choose_host, order_vm_move};
 
@@ -69,24 +68,35 @@ fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
     cluster.new_update().replace(vm, present, &new)
 }
 
-/// Adds to `update` the end of the attachment that each disk of `vm` has to the host `host_of` it. The update then
-/// also fails if any of those disks has changed, as it does when a guest takes one over. A disk that
-/// another guest uses there is left alone. If `is_barred`, no memory from that attachment may go on under a later one.
-fn detach<'a>(
+/// Adds to `update` the changes that `changes_of` returns for each disk of `vm`.
+fn revise_each(
     cluster: &Cluster,
-    mut update: RegistryUpdate,
+    update: RegistryUpdate,
     vm: &str,
-    host_of: impl Fn(&DiskRecord) -> &'a HostName,
-    is_barred: bool,
+    changes_of: impl Fn(&DiskRecord) -> Vec<Change>,
 ) -> ApiResult<RegistryUpdate> {
-    for record in cluster.catalog.of_vm(vm) {
-        let host = host_of(record);
-        if !record.attached.contains(host) || assess::is_lent(cluster, vm, record, host) {
-            continue;
-        }
-        let fence = is_barred.then(|| Change::Fence(host.clone()));
-        let changes = Vec::from_iter(fence.into_iter().chain([Change::Detach(host.clone())]));
-        update = revise_within(cluster, update, record, &changes, None)?;
-    }
-    Ok(update)
+    // A disk that was being moved as its migration began has yet to get its label.
+    let migration = (cluster.catalog.machines.get(vm)).and_then(|it| it.migration.as_ref());
+    let migrating = cluster
+        .catalog
+        .records(migration.iter().flat_map(|it| &it.disks));
+    let unlabelled = migrating.filter(|it| !it.deleted && it.vm.as_deref() != Some(vm));
+    let mut records = cluster.catalog.of_vm(vm).chain(unlabelled);
+    records.try_fold(update, |update, record| match changes_of(record) {
+        changes if changes.is_empty() => Ok(update),
+        changes => revise_within(cluster, update, record, &changes, None),
+    })
+}
+
+/// The change that detaches `host` from a disk of `vm`, unless another guest uses it there.
+fn detach(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> Vec<Change> {
+    let is_due = record.attached.contains(host) && !assess::is_lent(cluster, vm, record, host);
+    Vec::from_iter(is_due.then(|| Change::Detach(host.clone())))
+}
+
+/// Whether a guest on `host` has the disk open, or is a process there that has had it open.
+fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let holder = record.attachments.holder().filter(|it| it.host == *host);
+    holder.is_some_and(|holder| holder.has_local_process())
+        || (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
 }

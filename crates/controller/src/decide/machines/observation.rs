@@ -4,7 +4,7 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_api::libvirt::{Definition, Domain, DomainState};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 
-use super::{detach, has_usable_definition, saved_memory, store};
+use super::{detach, has_usable_definition, revise_each, store};
 use crate::assess;
 use crate::cluster::Cluster;
 use crate::decide::revise_within;
@@ -147,10 +147,6 @@ fn refresh(
             let is_done = |task| status.outcome(task).is_some_and(Result::is_ok);
             current.settling.take_if(|it| is_done(it.task));
             current.autostart |= current.settling.is_some_and(|it| it.autostart);
-            if domain.state.is_active() {
-                let records = (domain.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
-                saved_memory::note_disks(cluster, &mut current, records);
-            }
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         _ if cluster.may_have_forgotten_disks() => None,
@@ -214,7 +210,7 @@ fn clear_leftover(
     }
     status.outcome(task)?.as_ref().ok()?;
     let update = update.note(format!("the leftover of {vm} on {host} is removed"));
-    detach(cluster, update, vm, |_| host, false).ok()
+    revise_each(cluster, update, vm, |it| detach(cluster, vm, it, host)).ok()
 }
 
 /// Makes an entry for a domain that has none, or moves the entry to the host that really runs the domain.
@@ -240,11 +236,7 @@ fn discover(
         && (entry.is_none() || domain.state.is_active())
         && assess::are_disks_settled(cluster, vm);
     is_here.then(|| {
-        let mut former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
-        // The domain may have saved its memory before the machine that is absent now last ran.
-        if let Some(absent) = stored.filter(|_| domain.is_saved) {
-            former.found.clone_from(&absent.found);
-        }
+        let former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
         let found = VmEntry {
             host: host.clone(),
             ..described(cluster, &former, domain)

@@ -1,0 +1,130 @@
+//! What a host keeps about memory that is on its way from one hypervisor to the next.
+//!
+//! | file | from | until |
+//! | --- | --- | --- |
+//! | `arrivals/VM` in the run directory | the admission of a migration or a restore | its hypervisor has started |
+//! | `handovers/VM` in the state directory | a guest has migrated away or been restored | a controller has answered |
+//! | `saved/VM` there | a guest has been ended in order to save its memory | the next time |
+//! | `trusted/VM` there | an operator vouches for saved memory | the domain next starts |
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_api::libvirt::{Handover, SavedMemory, Stamp};
+use tidewater_api::{Client, ClientError};
+use tokio::time::{sleep, timeout};
+
+use crate::config::Host;
+use crate::marks::{Mark, names_in, read_json, write_json};
+use crate::service::Service;
+use crate::virsh::Outcome;
+
+/// How long the hook holds libvirt up for a handover, before it leaves that to the service.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How often the service looks for such handovers. A guest is waiting for each.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A migration or a restore that has been admitted. libvirt starts its hypervisor just as it does for a boot, and a
+/// stamp alone does not tell the two apart, because an operator may define a domain from a running one's XML.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Arrival {
+    /// The runs of its successors.
+    pub stamp: Stamp,
+    /// What a restore has yet to send.
+    pub handover: Option<Handover>,
+}
+
+impl Arrival {
+    pub(crate) fn note(&self, host: &Host, vm: &str) -> Outcome<()> {
+        let directory = host.run_dir.join("arrivals");
+        let write = || {
+            fs::create_dir_all(&directory)?;
+            fs::write(directory.join(vm), serde_json::to_vec(self)?)
+        };
+        write().map_err(|why| format!("cannot write in {}: {why}", directory.display()))
+    }
+
+    /// Removes and returns the note of the arrival that has this `stamp`.
+    pub(crate) fn take(host: &Host, vm: &str, stamp: &Stamp) -> Option<Self> {
+        let path = host.run_dir.join("arrivals").join(vm);
+        let noted = read_json::<Self>(&path).ok()?;
+        noted.filter(|it| it.stamp == *stamp && fs::remove_file(&path).is_ok())
+    }
+}
+
+/// Notes that the guest of `vm` has stopped for good at the memory that has just been saved. A snapshot of a guest
+/// that runs on has the same stamp as its later state.
+pub(crate) fn note_save(host: &Host, vm: &str, stamp: &Stamp) -> Outcome<()> {
+    write_json(host, &host.state_dir.join("saved"), vm, stamp)
+}
+
+/// What this host knows of the memory of `vm` that has this `stamp`.
+pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> SavedMemory {
+    let saved = read_json::<Stamp>(&host.state_dir.join("saved").join(vm));
+    if trust(host, vm).is_set() == Ok(true) {
+        SavedMemory::Trusted
+    } else if saved.is_ok_and(|saved| saved.as_ref() == Some(stamp)) {
+        SavedMemory::Final
+    } else {
+        SavedMemory::Unproven
+    }
+}
+
+/// An operator's word holds only until the VM has started.
+pub(crate) fn end_trust(host: &Host, vm: &str) -> Outcome<()> {
+    trust(host, vm).clear()
+}
+
+fn trust(host: &Host, vm: &str) -> Mark {
+    Mark(host.state_dir.join("trusted").join(vm))
+}
+
+/// Sends `handover`, or leaves it for the service. Fails if it is refused, or can be neither sent nor left.
+pub(crate) async fn send(host: &Host, client: Outcome<Client>, handover: &Handover) -> Outcome<()> {
+    let answer = async {
+        let client = client.map_err(ClientError::Unknown)?;
+        client.hand_domain_over(&host.name, handover).await
+    };
+    match timeout(PATIENCE, answer).await {
+        Ok(Err(ClientError::Unknown(_))) | Err(_) => {
+            write_json(host, &pending(host), &handover.vm, handover)
+        }
+        Ok(answer) => answer.map_err(|refusal| refusal.to_string()),
+    }
+}
+
+/// Sends the handover that the hook has left for `vm`, if there is one. Fails unless it has got its answer.
+pub(crate) async fn deliver(host: &Host, client: &Client, vm: &str) -> Outcome<()> {
+    let path = pending(host).join(vm);
+    let Some(handover) = read_json::<Handover>(&path)? else {
+        return Ok(());
+    };
+    match client.hand_domain_over(&host.name, &handover).await {
+        Err(ClientError::Unknown(why)) => return Err(why),
+        Err(refusal) => tracing::warn!(vm, %refusal, "a handover is no longer wanted"),
+        Ok(()) => tracing::info!(vm, "the disks have been handed over"),
+    }
+    match read_json(&path)? == Some(handover) {
+        true => Mark(path).clear(),
+        false => Ok(()),
+    }
+}
+
+/// Sends the handovers that the hook leaves, for as long as the service runs.
+pub(crate) async fn keep_delivering(service: &Service) {
+    let host = &service.config.host;
+    loop {
+        for vm in names_in(&pending(host)) {
+            if let Err(error) = deliver(host, &service.client, &vm).await {
+                tracing::debug!(vm, error, "a handover has yet to be answered");
+            }
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn pending(host: &Host) -> PathBuf {
+    host.state_dir.join("handovers")
+}
