@@ -7,10 +7,6 @@ use std::io;
 /// never ends the process.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum GuestError {
-    #[error("{count} requests are listed as outstanding in a ring of {ring_size} entries")]
-    TooManyOutstanding { count: u16, ring_size: u16 },
-    #[error("the ring was left by a server that kept no list of its outstanding requests")]
-    NoList,
     #[error("a request starts at descriptor {head}, outside its ring of {ring_size} entries")]
     HeadOutsideRing { head: u16, ring_size: u16 },
     #[error("the request at descriptor {head} was made again before it was completed")]
@@ -67,6 +63,8 @@ pub(crate) enum HypervisorError {
     AddressNotShared { address: u64 },
     #[error("{size} bytes at offset {offset} are not within the configuration space")]
     OutsideConfiguration { offset: u32, size: u32 },
+    #[error("the features {features:#x} change the layout of a ring, and were not offered")]
+    OtherLayout { features: u64 },
     #[error("the device has no ring {ring}")]
     NoSuchRing { ring: u32 },
     #[error("ring {ring} cannot have {size} entries")]

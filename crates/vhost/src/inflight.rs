@@ -12,14 +12,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::UNIX_EPOCH;
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{MmapRegion, VolatileMemory};
 
-use crate::disk::{GuestId, WriteSessionId};
+use crate::disk::WriteSessionId;
 use crate::faults::{FaultGuard, contains};
 use crate::memory;
 
@@ -29,8 +27,10 @@ pub(crate) const REGION_BYTES: u64 = 3 * 8;
 /// The values of the state word. A new layout must use new values, because a server treats any
 /// value that it does not know as `WRITES_LOST`, which is safe.
 const NEW: u64 = 0;
-const BOUND: u64 = 1;
+const BOUND: u64 = 3;
 const WRITES_LOST: u64 = 2;
+/// As `BOUND`, but the rings are as a server of version 9 left them.
+const OLD_BOUND: u64 = 1;
 
 /// Which write session a guest relies on. The state never returns to `New`: only a fresh region is
 /// new.
@@ -47,8 +47,6 @@ pub(crate) enum SessionState {
 
 /// A mapping of the inflight region.
 pub(crate) struct InflightRegion {
-    /// A guest keeps one region, so the identity of its file stands for that guest.
-    pub guest: GuestId,
     mapping: MmapRegion,
     faults: FaultGuard,
 }
@@ -66,14 +64,7 @@ impl InflightRegion {
 
     /// Maps a region that the hypervisor has handed over.
     pub(crate) fn open(file: File, offset: u64, faults: FaultGuard) -> io::Result<Self> {
-        // The numbers of inodes begin again at a reboot. Linux 5.18 and later also give the time of creation.
-        let metadata = file.metadata()?;
-        let created = metadata.created().unwrap_or(UNIX_EPOCH);
-        let nanoseconds = created
-            .duration_since(UNIX_EPOCH)
-            .map_or(0, |it| it.subsec_nanos());
         Ok(Self {
-            guest: metadata.ino() ^ u64::from(nanoseconds) << 32,
             mapping: memory::map(file, offset, REGION_BYTES)?,
             faults,
         })
@@ -82,8 +73,20 @@ impl InflightRegion {
     pub(crate) fn session_state(&self) -> SessionState {
         match self.load(0) {
             NEW => SessionState::New,
-            BOUND => SessionState::Bound([self.load(1), self.load(2)]),
+            BOUND | OLD_BOUND => SessionState::Bound([self.load(1), self.load(2)]),
             _ => SessionState::WritesLost,
+        }
+    }
+
+    /// Whether the guest's rings are as a server of version 9 left them.
+    pub(crate) fn is_old(&self) -> bool {
+        self.load(0) == OLD_BOUND
+    }
+
+    /// Notes that the rings have been given this version's marks.
+    pub(crate) fn note_converted(&self) {
+        if self.is_old() {
+            self.store(0, BOUND);
         }
     }
 

@@ -24,10 +24,14 @@
 //!   is kept in the protocol's inflight region, which the hypervisor preserves until the guest
 //!   resets the device (see `inflight.rs`).
 //!
-//! The inflight region does not migrate with the guest, so a code for the id and for the guest's
-//! attachment is also kept in each ring (see `outstanding.rs`). A guest can therefore migrate while its server is dead. A
-//! client that keeps no inflight region, such as libblkio, is served too, but its guest gets errors
-//! once it has outlived a server.
+//! The inflight region does not migrate with the guest, so a code for the id is also kept in each ring (see
+//! `mark.rs`). A guest can therefore migrate while its server is dead. A client that keeps no inflight region,
+//! such as libblkio, is served too, but its guest gets errors once it has outlived a server.
+//!
+//! # What the server writes
+//!
+//! It writes only the used ring's flags, index and entries, and the writable buffers of a request that it is
+//! completing. The driver has given all of those to the device.
 //! `journal/guests.md` and `journal/migration.md` give the reasons for this design.
 
 mod block;
@@ -36,6 +40,7 @@ mod error;
 mod faults;
 mod growth;
 mod inflight;
+mod mark;
 mod memory;
 mod message;
 mod outstanding;
@@ -43,5 +48,5 @@ mod ring;
 mod session;
 mod setup;
 
-pub use disk::{Disk, GuestId, GuestState, Provenance, WriteSessionId};
+pub use disk::{Disk, GuestState, WriteSessionId};
 pub use session::serve;

@@ -189,6 +189,12 @@ impl MappedMemory {
             .map(u16::from_le)
     }
 
+    /// Atomically loads 32 bits.
+    pub(crate) fn load_word(&self, address: u64) -> Result<u32, GuestError> {
+        self.access(address, |rest| rest.load(0, Ordering::Acquire))
+            .map(u32::from_le)
+    }
+
     /// Atomically stores one of a ring's 16-bit fields, ordered after every earlier store.
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), GuestError> {
         self.access(address, |rest| {

@@ -22,8 +22,9 @@ use virtio_bindings::virtio_ring::{
 };
 
 use crate::error::GuestError;
+use crate::mark::Mark;
 use crate::memory::MappedMemory;
-use crate::outstanding::{Outstanding, WriteSessionCode};
+use crate::outstanding::Outstanding;
 
 /// The most entries that a ring may have. It is the most that QEMU allows.
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
@@ -35,16 +36,28 @@ const ENTRIES: u64 = 4;
 
 /// Where a ring has come from, if it is already in use when it is started. The inflight region
 /// tells which.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Origin {
     /// The region names the guest's write session.
     ThisHost,
+    /// The same, but the last server was of version 9.
+    OldServer,
     /// The region is blank, so the guest has migrated.
     AnotherHost,
     /// The hypervisor keeps no region. Nothing says whether the guest has been fenced since it last
     /// used the ring, so it gets errors.
     #[default]
     Unknown,
+}
+
+/// What the used ring's flags tell the guest about kicks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Kicks {
+    #[default]
+    Wanted,
+    Suppressed,
+    /// The flags may say either, and the guest may have left a kick out.
+    Unsure,
 }
 
 /// The guest addresses of a ring's three parts.
@@ -77,11 +90,10 @@ pub(crate) struct Ring {
     replay: Vec<u16>,
     /// Whether a request has been completed since the last [`Self::call_if_due`].
     is_call_due: bool,
-    /// Whether the used ring's flags tell the guest not to kick.
-    are_kicks_suppressed: bool,
-    /// The code that the ring arrived with from another host, until it has been checked.
-    pub inherited: Option<WriteSessionCode>,
-    /// Whether requests had been completed on the ring elsewhere, before it was started here.
+    kicks: Kicks,
+    /// The mark, if any, that a used ring arrived with from another host, until it has been checked.
+    pub inherited: Option<Option<Mark>>,
+    /// Whether the ring had been used elsewhere, before it was started here.
     pub has_past: bool,
 }
 
@@ -116,48 +128,41 @@ impl Ring {
         let used = self.layout.used;
         let next_used = memory.load_index(used.wrapping_add(INDEX))?;
         self.outstanding = Outstanding::new(used, self.size, next_used);
-        self.inherited = match (self.outstanding.load(memory), origin) {
-            (Ok(_), Origin::ThisHost) => None,
-            (Ok(None), _) => (next_used != 0).then_some(WriteSessionCode::UNMARKED),
-            (Ok(code), Origin::AnotherHost) => code,
-            (Ok(Some(code)), Origin::Unknown) if code.is_stopped() => Some(code),
-            (Ok(_), Origin::Unknown) => Some(WriteSessionCode::UNUSABLE),
-            (Err(GuestError::Fault(fault)), _) => return Err(fault.into()),
-            (Err(error), _) => {
+        let is_old = origin == Origin::OldServer;
+        let loaded = self.outstanding.load(memory, is_old);
+        self.has_past = self.outstanding.is_used() && !is_old && origin != Origin::ThisHost;
+        self.inherited = match loaded {
+            Ok(_) if !self.has_past => None,
+            Ok(mark) if origin == Origin::AnotherHost => Some(mark),
+            Ok(_) => Some(Some(Mark::Unusable)),
+            Err(GuestError::Fault(fault)) => return Err(fault.into()),
+            Err(error) => {
                 tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
-                self.outstanding
-                    .mark_in_use(WriteSessionCode::UNUSABLE, memory)?;
-                Some(WriteSessionCode::UNUSABLE)
+                self.outstanding.mark(Mark::Unusable, memory)?;
+                Some(Some(Mark::Unusable))
             }
         };
-        self.has_past = next_used != 0 && !matches!(origin, Origin::ThisHost);
-        // The last server may have died with kicks suppressed.
-        memory.store_index(used, 0)?;
-        self.are_kicks_suppressed = false;
         self.replay = self.outstanding.heads().collect();
         self.kick = Some(kick);
+        // The last server may have died with kicks suppressed.
+        self.kicks = Kicks::Unsure;
+        self.resume_kicks(memory);
         Ok(())
     }
 
-    /// Stores `code` in the ring, if that is started and has been used. `None` clears the mark, so that
-    /// the guest can continue anywhere, and needs every request to have been completed.
-    pub(crate) fn mark(
-        &mut self,
-        code: Option<WriteSessionCode>,
-        memory: &MappedMemory,
-    ) -> Result<(), GuestError> {
-        match code {
-            _ if !self.is_started() || self.outstanding.is_new() => Ok(()),
-            Some(code) => self.outstanding.mark_in_use(code, memory),
-            None => self.outstanding.mark_unused(memory),
+    /// Stores `mark` in the ring, if that is started and has been used.
+    pub(crate) fn mark(&mut self, mark: Mark, memory: &MappedMemory) -> Result<(), GuestError> {
+        if self.is_started() && self.outstanding.is_used() {
+            self.outstanding.mark(mark, memory)?;
         }
+        Ok(())
     }
 
     /// Marks the used ring as dirty and interrupts the guest. The last server may have died after
     /// completing a request and before doing either.
     pub(crate) fn announce(&mut self, memory: &MappedMemory) {
         if self.is_started() {
-            memory.mark_dirty(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
+            self.outstanding.mark_dirty(memory);
             self.interrupt();
         }
     }
@@ -188,7 +193,7 @@ impl Ring {
     /// Tells the guest that it need not kick, because the server will look at the ring again.
     fn suppress_kicks(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
         const NO_NOTIFY: u16 = VRING_USED_F_NO_NOTIFY.to_le_bytes()[0] as u16;
-        if !std::mem::replace(&mut self.are_kicks_suppressed, true) {
+        if std::mem::replace(&mut self.kicks, Kicks::Suppressed) != Kicks::Suppressed {
             memory.store_index(self.layout.used, NO_NOTIFY)?;
         }
         Ok(())
@@ -197,9 +202,11 @@ impl Ring {
     /// Tells the guest to kick again. Returns true if it has offered a request for which it may not
     /// have kicked, so that the server must not sleep yet.
     pub(crate) fn resume_kicks(&mut self, memory: &MappedMemory) -> bool {
-        if !std::mem::take(&mut self.are_kicks_suppressed) || !self.is_started() {
+        // The flags of a ring that has arrived may be its mark.
+        if self.kicks == Kicks::Wanted || !self.is_started() || self.inherited.is_some() {
             return false;
         }
+        self.kicks = Kicks::Wanted;
         if let Err(error) = memory.store_index(self.layout.used, 0) {
             tracing::debug!(%error, "cannot ask a guest to kick");
         }
@@ -229,7 +236,7 @@ impl Ring {
     pub(crate) fn take(
         &mut self,
         memory: &MappedMemory,
-        code: WriteSessionCode,
+        mark: Mark,
     ) -> Result<Option<u16>, GuestError> {
         if self.is_enabled && !self.replay.is_empty() {
             return Ok(self.take_again());
@@ -238,7 +245,7 @@ impl Ring {
         }
         let entry = ENTRIES + 2 * u64::from(self.outstanding.taken() % self.size);
         let head = memory.load_index(self.layout.available.wrapping_add(entry))?;
-        self.outstanding.mark_in_use(code, memory)?;
+        self.outstanding.mark(mark, memory)?;
         self.outstanding.take(head, memory)?;
         self.suppress_kicks(memory)?;
         Ok(Some(head))
@@ -292,12 +299,26 @@ impl Ring {
         head: u16,
         written_bytes: u32,
         memory: &MappedMemory,
-        code: WriteSessionCode,
+        mark: Mark,
     ) -> Result<(), GuestError> {
-        self.outstanding.mark_in_use(code, memory)?;
-        self.outstanding.answer(head, written_bytes, memory)?;
+        self.outstanding.mark(mark, memory)?;
+        let fills = self.outstanding.heads().len() == 1
+            && !self.has_next_descriptor(head, memory)
+            && self.outstanding.is_full(memory)?;
+        if fills {
+            self.kicks = Kicks::Unsure;
+        }
+        self.outstanding.answer(head, written_bytes, fills, memory)?;
         self.is_call_due = true;
         Ok(())
+    }
+
+    /// Whether a request takes two of the ring's descriptors, which leaves too few for it to be full.
+    fn has_next_descriptor(&self, head: u16, memory: &MappedMemory) -> bool {
+        let offset = u64::from(head) * u64::from(DESCRIPTOR_BYTES);
+        let bytes = memory.read_value(self.layout.descriptors.wrapping_add(offset));
+        let flags = bytes.map_or(0, |bytes| Descriptor::decode(bytes).flags);
+        flags & (VRING_DESC_F_NEXT | VRING_DESC_F_INDIRECT) == VRING_DESC_F_NEXT
     }
 
     /// Interrupts the guest once for all the completions since the last time, unless the guest has

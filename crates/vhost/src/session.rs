@@ -22,7 +22,7 @@ use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
-use crate::disk::{Disk, GuestId, GuestState, WriteSessionId};
+use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
@@ -64,7 +64,6 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         polling: Polling::default(),
         guest_state: GuestState::Stopped,
         size_notifier: SizeNotifier::default(),
-        writer: None,
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.set_guest_state(GuestState::Stopped);
@@ -73,9 +72,6 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     // hypervisor that reconnects has them done again.
     session.hang_up();
     while session.running.next().await.is_some() {}
-    if let (Ok(()), Some((_, device))) = (&ended, &session.device) {
-        device.note_goodbye();
-    }
     ended
 }
 
@@ -96,8 +92,6 @@ struct Session<'a, D: Disk> {
     /// The state that the disk was last told of.
     guest_state: GuestState,
     size_notifier: SizeNotifier,
-    /// The guest of whose write the disk was last told.
-    writer: Option<GuestId>,
 }
 
 /// A request that has finished, and its result.
@@ -108,7 +102,6 @@ struct Job {
     ring: usize,
     head: u16,
     writable: Buffers,
-    is_write: bool,
     /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
@@ -160,7 +153,6 @@ impl<'a, D: Disk> Session<'a, D> {
                     }
                     self.check_memory()?;
                     if is_stopping {
-                        self.refresh_provenance();
                         self.set_guest_state(GuestState::Stopped);
                     }
                     self.setup().is_quiesced = is_quiesced;
@@ -178,10 +170,6 @@ impl<'a, D: Disk> Session<'a, D> {
                         Err(ProtocolError::Disconnected) => return Ok(()),
                         handled => handled.map_err(io::Error::other)?,
                     }
-                    if message == Some(FrontendReq::SET_INFLIGHT_FD) {
-                        self.readmit();
-                    }
-                    self.refresh_provenance();
                 }
                 size_bytes = &mut grown => {
                     self.grow(size_bytes);
@@ -206,24 +194,19 @@ impl<'a, D: Disk> Session<'a, D> {
         }
     }
 
-    /// Binds the guest to a write session, and checks where it has come from.
+    /// Binds the guest to a write session, unless it has brought memory that must not use the disk.
     fn bind(&mut self, write_session: WriteSessionId) {
         let setup = &mut *self.setup();
-        setup.provenance = self.disk.provenance(write_session);
+        let is_refused = setup.has_arrived() && !self.disk.expects_arrival();
+        if let (true, Some(inflight)) = (is_refused, &setup.inflight) {
+            inflight.mark_writes_lost(
+                "its memory was saved or migrated, but the disk was attached for a boot. See \
+                 --successor and --resume in `tidewater disk attach --help`",
+            );
+        }
         setup.check_inherited(SessionState::Bound(write_session));
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
-            self.disk.admit(inflight.guest, true);
-        }
-    }
-
-    /// Gives errors to a guest that is bound already, if another has written while it was not connected.
-    fn readmit(&self) {
-        if let Some(inflight) = &self.setup().inflight
-            && matches!(inflight.session_state(), SessionState::Bound(_))
-            && !self.disk.admit(inflight.guest, false)
-        {
-            inflight.mark_writes_lost("another guest has written through its socket");
         }
     }
 
@@ -248,13 +231,6 @@ impl<'a, D: Disk> Session<'a, D> {
     fn set_guest_state(&mut self, state: GuestState) {
         if std::mem::replace(&mut self.guest_state, state) != state {
             self.disk.guest_changed(state);
-        }
-    }
-
-    fn refresh_provenance(&self) {
-        let mut setup = self.setup();
-        if let SessionState::Bound(write_session) = setup.session_state() {
-            setup.provenance = self.disk.provenance(write_session);
         }
     }
 
@@ -304,7 +280,7 @@ impl<'a, D: Disk> Session<'a, D> {
             return false;
         }
         setup.check_inherited(setup.session_state());
-        let code = setup.mark_rings();
+        let mark = setup.mark_rings();
         let running_before = self.running.len();
         let running_max = RUNNING_MAX.min(running_before + BATCH_REQUESTS);
         let held_bytes_max = HELD_BYTES_MAX.min(self.held_bytes + BATCH_BYTES);
@@ -317,7 +293,7 @@ impl<'a, D: Disk> Session<'a, D> {
             let ring = &mut setup.rings[self.last_ring];
             let memory = &setup.memory;
             empty_rings += 1;
-            match ring.take(memory, code) {
+            match ring.take(memory, mark) {
                 Ok(Some(head)) => {
                     self.polling.found_work(Instant::now);
                     self.polling.count_request(Instant::now);
@@ -334,6 +310,7 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Decodes one request and adds it to the running ones. A request that does not need the
     /// device, or that is malformed, is added as already finished.
     fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
+        setup.note_converted();
         let chain = setup.rings[ring]
             .chain(head, &setup.memory)
             .inspect_err(|error| tracing::debug!(%error, "a guest's descriptors are malformed"))
@@ -351,7 +328,6 @@ impl<'a, D: Disk> Session<'a, D> {
             ring,
             head,
             writable: chain.writable,
-            is_write: matches!(&command, Ok(Command::Disk(request)) if request.is_write()),
             held_bytes,
         };
         let outcome = match (command, self.device(setup.session_state())) {
@@ -392,17 +368,11 @@ impl<'a, D: Disk> Session<'a, D> {
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
             let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
-            if let (true, Outcome::Done(_), Some(inflight)) =
-                (job.is_write, &outcome, &setup.inflight)
-                && self.writer.replace(inflight.guest) != Some(inflight.guest)
-            {
-                self.disk.note_write(inflight.guest);
-            }
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
-            let code = setup.code();
+            let mark = setup.mark();
             let ring = &mut setup.rings[job.ring];
-            if let Err(error) = ring.answer(job.head, written_bytes, &setup.memory, code) {
+            if let Err(error) = ring.answer(job.head, written_bytes, &setup.memory, mark) {
                 disable_broken_ring(setup, job.ring, &error);
             }
         }

@@ -13,15 +13,15 @@ use tokio::io::unix::AsyncFd;
 use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
-use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
-use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
+use virtio_bindings::virtio_config::{VIRTIO_F_RING_PACKED, VIRTIO_F_VERSION_1};
+use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
 
 use crate::block;
-use crate::disk::{GuestState, Provenance};
+use crate::disk::GuestState;
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
+use crate::mark::{Mark, may_continue};
 use crate::memory::{self, MappedMemory};
-use crate::outstanding::WriteSessionCode;
 use crate::ring::{Layout, Origin, RING_SIZE_MAX, Ring};
 
 /// Everything that the hypervisor has configured on one connection.
@@ -41,9 +41,6 @@ pub(crate) struct Setup {
     pub is_busy: bool,
     /// Every request has been completed, and every write is durable.
     pub is_quiesced: bool,
-    /// The provenance of a guest that is bound. The session refreshes it after each message that may start a
-    /// ring, and before one is stopped.
-    pub provenance: Provenance,
     origin: Origin,
 }
 
@@ -93,37 +90,38 @@ impl Setup {
         self.has_inherited() || self.has_past()
     }
 
-    /// The code for the rings of a guest that runs here.
-    pub(crate) fn code(&self) -> WriteSessionCode {
-        WriteSessionCode::of(self.session_state(), &self.provenance)
+    /// The mark for the rings of a guest that runs here.
+    pub(crate) fn mark(&self) -> Mark {
+        Mark::of(self.session_state())
     }
 
-    /// Stores that code in every ring. A ring that is idle goes along with its guest too.
-    pub(crate) fn mark_rings(&mut self) -> WriteSessionCode {
-        let code = self.code();
+    /// Stores that mark in every ring. A ring that is idle goes along with its guest too.
+    pub(crate) fn mark_rings(&mut self) -> Mark {
+        let mark = self.mark();
         for ring in &mut self.rings {
-            if let Err(error) = ring.mark(Some(code), &self.memory) {
+            if let Err(error) = ring.mark(mark, &self.memory) {
                 tracing::debug!(%error, "cannot mark a guest's ring");
             }
         }
-        code
+        mark
+    }
+
+    /// Call this before a request runs. A hypervisor has started all its rings by then.
+    pub(crate) fn note_converted(&self) {
+        if let (Origin::OldServer, Some(inflight)) = (self.origin, &self.inflight) {
+            inflight.note_converted();
+        }
     }
 
     /// Checks the rings that came from another host against the disk's write session here. If the
-    /// guest was fenced, or its writes may have been lost, it gets errors from now on.
+    /// guest's writes may have been lost, it gets errors from now on.
     pub(crate) fn check_inherited(&mut self, session_state: SessionState) {
-        for code in self
-            .rings
-            .iter_mut()
-            .filter_map(|ring| ring.inherited.take())
+        let marks = Vec::from_iter(self.rings.iter_mut().filter_map(|it| it.inherited.take()));
+        if let Some(inflight) = &self.inflight
+            && !marks.is_empty()
+            && !may_continue(&marks, session_state)
         {
-            if let Some(inflight) = &self.inflight
-                && !code.is_valid_for(session_state, &self.provenance)
-            {
-                inflight.mark_writes_lost(
-                    "it has come with memory from before a fence, or before a loss of writes",
-                );
-            }
+            inflight.mark_writes_lost("it has come with memory that may rely on lost writes");
         }
     }
 
@@ -195,6 +193,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn set_features(&mut self, features: u64) -> Result<()> {
+        if features & (1 << VIRTIO_F_RING_PACKED | 1 << VIRTIO_RING_F_EVENT_IDX) != 0 {
+            return Err(HypervisorError::OtherLayout { features }.into());
+        }
         self.features = features;
         self.memory.is_logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
         Ok(())
@@ -279,9 +280,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
         }
         let faults = self.memory.faults.clone();
         let inflight = InflightRegion::open(file, given.mmap_offset, faults);
-        self.inflight = Some(inflight.map_err(failed)?);
-        self.origin = match self.session_state() {
+        let inflight = self.inflight.insert(inflight.map_err(failed)?);
+        self.origin = match inflight.session_state() {
             SessionState::New => Origin::AnotherHost,
+            _ if inflight.is_old() => Origin::OldServer,
             _ => Origin::ThisHost,
         };
         Ok(())
@@ -369,15 +371,13 @@ impl VhostUserBackendReqHandlerMut for Setup {
         let session_state = self.session_state();
         let ring = &mut self.rings[ring_index];
         ring.resume_kicks(&self.memory);
-        let code = match session_state {
-            SessionState::WritesLost => Some(Some(WriteSessionCode::UNUSABLE)),
-            SessionState::Bound(_) if self.is_quiesced => {
-                Some(WriteSessionCode::of_stopped(&self.provenance))
-            }
-            SessionState::Bound(_) | SessionState::New => None,
+        let mark = match session_state {
+            SessionState::WritesLost => Some(Mark::Unusable),
+            SessionState::Bound(_) => self.is_quiesced.then_some(Mark::Stopped),
+            SessionState::New => None,
         };
-        if let Some(code) = code {
-            ring.mark(code, &self.memory).map_err(failed)?;
+        if let Some(mark) = mark {
+            ring.mark(mark, &self.memory).map_err(failed)?;
         }
         Ok(VhostUserVringState::new(index, ring.stop().into()))
     }
