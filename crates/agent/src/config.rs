@@ -40,8 +40,8 @@ pub struct Config {
     /// Where `disk attach` puts its sockets. Whoever may open one may use its disk [default: DATA/vhost]
     #[arg(long, value_name = "DIR")]
     pub vhost_dir: Option<PathBuf>,
-    /// Where it lists its guests for its next run. Name a directory of its own in memory, which must exist [default: DATA]
-    #[arg(long, value_name = "DIR", env = "TIDEWATER_AGENT_RUN_DIR")]
+    /// Where an agent of version 9 has listed its guests, if not under --data
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_AGENT_RUN_DIR", hide = true)]
     pub run_dir: Option<PathBuf>,
     // Off by default. Prometheus can then read this host's own figures. The gain was not measured. It is off
     // because it opens another port, which moves and commands do not need. Turn it on if you collect metrics. See

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use tidewater_api::agent::{AgentId, AgentKey, Registration};
+use tidewater_api::agent::{AgentId, AgentKey, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
@@ -24,23 +24,20 @@ use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};
-use crate::export::{Exports, keep_sockets, listen_unix};
+use crate::export::{Exports, keep_runs, keep_sockets, listen_unix};
 use crate::host::Host;
-use crate::host::absent_guests::GuestsFile;
 use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
 use crate::{copy, metrics, peer};
 
 /// The file in the data directory that holds its id.
 const ID_FILE: &str = "id";
-/// The file there that holds the agent's [`tidewater_api::agent::Standing`].
+/// The file there that holds the agent's [`Standing`].
 const STANDING_FILE: &str = "standing.json";
 /// The latest arrivals of hosts, for a registry that has forgotten them.
 const ARRIVALS_FILE: &str = "arrivals.json";
 /// Likewise the latest deletions of disks in which this host had a part.
 const DELETIONS_FILE: &str = "deletions.json";
-/// The attachments that have an NBD guest, for the agent's next run.
-const GUESTS_FILE: &str = "guests.json";
 /// The longest pause between two attempts to ask whether the cluster admits this version.
 const ADMISSION_RETRY_MAX: Duration = Duration::from_millis(500);
 
@@ -169,9 +166,11 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    let run_dir = (host.context.config.run_dir.as_ref()).unwrap_or(&host.context.config.data);
-    let guests = GuestsFile::load(Arc::clone(&host), run_dir.join(GUESTS_FILE));
-    services.spawn(Arc::clone(&guests).keep_current());
+    host.old_list.load(&host.context.config);
+    let data = &host.context.config.data;
+    let standing = Remembered::<Option<Standing>>::load(data.join(STANDING_FILE));
+    let cluster_version = standing.borrow().map(|it| it.cluster_version);
+    host.context.cluster_version.send_replace(cluster_version);
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(tidewater_nbd::serve(
         nbd_listener,
@@ -189,6 +188,7 @@ pub async fn run(
         ));
     }
     services.spawn(forget_flushes_once_opened(opening.clone()));
+    services.spawn(keep_runs(Arc::clone(&host)));
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(crate::host::cuts::keep_cutting(Arc::clone(&host)));
     for mount in 0..host.context.drives.paths().len() {
@@ -198,10 +198,8 @@ pub async fn run(
     services.spawn(revocations.keep_stored(&host.context.config.data));
     let client = host.context.client.clone();
     services.spawn(async move { client.keep_spread().await });
-    let data = &host.context.config.data;
     let arrivals = Remembered::load(data.join(ARRIVALS_FILE));
     let deletions = Arc::new(Remembered::load(data.join(DELETIONS_FILE)));
-    let standing = Remembered::load(data.join(STANDING_FILE));
     services.spawn(arrivals.keep_stored());
     services.spawn(deletions.keep_stored());
     services.spawn(standing.keep_stored());
@@ -219,14 +217,12 @@ pub async fn run(
         () = shutdown => Ok(()),
         refusal = reporting => Err(Error::Refused(refusal)),
     };
-    let storing_guests = guests.close();
     drop(services);
     let stopping = host
         .copies()
         .into_iter()
         .map(|copy| async move { copy::stop(&copy).await });
-    let stopping = stopping.collect::<JoinSet<_>>().join_all();
-    let (results, ()) = tokio::join!(stopping, storing_guests);
+    let results = stopping.collect::<JoinSet<_>>().join_all().await;
     for error in results.into_iter().filter_map(Result::err) {
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }

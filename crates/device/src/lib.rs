@@ -5,7 +5,6 @@
 //! retried.
 
 mod buffer;
-pub mod marks;
 mod polling;
 
 use std::ops::Range;
@@ -60,9 +59,6 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Requests that have not touched the disk should end now. They could otherwise overwrite what
     /// the guest writes after it reconnects.
     fn hang_up(&self) {}
-
-    /// A server calls this last if its client has ended the connection by itself, and so is not about to reconnect.
-    fn note_goodbye(&self) {}
 
     /// A server whose guest may be on a TCP socket calls this after it has polled its requests. A
     /// device that needs a sign of life calls `send`, which makes the server send bytes for the

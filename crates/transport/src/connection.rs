@@ -68,6 +68,15 @@ impl Connection {
         matches!(self.socket(), Socket::Unix(_))
     }
 
+    /// Returns the id of the process that connected to a Unix socket. It is zero for one in a PID namespace that
+    /// this process cannot see into.
+    pub fn peer_pid(&self) -> Option<u32> {
+        let Socket::Unix(stream) = self.socket() else {
+            return None;
+        };
+        stream.peer_cred().ok()?.pid()?.try_into().ok()
+    }
+
     /// Wraps a stream whose TLS handshake has succeeded.
     pub(crate) fn secured(
         mut stream: TlsStream<ReadAhead>,

@@ -44,12 +44,6 @@ pub(crate) fn acknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
     Ok(info(socket)?.tcpi_bytes_acked)
 }
 
-/// Returns how many segments have arrived without data, as the answer to a keepalive does.
-pub(crate) fn empty_segments(socket: BorrowedFd<'_>) -> io::Result<u32> {
-    let info = info(socket)?;
-    Ok(info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in))
-}
-
 /// Returns how many bytes have crossed a TCP connection in either direction. It rises while the peer takes
 /// or sends data, however long one message takes.
 pub fn transferred_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {

@@ -59,6 +59,9 @@ pub(crate) struct MappedMemory {
     /// Whether the hypervisor has turned the dirty log on, as it does during a migration.
     pub is_logging: bool,
     pub faults: FaultGuard,
+    /// Lets a test see every state that a crash could leave.
+    #[cfg(test)]
+    pub after_store: Option<Box<dyn Fn() + Send>>,
 }
 
 /// Maps part of a file that the hypervisor shared. A range past the file's end is refused, because
@@ -216,6 +219,8 @@ impl MappedMemory {
     /// Records in the dirty log, if it is on, that a range has been written. Call this after the
     /// write, or the hypervisor could send the page too early and never send it again.
     pub(crate) fn mark_dirty(&self, address: u64, length: u64) {
+        #[cfg(test)]
+        self.after_store.iter().for_each(|watch| watch());
         let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else {
             return;
         };

@@ -300,3 +300,6 @@ impl Outstanding {
         self.address.wrapping_add(ENTRIES + ENTRY_BYTES * entry)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -308,7 +308,8 @@ impl Ring {
         if fills {
             self.kicks = Kicks::Unsure;
         }
-        self.outstanding.answer(head, written_bytes, fills, memory)?;
+        self.outstanding
+            .answer(head, written_bytes, fills, memory)?;
         self.is_call_due = true;
         Ok(())
     }

@@ -147,7 +147,8 @@ impl Volume {
             Request::Write { data, .. } => (Access::Write, data.len() as u64),
             Request::Zero { .. } => (Access::Write, 0),
             Request::Read { offset, length } => (Access::of_read(offset + u64::from(*length)), 0),
-            Request::Flush | Request::Extents { .. } => (Access::Probe, 0),
+            Request::Extents { offset, length } => (Access::of_read(offset + length), 0),
+            Request::Flush => (Access::Probe, 0),
         };
         // Backpressure comes before the gate, so that a handoff's drain never waits for a delayed
         // write.
@@ -160,7 +161,7 @@ impl Volume {
             if let Some(entered) = self.gate().enter_now(requester, Access::Write) {
                 return Ok((entered?, Some(queue_guard)));
             }
-            // A new attachment may have to wait for the registry, and the current writer must not
+            // A successor waits for its handover, and the holder must not
             // be stuck behind it in the queue. So this write waits outside the queue, and then
             // joins it again.
             drop(queue_guard);

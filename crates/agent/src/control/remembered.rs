@@ -43,12 +43,6 @@ impl<T: Default + Serialize + DeserializeOwned + Send + Sync + 'static> Remember
         self.value.send_modify(change);
     }
 
-    /// Stores the present value.
-    pub(crate) async fn store(&self) -> io::Result<()> {
-        let (json, path) = (serde_json::to_vec(&*self.borrow())?, self.path.clone());
-        unblock(move || write(&path, &json)).await
-    }
-
     /// Returns a task that stores the value each time that it changes. It is separate so that a slow or full
     /// disk never delays a report or an order.
     pub(crate) fn keep_stored(&self) -> impl Future<Output = ()> + use<T> {

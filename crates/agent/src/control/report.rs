@@ -112,6 +112,9 @@ pub(crate) async fn keep_reporting(
                 if receipt.standing.is_some() {
                     standing.change(|known| *known = receipt.standing);
                 }
+                let version = (standing.borrow()).map_or(Version::FIRST, |it| it.cluster_version);
+                let raise = |known: &mut Option<_>| known.replace(version) != Some(version);
+                context.cluster_version.send_if_modified(raise);
                 wants_fewer_reports = receipt.wants_fewer_reports;
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
@@ -140,7 +143,7 @@ pub(crate) async fn keep_reporting(
             ) => return error,
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!(%error, "cannot report to a controller. Guests and mirrors carry on, except that a guest which has just migrated waits for one");
+                    tracing::warn!(%error, "cannot report to a controller. Guests and mirrors carry on, except that a guest which starts or has just migrated waits for one");
                 }
                 // A leader that has missed this report asks for a full one. Until then, reports stay
                 // small, so that a fleet without a leader does not flood the other controllers.
@@ -257,7 +260,7 @@ impl Reporter {
         };
         let known = host.known_disks();
         // A guest that returns meanwhile is then in both lists, and never in neither.
-        let absent_guests = host.absent_guests();
+        let absent_guests = host.old_list.absent(host);
         let (guests, foreign_disks) = host.guests(&known);
         let mut report = Report {
             differing: Vec::new(),
@@ -283,8 +286,6 @@ impl Reporter {
             failing_guests: context.guests.failing(&known),
             absent_guests,
             mute_guests: context.guests.mute(&known),
-            hypervisors: context.guests.hypervisors(),
-            used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             longest_socket_name: Some(longest_socket_name(host)),
@@ -369,6 +370,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             awaited_standby: None,
             no_loss_since: None,
             attachments: Attachments::default(),
+            unenforced_attachments: None,
             furthest: Position::default(),
             is_in_doubt: false,
             notes: ReplicaNotes::default(),

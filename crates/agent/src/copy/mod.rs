@@ -45,7 +45,6 @@ mod template;
 mod tests;
 mod verify;
 
-pub(crate) use attachments::may_have_hypervisor;
 pub(crate) use backups::{
     BackupError, OpenBackup, begin_backup, export_for_owner, take_change_record,
 };

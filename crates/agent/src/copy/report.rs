@@ -130,6 +130,8 @@ impl LocalCopy {
             },
             standby_lacks_attachments: super::attachments::uninformed_standby(self, &attachments)
                 .is_some(),
+            unenforced_attachments: Some(volume.gate().known_attachments())
+                .filter(|known| *known != attachments),
             attachments,
             may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
                 && volume.replica().may_be_incomplete(),

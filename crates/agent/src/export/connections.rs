@@ -11,20 +11,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName,
-    NewcomerStage, Requester,
+    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Requester,
 };
 use tidewater_transport::LivenessProbe;
-use tidewater_volume::Volume;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::copy::{LocalCopy, may_have_hypervisor};
 use crate::peer::handshake::Standing;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
@@ -34,27 +30,17 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The groups of connections through which guests' requests reach this agent.
 #[derive(Debug, Default)]
 pub(crate) struct Connections {
-    groups: Mutex<HashMap<(DiskId, Requester), Weak<Group>>>,
+    groups: Mutex<HashMap<GroupKey, Weak<Group>>>,
     /// The last number that was given to a connection or to a session. It is shared by all groups,
     /// so that a group which is forgotten and made again goes on with higher numbers.
     last_number: Arc<AtomicU64>,
-    vacated: Arc<Vacated>,
 }
 
-/// For each disk, the attachment whose next guest is a new boot, because the last one has said goodbye.
-type Vacated = Mutex<HashMap<DiskId, Requester>>;
+type GroupKey = (DiskId, Option<AttachmentNumber>);
 
 /// The connections that share a disk and an attachment, or that use its plain exports.
 #[derive(Debug)]
 pub(super) struct Group {
-    key: (DiskId, Requester),
-    /// Whether the guest is known to be a new boot, and the owner has yet to hear of that.
-    pub is_new_boot: AtomicBool,
-    /// Whether that guest uses vhost-user.
-    pub is_vhost_user: AtomicBool,
-    /// Held while the owner is being told of the new boot, so that it is told only once.
-    pub announcing: tokio::sync::Mutex<()>,
-    vacated: Arc<Vacated>,
     order: Mutex<ConnectionOrder>,
     write_ended: Notify,
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
@@ -74,8 +60,6 @@ pub(crate) struct Ordered<D> {
     client: Arc<Client>,
     /// Whether every write has ended that began before the connection got its number.
     is_clear: AtomicBool,
-    /// The volume of an owner to which another host forwards requests through this connection.
-    volume: Option<Arc<Volume>>,
     /// Keeps new connections waiting until a write has ended here. See [`Group::retries`].
     retrying: Mutex<Option<DropGuard>>,
     hung_up: CancellationToken,
@@ -93,7 +77,6 @@ pub(super) struct Client {
     probe: LivenessProbe,
     /// The host of a client that is an agent, and answers for its guest's life only once, as it opens the connection.
     relay: OnceLock<HostName>,
-    has_said_goodbye: AtomicBool,
 }
 
 fn next(last_number: &AtomicU64) -> u64 {
@@ -102,15 +85,10 @@ fn next(last_number: &AtomicU64) -> u64 {
 
 impl Connections {
     pub(super) fn group(&self, disk: DiskId, requester: Requester) -> Arc<Group> {
-        let key = (disk, requester);
+        let key = (disk, requester.attachment());
         let mut groups = self.groups.lock();
         groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let group = Arc::new(Group {
-                key,
-                is_new_boot: (self.vacated.lock().get(&disk) == Some(&requester)).into(),
-                is_vhost_user: false.into(),
-                announcing: tokio::sync::Mutex::default(),
-                vacated: Arc::clone(&self.vacated),
                 order: Mutex::default(),
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
@@ -124,57 +102,6 @@ impl Connections {
         })
     }
 
-    /// Whether any connection to `disk` came through this attachment.
-    pub(crate) fn is_used(&self, disk: DiskId, attachment: AttachmentNumber) -> bool {
-        let key = (disk, Requester::Attached(attachment));
-        (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
-    }
-
-    /// The newcomers after `boot` that have a guest, as the owner `copy` sees them. The VM may have migrated to those.
-    ///
-    /// A guest on vhost-user has no connection to the owner until it runs. So for such a boot the newcomers' hosts
-    /// are asked too, and one that is silent is taken to have a hypervisor.
-    pub(crate) async fn later_guests(
-        &self,
-        copy: &LocalCopy,
-        boot: AttachmentNumber,
-        is_vhost_user: bool,
-    ) -> Vec<Attachment> {
-        let attachments = copy.volume.gate().enforced_attachments();
-        let boot = attachments.get(boot);
-        let Some(boot) = boot.filter(|it| it.stage != NewcomerStage::SecondBoot) else {
-            return Vec::new();
-        };
-        let with_guest = async |newcomer: &Attachment| {
-            // The socket on the boot's own host is taken by that boot.
-            let must_ask = is_vhost_user
-                && newcomer.stage == NewcomerStage::Unread
-                && newcomer.host != boot.host;
-            let is_connected = self.is_used(copy.volume.identity().disk, newcomer.number)
-                || (must_ask && may_have_hypervisor(copy, newcomer).await);
-            is_connected.then(|| newcomer.clone())
-        };
-        let later = (attachments.newcomers().iter()).filter(|it| it.number > boot.number);
-        let asked = Vec::from_iter(later.map(with_guest));
-        join_all(asked).await.into_iter().flatten().collect()
-    }
-
-    /// Prepares the owner `copy` for a new boot through the attachment `boot`. A VM that has migrated from there
-    /// has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer
-    /// that has a guest counts as having read. Returns false if the copy is not the owner.
-    pub(crate) async fn note_boot(
-        &self,
-        copy: &LocalCopy,
-        boot: AttachmentNumber,
-        is_vhost_user: bool,
-    ) -> bool {
-        let later = self.later_guests(copy, boot, is_vhost_user).await;
-        let gate = copy.volume.gate();
-        let marks = (later.iter()).map(|it| gate.count_as_read(Requester::Attached(it.number)));
-        let marks = Vec::from_iter(marks);
-        !join_all(marks).await.contains(&false)
-    }
-
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign
     /// of life before any write, which an NBD client gives by waiting for its handshake's answer.
     pub(crate) fn add<D>(&self, disk: DiskId, requester: Requester, device: D) -> Ordered<D> {
@@ -186,13 +113,11 @@ impl Connections {
             socket: OnceLock::new(),
             probe: LivenessProbe::default(),
             relay: OnceLock::new(),
-            has_said_goodbye: false.into(),
         };
         Ordered {
             device,
             client: Arc::new(client),
             is_clear: AtomicBool::new(false),
-            volume: None,
             retrying: None.into(),
             hung_up: CancellationToken::new(),
         }
@@ -200,20 +125,6 @@ impl Connections {
 }
 
 impl Group {
-    /// Notes that a hypervisor has connected over vhost-user. Returns whether the owner must hear of a new boot.
-    pub(super) fn note_hypervisor(&self, is_new: bool) -> bool {
-        self.is_vhost_user.store(true, Ordering::SeqCst);
-        self.is_new_boot.fetch_or(is_new, Ordering::SeqCst) || is_new
-    }
-
-    /// Notes that the owner has heard of the new boot. A hypervisor's guest may use another group later.
-    pub(super) fn note_announced(&self) {
-        self.is_new_boot.store(false, Ordering::SeqCst);
-        if self.is_vhost_user.swap(false, Ordering::SeqCst) {
-            self.vacated.lock().remove(&self.key.0);
-        }
-    }
-
     /// Returns a number that is later than all that has happened so far.
     pub(super) fn now(&self) -> ConnectionNumber {
         ConnectionNumber(next(&self.last_number))
@@ -262,13 +173,6 @@ impl<D> Ordered<D> {
         self.client.socket.get_or_init(|| socket);
     }
 
-    /// Has a write prove that its sender is alive, if it would mark a newcomer on `volume` as a second boot.
-    /// The late write of an agent that has died says nothing about whether its guest still runs.
-    pub(crate) fn forwarded_to(mut self, volume: Arc<Volume>) -> Self {
-        self.volume = Some(volume);
-        self
-    }
-
     /// Refuses a write that needs a sign of life, instead of probing. A probe would reach only the agent that
     /// forwards the write, which then opens another connection, probes its guest, and sends the write again.
     ///
@@ -305,20 +209,6 @@ impl<D> Ordered<D> {
                 return self.is_clear.store(true, Ordering::Relaxed);
             }
             write_ended.await;
-        }
-    }
-}
-
-impl Drop for Client {
-    fn drop(&mut self) {
-        let (disk, requester) = self.group.key;
-        let mut vacated = self.group.vacated.lock();
-        if *self.has_said_goodbye.get_mut() && requester != Requester::Plain {
-            vacated.insert(disk, requester);
-        } else if vacated.get(&disk) == Some(&requester)
-            && !self.group.is_new_boot.load(Ordering::SeqCst)
-        {
-            vacated.remove(&disk);
         }
     }
 }
@@ -374,7 +264,8 @@ impl Client {
         loop {
             match timeout(PROBE_TIMEOUT, &mut confirmed).await {
                 Ok(proved) => return proved.map(|()| *alive_after = newest),
-                Err(_) if self.probe.was_put_off() => {}
+                // The reply to an earlier write will serve as the probe, and the client has ignored nothing.
+                Err(_) if self.probe.has_been_stuck() => {}
                 Err(_) if !self.group.order.lock().is_awaited(newest_writer) => {}
                 Err(elapsed) => return Err(elapsed.into()),
             }
@@ -408,16 +299,12 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         }
         let (number, previous) = self.client.numbers();
         let is_relay = self.client.relay.get().is_some();
-        let would_mark =
-            !is_relay && (self.volume.as_ref()).is_some_and(|it| it.gate().has_reading_newcomer());
         let (newest_writer, is_clear) = {
             let mut order = self.client.group.order.lock();
             (order.begin_write(number), order.is_clear(number))
         };
         let since = if let Some(host) = self.client.relay.get() {
             self.client.group.newest_apart_from(host)
-        } else if would_mark {
-            ConnectionNumber(next(&self.client.group.last_number))
         } else if newest_writer == number {
             previous
         } else {
@@ -465,10 +352,6 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.hang_up();
     }
 
-    fn note_goodbye(&self) {
-        self.client.has_said_goodbye.store(true, Ordering::Relaxed);
-    }
-
     fn probe_client(&self, send: impl FnOnce()) {
         self.client.probe.send_if_wanted(send);
     }
@@ -508,12 +391,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_client_that_keeps_sending_is_not_taken_for_dead() {
-        use std::io::{Read, Write};
+    async fn a_client_that_has_been_sent_nothing_is_not_taken_for_dead() {
+        use std::io::Write;
         use std::net::{TcpListener, TcpStream};
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut ours, _) = listener.accept().unwrap();
         let connections = Connections::default();
         let guest = connections.add(DiskId::nil(), Requester::Plain, Sink);
@@ -528,36 +411,14 @@ mod tests {
         let ((second, _alive), (third, _also_alive)) = (connect(), connect());
         second.execute(write()).await.unwrap();
 
-        // Nothing is ever sent to the guest, as if NBD had no bytes left, and its requests put keepalives off.
-        let requests = async {
-            let began = std::time::Instant::now();
-            while began.elapsed() < PROBE_TIMEOUT + Duration::from_secs(1) {
-                theirs.write_all(&[0]).unwrap();
-                ours.read_exact(&mut [0]).unwrap();
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
+        // Nothing is sent to the guest for a long time, as if NBD had no bytes left before its next reply.
+        let reply = async {
+            tokio::time::sleep(PROBE_TIMEOUT + Duration::from_secs(1)).await;
+            ours.write_all(&[0]).unwrap();
         };
         let (probed, waiting, ()) =
-            tokio::join!(biased; guest.execute(write()), third.execute(write()), requests);
+            tokio::join!(biased; guest.execute(write()), third.execute(write()), reply);
         assert_eq!((probed, waiting), (Ok(Reply::Done), Ok(Reply::Done)));
-    }
-
-    #[test]
-    fn only_a_guest_that_follows_a_goodbye_is_a_new_boot() {
-        let connections = Connections::default();
-        let connect =
-            || connections.add(DiskId::nil(), Requester::Attached(AttachmentNumber(1)), ());
-        let is_new = |it: &Ordered<()>| it.client.group.is_new_boot.load(Ordering::SeqCst);
-        let say_goodbye =
-            |it: Ordered<()>| it.client.has_said_goodbye.store(true, Ordering::SeqCst);
-        let guest = connect();
-        say_goodbye(connect());
-        drop(guest);
-        let reconnected = connect();
-        assert!(!is_new(&reconnected));
-        say_goodbye(reconnected);
-        assert!(is_new(&connect()));
-        assert!(is_new(&connect()), "it stays so until the owner has heard");
     }
 
     #[tokio::test]

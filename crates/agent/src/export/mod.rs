@@ -7,19 +7,21 @@
 
 mod backup;
 mod connections;
+mod hypervisor;
 mod names;
 mod nbd;
 mod one_disk;
 mod own_copy;
 pub(crate) mod owner_proxy;
+mod runs;
 mod silence;
 pub(crate) mod snapshot;
-mod socket_guests;
+mod sockets;
 mod unix;
-mod vhost;
 
 pub(crate) use connections::Connections;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;
+pub(crate) use runs::{OldList, Runs, keep_runs};
+pub(crate) use sockets::{keep_sockets, longest_socket_name};
 pub(crate) use unix::listen_unix;
-pub(crate) use vhost::{keep_sockets, longest_socket_name};

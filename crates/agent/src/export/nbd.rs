@@ -9,7 +9,8 @@ use std::time::Duration;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Requester, Role, WriteSession,
+    AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Process, Requester, Role,
+    WriteSession,
 };
 use tidewater_volume::READERS_BYTES_MAX;
 use tokio::time::timeout;
@@ -19,6 +20,7 @@ use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
 use super::owner_proxy::{Follower, OwnerProxy};
+use super::runs::{Presence, Runs, Turned, identify};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::{BackupError, OpenBackup};
 use crate::export::snapshot::SnapshotDevice;
@@ -43,6 +45,7 @@ pub(crate) struct Export {
     thread_group: u64,
     guest: GuestEntry,
     _counted: GuestConnection,
+    _presence: Option<Presence>,
 }
 
 #[derive(Debug)]
@@ -86,11 +89,13 @@ impl tidewater_nbd::Exports for Exports {
                 "only a guest certificate named {name} opens that disk"
             )));
         }
+        let mut presence = None;
         let (kind, thread_group) = if let Some(id) = backup {
             let (open, group) = self.find_backup(&name, id)?;
             (Kind::Backup(BackupDevice(open)), group)
         } else if follows {
-            let proxy = self.follow(&name, write_session, attachment, peer).await?;
+            let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
+            presence = entered;
             let group = threads::group_of_guest(&self.0, &proxy.record());
             (Kind::Follow(Follower::new(proxy)), group)
         } else {
@@ -113,20 +118,13 @@ impl tidewater_nbd::Exports for Exports {
             // These are never written, so their order does not matter.
             Kind::Snapshot(_) | Kind::Backup(_) => DiskId::nil(),
         };
-        let attachment = match requester {
-            Requester::Attached(number) => Some(number),
-            Requester::Plain => None,
-        };
         let export = Export {
             kind,
             thread_group,
-            guest: self.0.context.guests.add(disk, &name, attachment),
+            guest: self.0.context.guests.add(disk, &name),
             _counted: self.0.count_guest(disk, &name),
+            _presence: presence,
         };
-        if attachment.is_some() {
-            self.0.context.guests.note_return(disk);
-            self.0.context.guests.until_stored().await;
-        }
         let ordered = self.0.connections.add(disk, requester, export);
         if let Kind::Follow(proxy) = &ordered.inner().kind {
             proxy.set_guest(ordered.client());
@@ -184,14 +182,14 @@ impl Exports {
 
     /// Opens a proxy to the disk's owner. A client that reconnects by itself names the
     /// `write_session` that its guest relies on, and is refused if writes of that session may have
-    /// been lost.
+    /// been lost. A client of an attachment must also get its run.
     async fn follow(
         &self,
         name: &DiskName,
         write_session: Option<WriteSession>,
         attachment: Option<AttachmentNumber>,
         peer: &Peer,
-    ) -> Result<OwnerProxy, Refusal> {
+    ) -> Result<(OwnerProxy, Option<Presence>), Refusal> {
         let context = &self.0.context;
         let (cached_record, is_current) = self.locate(name).await?;
         let host = context.name().as_str();
@@ -200,12 +198,7 @@ impl Exports {
             let refusal = format!("{name} is still being created");
             return Err(Refusal::Unavailable(refusal));
         }
-        let requester = match attachment {
-            Some(number) => self
-                .check_attachment(&record, number)
-                .map(|()| Requester::Attached(number))?,
-            None => Requester::Plain,
-        };
+        attachment.map_or(Ok(()), |number| self.check_attachment(&record, number))?;
         let write_session = write_session.unwrap_or(record.write_session());
         if record.has_session_ended(write_session) || write_session.since > record.epoch {
             context.guests.note_refusal(name);
@@ -226,6 +219,21 @@ impl Exports {
             }
             _ => None,
         };
+        let mut presence = None;
+        if attachment.is_some() {
+            let process = match peer {
+                Peer::Unix(pid) => identify(*pid),
+                Peer::Anonymous | Peer::Authenticated(..) => Some(Process::Remote),
+            };
+            let runs = Runs::of(&self.0, cached_record.clone());
+            let refuse = |why: Turned| Refusal::Forbidden(format!("cannot open {name}: {why}"));
+            presence = Some(
+                runs.enter(&self.0, attachment, process)
+                    .await
+                    .map_err(refuse)?,
+            );
+        }
+        let requester = (presence.as_ref()).map_or(Requester::Plain, Presence::requester);
         let proxy = OwnerProxy::new(&self.0, cached_record.clone(), requester)
             .relying_on(write_session)
             .with_cert_proof(cert_proof.clone());
@@ -239,7 +247,7 @@ impl Exports {
             })?;
             proxy.grow(stated.size_bytes);
         }
-        Ok(proxy)
+        Ok((proxy, presence))
     }
 
     /// An attachment's export opens only on the attachment's host, and only until it is fenced.

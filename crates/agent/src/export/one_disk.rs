@@ -41,7 +41,7 @@ impl OneDisk {
         let (_, record) = self.exports.find(&self.disk)?;
         record.has_session_ended(name.write_session?).then(|| {
             let host = &self.exports.0;
-            let guest = host.context.guests.add(record.id, &self.disk, None);
+            let guest = host.context.guests.add(record.id, &self.disk);
             *guest.lock() = GuestActivity::Failing;
             Device::Failing {
                 size_bytes: record.size_bytes,
@@ -111,12 +111,6 @@ impl BlockDevice for Device {
     fn hang_up(&self) {
         if let Self::Serving(export) = self {
             export.hang_up();
-        }
-    }
-
-    fn note_goodbye(&self) {
-        if let Self::Serving(export) = self {
-            export.note_goodbye();
         }
     }
 

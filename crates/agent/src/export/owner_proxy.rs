@@ -218,6 +218,12 @@ impl OwnerProxy {
         }
     }
 
+    /// Lets requests through whatever writes the owner has lost.
+    pub(super) fn relying_on_nothing(mut self) -> Self {
+        self.write_session.since = Epoch(u64::MAX);
+        self
+    }
+
     /// Waits until the owner serves at the record's size or a larger one, and returns what it states. An
     /// owner that is starting may be about to admit a loss of writes, and that should not disconnect
     /// a guest which has written nothing.
@@ -226,10 +232,9 @@ impl OwnerProxy {
         cached_record: CachedRecord,
         cert_proof: Option<ClientCertProof>,
     ) -> OwnerStatement {
-        let mut probe = Self::new(host, cached_record, Requester::Plain);
-        let known = probe.write_session;
-        probe.write_session.since = Epoch(u64::MAX);
-        probe.cert_proof = cert_proof;
+        let known = cached_record.record.write_session();
+        let probe = Self::new(host, cached_record, Requester::Plain);
+        let probe = probe.relying_on_nothing().with_cert_proof(cert_proof);
         let route = probe.search(None).await;
         OwnerStatement {
             write_session: route.map_or(known, |route| WriteSession {
@@ -305,7 +310,7 @@ impl OwnerProxy {
     /// Whether `record` shows that the guest's attachment has ended. A number that belongs to
     /// another host was lost in a restore of the registry, and then issued again.
     fn is_fenced(&self, record: &DiskRecord) -> bool {
-        let Requester::Attached(number) = self.requester else {
+        let Some(number) = self.requester.attachment() else {
             return false;
         };
         let attachments = &record.attachments;
@@ -343,13 +348,8 @@ impl OwnerProxy {
                 break;
             }
             let tried = self.owner();
-            let announced = async {
-                let route = self.connect(record.id, &tried).await?;
-                let has_heard = Box::pin(self.announce_boot(&route, &tried)).await;
-                has_heard.then_some(route)
-            };
             let found = tokio::select! {
-                found = announced => found,
+                found = self.connect(record.id, &tried) => found,
                 replaced = self.until_replaced(tried.copy) => replaced.map(|()| None)?,
             };
             match found {
@@ -387,7 +387,12 @@ impl OwnerProxy {
                 .then_some(Route::Local(copy, since));
         }
         let session_number = self.group.session_number();
-        let session = self.session(session_number);
+        let session = Session {
+            through: context.name().clone(),
+            incarnation: context.incarnation,
+            number: session_number,
+            requester: self.requester,
+        };
         let cert_proof = self.cert_proof.clone();
         let standing = Standing {
             is_known: *self.known_to.lock() == Some(owner.copy),
@@ -455,83 +460,6 @@ impl OwnerProxy {
             abandoned,
         };
         Some(Route::Remote(Box::new(remote), no_loss_since))
-    }
-
-    fn session(&self, number: u64) -> Session {
-        Session {
-            through: self.host.context.name().clone(),
-            incarnation: self.host.context.incarnation,
-            number,
-            requester: self.requester,
-        }
-    }
-
-    /// Tells the owner if the guest is a new boot. Returns false if it has yet to hear that.
-    async fn announce_boot(&self, route: &Route, owner: &Redirect) -> bool {
-        let Requester::Attached(number) = self.requester else {
-            return true;
-        };
-        let _announcing = self.group.announcing.lock().await;
-        if !self.group.is_new_boot.load(Ordering::SeqCst) {
-            return true;
-        }
-        let is_vhost_user = self.group.is_vhost_user.load(Ordering::SeqCst);
-        let has_heard = match route {
-            Route::Local(copy, _) => tokio::select! {
-                has_heard = self.host.connections.note_boot(copy, number, is_vhost_user) => has_heard,
-                () = copy.await_closed() => false,
-            },
-            Route::Remote(remote, _) => {
-                let answer = self.send_boot(remote, owner, is_vhost_user, false).await;
-                matches!(answer, Some(PeerResponse::Boot))
-            }
-        };
-        if has_heard {
-            self.group.note_announced();
-        }
-        has_heard
-    }
-
-    /// Whether the owner says that no later attachment has a guest, on NBD or on vhost-user.
-    pub(super) async fn has_no_later_guest(mut self) -> bool {
-        // The guest relies on nothing yet, and an owner that is starting may be about to admit a loss of writes.
-        self.write_session.since = Epoch(u64::MAX);
-        let (Requester::Attached(number), Ok(route)) = (self.requester, self.search(None).await)
-        else {
-            return false;
-        };
-        match &*route {
-            Route::Local(copy, _) => {
-                let later = self.host.connections.later_guests(copy, number, true);
-                later.await.is_empty()
-            }
-            Route::Remote(remote, _) => {
-                let answer = self.send_boot(remote, &self.owner(), true, true).await;
-                matches!(answer, Some(PeerResponse::HasHypervisor(false)))
-            }
-        }
-    }
-
-    async fn send_boot(
-        &self,
-        remote: &Remote,
-        owner: &Redirect,
-        is_vhost_user: bool,
-        is_question: bool,
-    ) -> Option<PeerResponse> {
-        let hello = PeerHello {
-            disk: self.record().id,
-            copy: owner.copy,
-            request: PeerRequest::Boot {
-                session: self.session(remote.session_number),
-                cert_proof: self.cert_proof.clone(),
-                is_vhost_user,
-                is_question,
-            },
-        };
-        let address = self.address_of(owner)?;
-        let dialled = dial_at(&self.host.context, &owner.host, address, &hello).await;
-        Some(dialled.ok()?.1)
     }
 
     fn address_of(&self, owner: &Redirect) -> Option<String> {
@@ -733,17 +661,6 @@ impl Follower {
             }
         };
         tokio::spawn(reading).await.ok();
-    }
-
-    /// Tells the owner of a hypervisor that has just connected over vhost-user, if that `is_new` or follows
-    /// another client's goodbye. This goes on until the owner has heard, or the result is dropped.
-    pub(super) fn announce_hypervisor(self, is_new: bool) -> Option<DropGuard> {
-        self.group.note_hypervisor(is_new).then(|| {
-            let connected = CancellationToken::new();
-            let announcing = async move { self.search(None).await.map(drop) };
-            tokio::spawn(connected.clone().run_until_cancelled_owned(announcing));
-            connected.drop_guard()
-        })
     }
 }
 

@@ -5,7 +5,6 @@
 //! attaches the drives that hold the copies, and [`reserve`] sets space aside on each. [`fill`] copies
 //! the first contents of a new disk.
 
-pub(crate) mod absent_guests;
 pub(crate) mod copy_store;
 pub(crate) mod cuts;
 pub(crate) mod disk;
@@ -29,7 +28,7 @@ use tokio::task::AbortHandle;
 
 use crate::context::{Context, KnownDisks, RecordCache};
 use crate::copy::LocalCopy;
-use crate::export::Connections;
+use crate::export::{Connections, OldList, Runs};
 use crate::host::disk::Disk;
 use crate::peer::sessions::Sessions;
 
@@ -49,6 +48,9 @@ pub(crate) struct Host {
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
     pub sessions: Sessions,
+    /// The processes that use each disk through an attachment to this host.
+    pub runs: Mutex<HashMap<DiskId, Arc<Runs>>>,
+    pub old_list: OldList,
     /// The disks that the last orders attach to this host.
     pub attached: Mutex<HashMap<DiskId, RecordCache>>,
     /// The vhost-user socket of each attached disk, or the message that reports why there is none.
@@ -77,6 +79,8 @@ impl Host {
             guests: Mutex::default(),
             connections: Connections::default(),
             sessions: Sessions::default(),
+            runs: Mutex::default(),
+            old_list: OldList::default(),
             attached: Mutex::default(),
             sockets: Mutex::default(),
             forwarded_bytes: 0.into(),
@@ -177,28 +181,6 @@ impl Host {
             host: Arc::clone(self),
             disk,
         }
-    }
-
-    /// For each disk that has several attachments to this host, returns those that a guest uses.
-    pub(crate) fn used_attachments(&self) -> BTreeMap<DiskName, Vec<AttachmentNumber>> {
-        let used = |record: Arc<DiskRecord>| {
-            let live = record.attachments.live().iter();
-            let own = live.filter(|attachment| attachment.host == *self.context.name());
-            own.clone().nth(1)?;
-            let is_used = |number: &AttachmentNumber| {
-                self.connections.is_used(record.id, *number)
-                    || self.context.guests.is_running(record.id, *number)
-            };
-            let used = own.map(|attachment| attachment.number).filter(is_used);
-            Some((record.name.clone(), used.collect()))
-        };
-        let records = Vec::from_iter(
-            self.attached
-                .lock()
-                .values()
-                .filter_map(RecordCache::record),
-        );
-        records.into_iter().filter_map(used).collect()
     }
 
     /// Returns the live attachments to this host, according to the cached records.

@@ -98,8 +98,12 @@ impl PeerAuthorizer {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
             return Err(PeerResponse::Forbidden(format!("{peer} is not a host")));
         }
-        if let PeerRequest::IsGuestRunning(_) | PeerRequest::HasHypervisor = hello.request {
-            return Err(self.describe_guest(hello, peer).await?);
+        match hello.request {
+            PeerRequest::RetiredBoot => return Err(PeerResponse::Boot),
+            PeerRequest::RetiredIsGuestRunning | PeerRequest::RetiredHasHypervisor => {
+                return Err(PeerResponse::Refused("this version cannot tell".into()));
+            }
+            _ => {}
         }
         if let Some(redirect) = self.redirect(hello, peer).await {
             return Err(PeerResponse::Moved(redirect));
@@ -120,11 +124,6 @@ impl PeerAuthorizer {
                 ref session,
                 ref cert_proof,
                 ..
-            }
-            | PeerRequest::Boot {
-                ref session,
-                ref cert_proof,
-                ..
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -137,26 +136,6 @@ impl PeerAuthorizer {
                     .check_forwarder(&disk, peer, cert_proof.as_ref())
                     .await?;
                 self.check_attachment(&disk, &copy, session).await?;
-                if let PeerRequest::Boot {
-                    is_vhost_user,
-                    is_question,
-                    ..
-                } = hello.request
-                    && let Requester::Attached(number) = session.requester
-                {
-                    let connections = &self.host.connections;
-                    if is_question {
-                        let later = connections.later_guests(&copy, number, is_vhost_user);
-                        return Err(PeerResponse::HasHypervisor(!later.await.is_empty()));
-                    }
-                    let noted = connections.note_boot(&copy, number, is_vhost_user);
-                    return Err(match timeout(COPY_TIMEOUT, noted).await {
-                        Ok(true) => PeerResponse::Boot,
-                        _ => {
-                            PeerResponse::Refused("a migrated guest has yet to be recorded".into())
-                        }
-                    });
-                }
                 return Ok(Grant::Forward {
                     copy,
                     session: session.clone(),
@@ -243,7 +222,9 @@ impl PeerAuthorizer {
             PeerRequest::Mirror { from, epoch, .. } | PeerRequest::Lane { from, epoch, .. } => {
                 (from, epoch)
             }
-            PeerRequest::IsGuestRunning(_) | PeerRequest::HasHypervisor => {
+            PeerRequest::RetiredIsGuestRunning
+            | PeerRequest::RetiredBoot
+            | PeerRequest::RetiredHasHypervisor => {
                 unreachable!("handled above")
             }
         };
@@ -332,30 +313,6 @@ impl PeerAuthorizer {
         find(&record).ok_or(PeerResponse::Forbidden(
             "the record asks for no such backup".into(),
         ))
-    }
-
-    /// Tells a disk's owner whether the guest of an attachment to this host is running, or whether a
-    /// hypervisor is connected here.
-    async fn describe_guest(
-        &self,
-        hello: &PeerHello,
-        peer: Option<&Identity>,
-    ) -> Result<PeerResponse, PeerResponse> {
-        let disk = self.host.disk(hello.disk);
-        let disk = disk.ok_or(PeerResponse::Refused("the disk is unknown".into()))?;
-        let may_ask = |record: &DiskRecord| is_owner(peer, hello.copy, record);
-        let record = self.record(&disk, may_ask).await?;
-        let guests = &self.host.context.guests;
-        may_ask(&record)
-            .then(|| match hello.request {
-                PeerRequest::IsGuestRunning(attachment) => {
-                    PeerResponse::IsGuestRunning(guests.is_running(record.id, attachment))
-                }
-                _ => PeerResponse::HasHypervisor(guests.may_have_hypervisor(record.id)),
-            })
-            .ok_or(PeerResponse::Forbidden(
-                "only the disk's owner may ask that".into(),
-            ))
     }
 
     /// Finds the copy that `hello` names, and waits until its role is known well enough for the
@@ -450,12 +407,14 @@ impl PeerAuthorizer {
         copy: &LocalCopy,
         session: &Session,
     ) -> Result<(), PeerResponse> {
-        let Requester::Attached(number) = session.requester else {
+        let Some(number) = session.requester.attachment() else {
             return Ok(());
         };
-        let record = self
-            .record(disk, |record| record.attachments.has_issued(number))
-            .await?;
+        let is_known = |DiskRecord { attachments, .. }: &DiskRecord| {
+            attachments.has_issued(number)
+                && !matches!(session.requester, Requester::Run(run) if attachments.has_forgotten(run))
+        };
+        let record = self.record(disk, is_known).await?;
         let attachments = &record.attachments;
         copy.volume.gate().learn_attachments(attachments);
         if !attachments.has_issued(number) {

@@ -15,8 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
-    Gaps, HostName, Position, Requester,
+    Attachments, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch, Gaps, HostName,
+    Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -71,9 +71,8 @@ pub enum PeerRequest {
         /// The epoch to fence.
         epoch: Epoch,
     },
-    /// An owner asks whether the guest of an attachment to the accepting host is running. That host
-    /// need not have a copy, so the hello names the owner's own.
-    IsGuestRunning(AttachmentNumber),
+    /// An owner of version 9 asks whether a guest is running.
+    RetiredIsGuestRunning,
     /// An owner wants to add a connection to the stream that it is running to this replica. It is
     /// authorized like the stream itself.
     Lane {
@@ -127,21 +126,10 @@ pub enum PeerRequest {
         /// What has happened on the guest's connection so far.
         standing: Standing,
     },
-    /// A guest that has been booted after an earlier one left the same attachment has connected.
-    Boot {
-        /// The session that will carry its requests.
-        session: Session,
-        /// Proof of the guest's certificate.
-        cert_proof: Option<ClientCertProof>,
-        /// Whether the guest uses vhost-user.
-        is_vhost_user: bool,
-        /// Whether the hypervisor may only have reconnected. The owner then records nothing, and says with
-        /// [`PeerResponse::HasHypervisor`] whether a later attachment may have a guest.
-        is_question: bool,
-    },
-    /// An owner asks whether a hypervisor is connected to the disk's vhost-user socket on the accepting host. The
-    /// hello names the owner's own copy.
-    HasHypervisor,
+    /// An agent of version 9 announces a guest that has booted, and holds it up until it gets a response.
+    RetiredBoot,
+    /// An owner of version 9 asks whether a hypervisor is connected.
+    RetiredHasHypervisor,
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -193,7 +181,8 @@ impl Session {
     /// an agent have no order, so a dead run's late hello makes the live run connect again.
     pub(crate) fn revokes(&self, other: &Self) -> bool {
         self.incarnation != other.incarnation
-            || (self.requester == other.requester && self.number > other.number)
+            || (self.requester.attachment() == other.requester.attachment()
+                && self.number > other.number)
     }
 }
 
@@ -222,8 +211,8 @@ pub enum PeerResponse {
         /// The size of the disk at that point.
         size_bytes: u64,
     },
-    /// Whether the guest is known to be running.
-    IsGuestRunning(bool),
+    /// Only agents of version 9 send this, and only to each other.
+    RetiredIsGuestRunning,
     /// The standby takes part in the backup, or takes its change record.
     Backup,
     /// The owner serves one instant of its disk.
@@ -237,10 +226,10 @@ pub enum PeerResponse {
     Moved(Redirect),
     /// The standby has no recovery point to serve.
     NoPoint,
-    /// The owner has heard of the new boot.
+    /// The response to [`PeerRequest::RetiredBoot`].
     Boot,
-    /// Whether a hypervisor is connected, or may be about to reconnect.
-    HasHypervisor(bool),
+    /// Only agents of version 9 send this, and only to each other.
+    RetiredHasHypervisor,
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its

@@ -91,12 +91,9 @@ impl Sessions {
         let drive = copy.thread_group;
         let requester = open.session.requester;
         let disk = copy.volume.identity().disk;
-        let volume = Arc::clone(&copy.volume);
-        let (context, served) = (Arc::clone(&copy.context), Arc::clone(&volume));
+        let (context, served) = (Arc::clone(&copy.context), Arc::clone(&copy.volume));
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device = connections
-            .add(disk, requester, device)
-            .forwarded_to(volume);
+        let device = connections.add(disk, requester, device);
         let device = match relay {
             Some(standing) => device.relayed(open.session.through.clone(), standing),
             None => device,

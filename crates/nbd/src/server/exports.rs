@@ -56,8 +56,9 @@ pub trait Exports: Send + Sync + 'static {
 /// What is known about a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
-    /// The client came over a Unix socket, so it had permission to open the socket's file.
-    Unix,
+    /// The client came over a Unix socket, so it had permission to open the socket's file. The number
+    /// is the id of its process.
+    Unix(Option<u32>),
     /// The client came over TCP, and has shown no certificate.
     Anonymous,
     /// The client proved this identity under TLS. The proof can be passed on to another host.
@@ -68,7 +69,7 @@ impl Peer {
     /// Returns the identity that the client proved, if it used TLS.
     pub fn identity(&self) -> Option<&Identity> {
         match self {
-            Self::Unix | Self::Anonymous => None,
+            Self::Unix(_) | Self::Anonymous => None,
             Self::Authenticated(identity, _) => Some(identity),
         }
     }

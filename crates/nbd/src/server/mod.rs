@@ -98,7 +98,7 @@ async fn negotiate<E: Exports>(
                 Peer::Authenticated(identity.clone(), cert_proof.clone()),
                 Tls::Established,
             ),
-            None if connection.is_unix() => (Peer::Unix, Tls::Refused),
+            None if connection.is_unix() => (Peer::Unix(connection.peer_pid()), Tls::Refused),
             None if security.is_tls() => (Peer::Anonymous, Tls::Required),
             None => (Peer::Anonymous, Tls::Refused),
         };
@@ -126,8 +126,7 @@ async fn serve_on_pool(
         let outcome = THREADS.serve(export.thread_group, connection, async move |connection| {
             // All of `export` moves here, so that it is counted for as long as it is served.
             let export = export;
-            let ended = transmission::run(connection, &export.device, dialect, revoked).await;
-            ended.inspect(|()| export.device.note_goodbye())
+            transmission::run(connection, &export.device, dialect, revoked).await
         });
         if let Err(error) = outcome.await.flatten() {
             tracing::info!(%error, "a guest's connection ended");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_vhost::{Disk, GuestId, Provenance, WriteSessionId};
+use tidewater_vhost::{Disk, WriteSessionId};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -18,16 +18,12 @@ pub(crate) const SLOW_OFFSET: u64 = 64 << 10;
 pub(crate) struct State {
     pub bytes: Vec<u8>,
     pub write_session: WriteSessionId,
-    /// The oldest attachment from which a guest may come. The present one is the second word of the session.
-    pub first_attachment: u32,
-    pub id: u64,
+    /// Whether the hypervisor is expected to boot its guest, and not to bring memory along.
+    pub expects_boot: bool,
     /// How often the server has asked for the write session of a guest that has arrived.
     pub arrivals: usize,
     /// Whether such a request is never answered.
     pub holds_arrivals: bool,
-    pub has_no_lineage: bool,
-    /// The guests that have been bound since another last wrote, if the test has the disk list them.
-    pub current_guests: Option<Vec<GuestId>>,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
     pub is_hung_up: bool,
@@ -74,13 +70,9 @@ impl Ram {
         }
     }
 
-    /// Makes a new attachment, and fences the guests of the earlier ones unless a migration leads to it.
-    pub(crate) fn attach(&self, is_migration: bool) {
-        let state = &mut *self.state.lock();
-        state.write_session[1] += 1;
-        if !is_migration {
-            state.first_attachment = state.write_session[1].try_into().unwrap();
-        }
+    /// Fences the guest by making a new attachment, which is the second word of the session.
+    pub(crate) fn attach(&self) {
+        self.state.lock().write_session[1] += 1;
     }
 
     pub(crate) fn lose_writes(&self) {
@@ -107,32 +99,8 @@ impl Disk for Ram {
         self.state.lock().write_session
     }
 
-    fn provenance(&self, [_, attachment]: WriteSessionId) -> Provenance {
-        let (state, attachment) = (self.state.lock(), attachment.try_into().unwrap());
-        Provenance {
-            disk: state.id,
-            attachment,
-            ancestors: (state.first_attachment..attachment).collect(),
-            is_carried: !state.has_no_lineage,
-            needs_attachment: state.first_attachment > 0,
-        }
-    }
-
-    fn admit(&self, guest: GuestId, is_new: bool) -> bool {
-        self.state
-            .lock()
-            .current_guests
-            .as_mut()
-            .is_none_or(|guests| {
-                guests.extend(is_new.then_some(guest));
-                guests.contains(&guest)
-            })
-    }
-
-    fn note_write(&self, guest: GuestId) {
-        if let Some(guests) = &mut self.state.lock().current_guests {
-            guests.retain(|it| *it == guest);
-        }
+    fn expects_arrival(&self) -> bool {
+        !self.state.lock().expects_boot
     }
 
     fn open(&self, write_session: WriteSessionId) -> Self {

@@ -148,6 +148,28 @@ impl Driver {
         self.connection = Some((frontend, server));
     }
 
+    /// Offers a write through an indirect table, under `head`.
+    pub(crate) fn write_indirectly(&mut self, head: u16, byte: u8) -> Ticket {
+        let header = self.header(VIRTIO_BLK_T_OUT, 0);
+        let (data, status, table) = (header + 512, header + 16, header + 64);
+        let chain = [
+            (header, 16, NEXT, 1),
+            (data, 512, NEXT, 2),
+            (status, 1, WRITABLE, 0),
+        ];
+        let place = start_of(self.ring) + 16 * u64::from(head);
+        for (address, bytes) in [
+            (data, vec![byte; 512]),
+            (status, vec![0xff]),
+            (table, Self::table(&chain, 0)),
+            (place, Self::table(&[(table, 48, INDIRECT, 0)], 0)),
+        ] {
+            self.memory.write_all_at(&bytes, address).unwrap();
+        }
+        self.offer(head);
+        Ticket { head, data, status }
+    }
+
     /// Describes the guest's memory, which is one region.
     pub(crate) fn region(&self) -> VhostUserMemoryRegionInfo {
         VhostUserMemoryRegionInfo {
@@ -185,6 +207,12 @@ impl Driver {
     /// Drops the inflight region, as a migration or a device reset does.
     pub(crate) fn discard_inflight_region(&mut self) {
         self.inflight = None;
+    }
+
+    /// Overwrites the first word of the inflight region.
+    pub(crate) fn set_inflight_state(&self, state: u64) {
+        let (_, file) = self.inflight.as_ref().unwrap();
+        file.write_all_at(&state.to_ne_bytes(), 0).unwrap();
     }
 
     /// Turns on the dirty log, as a migration does, and returns the log's file.

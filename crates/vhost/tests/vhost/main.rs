@@ -3,6 +3,7 @@
 mod disk;
 mod driver;
 mod faults;
+mod given_memory;
 mod hostile;
 mod libblkio;
 mod neighbours;

@@ -1,0 +1,244 @@
+//! One hypervisor's connection to a disk's vhost-user socket.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Request};
+use tidewater_ownership::{
+    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, WriteSession,
+};
+use tidewater_transport::check_open;
+use tidewater_vhost::{GuestState, WriteSessionId};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::connections::Ordered;
+use super::owner_proxy::{Follower, OwnerProxy};
+use super::runs::{Presence, Runs, Turned};
+use crate::context::{CachedRecord, GuestActivity, GuestEntry};
+use crate::host::{GuestConnection, Host};
+use crate::threads;
+
+/// A hypervisor that has connected and sends nothing for this long is reported. It is a judgement, which allows
+/// for QEMU to allocate a large guest's memory between the two.
+const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often the agent looks whether a hypervisor that waits for its run has hung up. It is a judgement.
+const HANG_UP_INTERVAL: Duration = Duration::from_millis(250);
+/// A read that the owner answers only for the holder.
+const HOLDERS_READ: Request = Request::Read {
+    offset: 4096,
+    length: 512,
+};
+/// Every request under this name is refused.
+const FENCED: Requester = Requester::Attached(AttachmentNumber::NONE);
+
+/// The disk behind a socket, on whichever host its owner is.
+pub(super) struct AttachedDisk {
+    pub host: Arc<Host>,
+    pub runs: Arc<Runs>,
+}
+
+impl AttachedDisk {
+    fn cached_record(&self) -> CachedRecord {
+        self.runs.cached_record(&self.host)
+    }
+
+    pub(super) fn record(&self) -> Arc<DiskRecord> {
+        self.cached_record().record
+    }
+
+    fn proxy(&self, requester: Requester) -> OwnerProxy {
+        OwnerProxy::new(&self.host, self.cached_record(), requester)
+    }
+
+    /// Counts a hypervisor in the reports for as long as the result is kept.
+    pub(super) fn count_hypervisor(&self) -> GuestConnection {
+        let DiskRecord { id, name, .. } = &*self.record();
+        self.host.count_guest(*id, name)
+    }
+}
+
+/// Serves one hypervisor on another thread, unless it is turned away.
+pub(super) async fn serve(
+    socket: tokio::net::UnixStream,
+    disk: &Arc<AttachedDisk>,
+    process: Option<Process>,
+) -> io::Result<()> {
+    let socket = socket.into_std()?;
+    let hung_up = async {
+        while check_open(socket.as_fd()).is_ok() {
+            sleep(HANG_UP_INTERVAL).await;
+        }
+    };
+    let entered = tokio::select! {
+        biased;
+        () = hung_up => return Ok(()),
+        entered = disk.runs.enter(&disk.host, None, process) => entered,
+    };
+    let presence = match entered {
+        Ok(presence) => Some(presence),
+        // The host has been fenced. Its guest would hang without a connection, and must get errors.
+        Err(Turned::Refused(Refusal::NotAttached(_))) => None,
+        Err(_) => return Ok(()),
+    };
+    let (disk, record) = (Arc::clone(disk), disk.record());
+    let counted = disk.count_hypervisor();
+    let group = threads::group_of_guest(&disk.host, &record);
+    let span = tracing::info_span!("vhost", disk = %record.name);
+    let serving = async move || {
+        let _counted = counted;
+        let hypervisor = Hypervisor {
+            guest: disk.host.context.guests.add(record.id, &record.name),
+            disk,
+            process,
+            presence: presence.into(),
+            socket: Arc::new(socket.try_clone()?.into()),
+            stated_size_bytes: watch::Sender::new(0),
+        };
+        let socket = await_first_message(socket, &hypervisor.guest).await?;
+        tidewater_vhost::serve(socket, &hypervisor).await
+    };
+    span.in_scope(|| threads::VHOST.run(group, serving)).await?
+}
+
+/// Waits until the hypervisor speaks or hangs up, and shows `guest` as mute while that takes long.
+/// QEMU 7.2 never speaks on a connection that it has made again while its guest was stopped, and that guest hangs.
+async fn await_first_message(socket: UnixStream, guest: &GuestEntry) -> io::Result<UnixStream> {
+    let socket = tokio::net::UnixStream::from_std(socket)?;
+    if (timeout(FIRST_MESSAGE_TIMEOUT, socket.readable()).await).is_err() {
+        tracing::warn!("a hypervisor has connected, and does not set its disk up");
+        *guest.lock() = GuestActivity::Mute;
+        socket.readable().await?;
+        *guest.lock() = GuestActivity::Served;
+    }
+    socket.into_std()
+}
+
+/// The disk as one hypervisor's connection uses it.
+struct Hypervisor {
+    disk: Arc<AttachedDisk>,
+    process: Option<Process>,
+    /// There is none while the hypervisor has no attachment.
+    presence: Mutex<Option<Presence>>,
+    socket: Arc<OwnedFd>,
+    guest: GuestEntry,
+    /// The size that the owner has stated. It exceeds the record's if this host has missed a resize.
+    stated_size_bytes: watch::Sender<u64>,
+}
+
+impl Hypervisor {
+    fn requester(&self) -> Requester {
+        (self.presence.lock().as_ref()).map_or(FENCED, Presence::requester)
+    }
+
+    /// The attachment that this hypervisor has, unless it has ended.
+    fn attachment(&self) -> Option<Attachment> {
+        let number = self.requester().attachment()?;
+        self.disk.record().attachments.get(number).cloned()
+    }
+
+    /// Asks for the host's present attachment, for a guest that has rebooted after a fence.
+    async fn enter_again(&self) {
+        let (disk, process) = (Arc::clone(&self.disk), self.process);
+        let entering = async move { disk.runs.enter(&disk.host, None, process).await };
+        let entering = self.disk.host.context.runtime.spawn(entering);
+        if let Ok(Ok(presence)) = AbortOnDropHandle::new(entering).await {
+            *self.presence.lock() = Some(presence);
+        }
+    }
+}
+
+impl tidewater_vhost::Disk for Hypervisor {
+    type Device = Ordered<Follower>;
+
+    fn name(&self) -> String {
+        self.disk.record().name.to_string()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        (self.disk.record().size_bytes).max(*self.stated_size_bytes.borrow())
+    }
+
+    async fn grown_beyond(&self, size_bytes: u64) -> u64 {
+        let mut orders = self.disk.host.has_orders.subscribe();
+        let mut stated = self.stated_size_bytes.subscribe();
+        while self.size_bytes() <= size_bytes {
+            let changed = tokio::select! {
+                changed = orders.changed() => changed,
+                changed = stated.changed() => changed,
+            };
+            changed.expect("both senders outlive this call");
+        }
+        // The record grows first. A guest that was told now could write where the owner has no image.
+        let grown_bytes = self.size_bytes();
+        OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
+        grown_bytes
+    }
+
+    fn grow(&self, device: &Self::Device, size_bytes: u64) {
+        device.inner().grow(size_bytes);
+    }
+
+    /// The id's first word is the epoch of the guest's write session. Its second holds the disk's
+    /// part of that session in the low 32 bits, and the attachment's number above them. The
+    /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
+    /// hypervisor reconnects, even if the disk has been attached to this host again.
+    async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
+        match self.attachment() {
+            None if !has_arrived => self.enter_again().await,
+            Some(attachment) if has_arrived && !attachment.is_holder() => {
+                let reader = self.disk.proxy(self.requester()).relying_on_nothing();
+                Follower::new(reader).read_apart(HOLDERS_READ).await;
+            }
+            _ => {}
+        }
+        let stated = OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
+        (self.stated_size_bytes).send_modify(|known| *known = stated.size_bytes.max(*known));
+        let WriteSession { since, disk } = stated.write_session;
+        let presence = self.presence.lock();
+        let presence = presence.as_ref().inspect(|it| it.note_new_guest());
+        let number = presence.map_or(AttachmentNumber::NONE, Presence::attachment);
+        [since.0, u64::from(number.0) << 32 | disk]
+    }
+
+    fn expects_arrival(&self) -> bool {
+        (self.presence.lock().as_ref()).is_some_and(Presence::admits_memory)
+    }
+
+    fn open(&self, [since, number_and_disk]: WriteSessionId) -> Self::Device {
+        let write_session = WriteSession {
+            since: Epoch(since),
+            disk: number_and_disk & u64::from(u32::MAX),
+        };
+        let number = AttachmentNumber((number_and_disk >> 32) as u32);
+        let requester = (self.presence.lock().as_ref()).and_then(|it| it.requester_for(number));
+        let requester = requester.unwrap_or(FENCED);
+        let proxy = self.disk.proxy(requester).relying_on(write_session);
+        proxy.grow(*self.stated_size_bytes.borrow());
+        let connections = &self.disk.host.connections;
+        let device = connections.add(self.disk.record().id, requester, Follower::new(proxy));
+        device.set_socket(Arc::clone(&self.socket));
+        // The guest's requests were queued before this connection got its number.
+        if check_open(self.socket.as_fd()).is_err() {
+            device.hang_up();
+        }
+        device.start();
+        device
+    }
+
+    fn poll_drive(&self) {
+        tidewater_volume::storage::poll_ring();
+    }
+
+    fn guest_changed(&self, state: GuestState) {
+        *self.guest.lock() = match state {
+            GuestState::Stopped | GuestState::Running(_) => GuestActivity::Served,
+            GuestState::Failing => GuestActivity::Failing,
+        };
+    }
+}

@@ -1,0 +1,99 @@
+//! Keeps the runs in each attached disk's record in line with the processes on this host.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use tidewater_ownership::{Attachment, Change, DiskRecord, Entry};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::processes::has_exited;
+use super::{LOOK_INTERVAL_MAX, Runs, has_runs, is_connected};
+use crate::context::Backoff;
+use crate::host::Host;
+
+/// Runs one task for each disk that the orders attach to this host.
+pub(crate) async fn keep_runs(host: Arc<Host>) {
+    let mut orders = host.has_orders.subscribe();
+    let mut tasks = HashMap::new();
+    loop {
+        let attached = host.attached.lock().clone();
+        tasks.retain(|id, _| attached.contains_key(id));
+        (host.runs.lock()).retain(|_, runs| Arc::strong_count(runs) > 1);
+        for known in attached.values().filter_map(|it| it.cached_record()) {
+            tasks.entry(known.record.id).or_insert_with(|| {
+                let keeping = Runs::of(&host, known).keep(Arc::clone(&host));
+                AbortOnDropHandle::new(tokio::spawn(keeping))
+            });
+        }
+        orders.changed().await.expect("the host keeps the sender");
+    }
+}
+
+impl Runs {
+    async fn keep(self: Arc<Self>, host: Arc<Host>) {
+        let mut orders = host.has_orders.subscribe();
+        let mut version = host.context.cluster_version.subscribe();
+        let mut backoff = Backoff::up_to(10 * LOOK_INTERVAL_MAX);
+        loop {
+            let record = self.cached_record(&host).record;
+            if let Some(change) = self.due_change(&host, &record) {
+                if self.ask(&host, change).await.is_err() {
+                    return;
+                }
+                backoff.pause().await;
+                continue;
+            }
+            backoff = Backoff::up_to(10 * LOOK_INTERVAL_MAX);
+            let is_awaiting_exit = self.unconnected(&host, &record).next().is_some();
+            tokio::select! {
+                () = self.changed.notified() => {}
+                _ = orders.changed() => {}
+                _ = version.changed() => {}
+                () = sleep(LOOK_INTERVAL_MAX), if is_awaiting_exit => {}
+            }
+        }
+    }
+
+    /// The attachments to this host that have a local process with no connection.
+    fn unconnected<'a>(
+        &'a self,
+        host: &'a Host,
+        record: &'a DiskRecord,
+    ) -> impl Iterator<Item = &'a Attachment> {
+        record.attachments.live().iter().filter(|it| {
+            let process = it.process().filter(|_| it.has_local_process());
+            it.host == *host.context.name()
+                && process
+                    .is_some_and(|process| !is_connected(&self.users.lock(), it.number, process))
+        })
+    }
+
+    /// Returns a change that `record` needs.
+    fn due_change(&self, host: &Host, record: &DiskRecord) -> Option<Change> {
+        let (here, list) = (host.context.name(), &record.attachments);
+        let mut unconnected = self.unconnected(host, record);
+        if let Some(ended) = unconnected.find(|it| it.process().is_some_and(has_exited)) {
+            let (host, run) = (here.clone(), ended.run());
+            return Some(Change::EndRun { host, run });
+        }
+        let mut users = self.users.lock();
+        users.retain(|it| it.is_connected() || !list.is_fenced(it.attachment()));
+        users.iter().find_map(|user| {
+            let run = match user.run.get() {
+                Some(run) => Some(*run).filter(|run| list.has_forgotten(*run))?,
+                None if !has_runs(host, record) => return None,
+                None => match list.entry(here, Some(user.attachment()), user.process, has_exited) {
+                    Entry::Bind(run) => run,
+                    Entry::Bound(run) => return user.run.set(run).ok().and(None),
+                    Entry::Refused(_) => return None,
+                },
+            };
+            (!user.has_ended()).then(|| Change::Bind {
+                host: here.clone(),
+                run,
+                process: user.process,
+            })
+        })
+    }
+}

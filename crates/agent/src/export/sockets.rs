@@ -1,0 +1,170 @@
+//! A vhost-user-blk socket for each disk that is attached to this host.
+//!
+//! An NBD socket lies beside it, because a running QEMU can switch a disk to NBD but not to
+//! vhost-user. That is how `vm adopt` takes a disk over.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fs, io};
+
+use tidewater_ownership::{DiskId, DiskName, Process};
+use tidewater_version::Version;
+use tidewater_volume::unblock;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::hypervisor::{self, AttachedDisk};
+use super::nbd::Exports;
+use super::one_disk::OneDisk;
+use super::runs::{Runs, identify};
+use super::unix::listen_unix;
+use crate::context::RETURN_TIMEOUT;
+use crate::host::Host;
+
+const EXTENSION: &str = "sock";
+const NBD_EXTENSION: &str = "nbd";
+/// The pause after a socket could not be made, or a connection accepted. It is a judgement.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One disk's listening sockets. Dropping it closes the listeners. The files stay.
+struct Socket {
+    disk: DiskName,
+    listening: [AbortHandle; 2],
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.listening.iter().for_each(AbortHandle::abort);
+    }
+}
+
+/// The length of the longest name of a disk that can have a socket on this host.
+pub(crate) fn longest_socket_name(host: &Host) -> usize {
+    /// What a Unix socket's address holds, besides its final zero.
+    const LONGEST_PATH: usize = 107;
+    let directory = host.context.config.vhost_dir.clone().unwrap_or_default();
+    let nameless = directory.join(format!(".{EXTENSION}"));
+    LONGEST_PATH.saturating_sub(nameless.as_os_str().len())
+}
+
+/// Keeps one socket open for each disk that the orders attach to this host.
+pub(crate) async fn keep_sockets(host: Arc<Host>) {
+    let config = &host.context.config;
+    let mut orders = host.has_orders.subscribe();
+    let directory = (config.vhost_dir.clone()).expect("the agent's start has chosen a directory");
+    let mut sockets = HashMap::<DiskId, Socket>::new();
+    host.await_first_orders().await;
+    loop {
+        let wanted = host.attached.lock().clone();
+        sockets.retain(|id, _| wanted.contains_key(id));
+        let mut states = BTreeMap::new();
+        for (id, record_cache) in wanted {
+            let Some(known) = record_cache.cached_record() else {
+                continue;
+            };
+            let record = Arc::clone(&known.record);
+            let path = directory.join(format!("{}.{EXTENSION}", record.name));
+            let mut state = Ok(path.clone());
+            if let Entry::Vacant(place) = sockets.entry(id) {
+                let disk = Arc::new(AttachedDisk {
+                    host: Arc::clone(&host),
+                    runs: Runs::of(&host, known),
+                });
+                let socket_path = path.clone();
+                match unblock(move || open(disk, &socket_path)).await {
+                    Ok(socket) => {
+                        place.insert(socket);
+                    }
+                    Err(error) => {
+                        state = Err(format!("cannot listen on {}: {error}", path.display()))
+                    }
+                }
+            }
+            states.insert(record.name.clone(), state);
+        }
+        let is_retrying = states.values().any(Result::is_err);
+        let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
+        for (disk, state) in &before {
+            let is_listening = sockets.values().any(|socket| socket.disk == *disk);
+            if let Ok(path) = state
+                && !is_listening
+                && let Err(error) =
+                    fs::remove_file(path).and(fs::remove_file(path.with_extension(NBD_EXTENSION)))
+            {
+                tracing::debug!(path = %path.display(), %error, "cannot remove a socket");
+            }
+        }
+        if before != states {
+            host.context.report_due.notify_one();
+        }
+        tokio::select! {
+            _ = orders.changed() => {}
+            () = sleep(RETRY_INTERVAL), if is_retrying => {}
+        }
+    }
+}
+
+/// Starts listening on `path`. It blocks.
+fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
+    let name = disk.record().name.clone();
+    // A cluster of version 9 records no runs, so only the file says that a hypervisor may be about to reconnect.
+    let is_old = *disk.host.context.cluster_version.borrow() == Some(Version::FIRST);
+    let mut returning = (is_old && path.exists()).then(|| disk.count_hypervisor());
+    // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
+    let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o750)
+            .create(path.with_file_name(""))?;
+        let nbd_listener = listen_unix(&path.with_extension(NBD_EXTENSION))?;
+        io::Result::Ok((listen_unix(path)?, nbd_listener))
+    })?;
+    let exports = Arc::new(OneDisk {
+        disk: name.clone(),
+        exports: Exports(Arc::clone(&disk.host)),
+    });
+    let security = disk.host.context.security.clone();
+    let serving_nbd = tokio::spawn(tidewater_nbd::serve(nbd_listener, security, exports));
+    let listening = tokio::spawn(async move {
+        // A process's connections take turns, because one that reconnects brings the same rings.
+        let mut turns = HashMap::<Option<Process>, Weak<tokio::sync::Mutex<()>>>::new();
+        loop {
+            let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
+            let returning = returning.take();
+            let Ok(socket) = accepted else { continue };
+            let pid = socket.peer_cred().ok().and_then(|it| it.pid());
+            let process = identify(pid.and_then(|pid| pid.try_into().ok()));
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let turn = (turns.get(&process).and_then(Weak::upgrade)).unwrap_or_default();
+            turns.insert(process, Arc::downgrade(&turn));
+            let disk = Arc::clone(&disk);
+            tokio::spawn(async move {
+                let _held = (turn.lock().await, returning);
+                if let Err(error) = hypervisor::serve(socket, &disk, process).await {
+                    tracing::warn!(disk = %disk.record().name, %error, "a hypervisor's connection ended");
+                }
+            });
+        }
+    });
+    Ok(Socket {
+        disk: name,
+        listening: [listening.abort_handle(), serving_nbd.abort_handle()],
+    })
+}
+
+async fn accept(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a hypervisor; will try again");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
