@@ -235,10 +235,12 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     /// Whether the guest must be bound to a write session now. One that has just booted relies on
-    /// nothing until its first request. One that has migrated relies on the disk from the start.
+    /// nothing until its first request. One that has migrated relies on the disk from the start. Its rings
+    /// are checked together, and a hypervisor has started them all before it enables one.
     fn needs_write_session(&self) -> bool {
         let setup = &*self.setup();
-        setup.session_state() == SessionState::New && (setup.has_requests() || setup.has_arrived())
+        let has_arrived = || setup.has_arrived() && setup.rings.iter().any(|ring| ring.is_enabled);
+        setup.session_state() == SessionState::New && (setup.has_requests() || has_arrived())
     }
 
     /// Takes, runs and completes requests without the runtime's help, for up to [`POLL_SLICE`] or one

@@ -24,7 +24,11 @@ pub(super) struct OneDisk {
 /// The device behind one connection to that socket.
 #[derive(Debug)]
 pub(super) enum Device {
-    Serving(Box<Ordered<Export>>),
+    Serving {
+        export: Box<Ordered<Export>>,
+        /// A plain export only reads and flushes, and its client is no run.
+        is_plain: bool,
+    },
     /// Writes of the session that the export's name gives may have been lost, so every request fails.
     /// Other sockets refuse such a name. But QEMU would keep trying it for all of its reconnect delay,
     /// and meanwhile would hold up the guest, even one that still runs on its original disk.
@@ -61,29 +65,32 @@ impl tidewater_nbd::Exports for OneDisk {
 
     async fn open(&self, export: &str, peer: &Peer) -> Result<Self::Device, Refusal> {
         let name: ExportName = export.parse()?;
-        if name.disk != self.disk || name.attachment.is_none() {
+        if name.disk != self.disk || !name.follows {
             return Err(Refusal::Forbidden(format!(
-                "this socket offers only the export that `tidewater disk attach {}` prints",
+                "this socket offers only the export that `tidewater disk attach {0}` prints, and \
+                 follow/{0} for reading",
                 self.disk
             )));
         }
         if let Some(failing) = self.failing(&name) {
             return Ok(failing);
         }
-        let export = self.exports.open(export, peer).await?;
-        Ok(Device::Serving(Box::new(export)))
+        Ok(Device::Serving {
+            export: Box::new(self.exports.open(export, peer).await?),
+            is_plain: name.attachment.is_none(),
+        })
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
         match device {
-            Device::Serving(export) => self.exports.connected(export, socket),
+            Device::Serving { export, .. } => self.exports.connected(export, socket),
             Device::Failing { .. } => Ok(()),
         }
     }
 
     fn thread_group(&self, device: &Self::Device) -> u64 {
         match device {
-            Device::Serving(export) => self.exports.thread_group(export),
+            Device::Serving { export, .. } => self.exports.thread_group(export),
             Device::Failing { .. } => 0,
         }
     }
@@ -92,30 +99,30 @@ impl tidewater_nbd::Exports for OneDisk {
 impl BlockDevice for Device {
     fn size_bytes(&self) -> u64 {
         match self {
-            Self::Serving(export) => export.size_bytes(),
+            Self::Serving { export, .. } => export.size_bytes(),
             Self::Failing { size_bytes, .. } => *size_bytes,
         }
     }
 
     fn is_read_only(&self) -> bool {
-        matches!(self, Self::Serving(export) if export.is_read_only())
+        matches!(self, Self::Serving { is_plain: true, .. })
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         match self {
-            Self::Serving(export) => export.execute(request).await,
+            Self::Serving { export, .. } => export.execute(request).await,
             Self::Failing { .. } => Err(Error::Io("unflushed writes may have been lost".into())),
         }
     }
 
     fn hang_up(&self) {
-        if let Self::Serving(export) = self {
+        if let Self::Serving { export, .. } = self {
             export.hang_up();
         }
     }
 
     fn probe_client(&self, send: impl FnOnce()) {
-        if let Self::Serving(export) = self {
+        if let Self::Serving { export, .. } = self {
             export.probe_client(send);
         }
     }
