@@ -145,8 +145,7 @@ impl Cluster {
         }
     }
 
-    /// Stores and enforces the attachments that the gate of `node` has learned of. It also asks the
-    /// registry to fence the older attachments if a migrating guest has tried to write.
+    /// Stores and enforces the attachments that the gate of `node` has learned of.
     pub(super) fn enforce_attachments(&mut self, node: usize) {
         let volume = Arc::clone(&self.nodes[node].host.volume);
         let gate = volume.gate();
@@ -155,14 +154,6 @@ impl Cluster {
         {
             // If the former writer's writes have not ended, a later step tries again.
             gate.enforce_attachments(&attachments).now_or_never();
-        }
-        if let Some(request) = gate.newcomer_request().now_or_never()
-            && self.can_reach_registry(node)
-        {
-            let copy = self.copy(node);
-            let change = request.change(copy, false);
-            self.registry.compare_and_swap(&change);
-            self.send_record(node);
         }
     }
 
