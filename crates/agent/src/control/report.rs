@@ -354,6 +354,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
             imported_path: None,
             is_image_apart: false,
+            awaits_handover: false,
             standby_lacks_attachments: false,
             drive: None,
             state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
