@@ -20,6 +20,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 9. **[copy-task](copy-task.md).** One task owns each copy. Its decisions are a pure state machine, which the model checker and the simulation run too.
 10. **[machines](machines.md).** A service on each host migrates VMs for the controller. Both hosts are asked where a VM runs, and libvirt's reply is not trusted.
 
+[limits](limits.md) has the argument for each defect that cannot be fixed.
+
 ## Handoffs and streams
 
 | file | subject |
