@@ -2,6 +2,7 @@
 """Fifty disks are made at once from a template with 8 MiB of data. Four hosts have room for about a hundred, and one of them is a little emptier.
 Placement sends them all to that one, and many are refused for lack of space while the others stay nearly empty.
 Right: none fails for lack of space. With `control` the operator names the hosts in turn."""
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import *

@@ -1,6 +1,8 @@
 #!/usr/bin/python3 -B
 """An evacuation copies a standby of 50 MiB to another host. It counts those bytes as left while it runs, but ends with "Sent 0 B".
 Right: `evacuation show` gives about 50 MiB as sent, in that figure or in another. With `control` the host has the disk itself, and there is no standby."""
+import re
+
 from cluster import *
 
 for name in 'ash', 'birch', 'cedar': agent(name, '--uplink 200Mbit', '200M')

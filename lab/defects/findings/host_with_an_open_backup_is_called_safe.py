@@ -3,6 +3,8 @@
 Powering it off ends the backup. The documents allow an evacuation to end a backup, but no command says that there is one.
 Right: birch is not safe while it serves the backup, or the dry run, the evacuation or `host wait` mentions the backup, in a warning or a refusal.
 With `control` the backup has been ended first."""
+import re
+
 from cluster import *
 
 for name in 'ash', 'birch', 'cedar': agent(name, size='200M')
@@ -15,6 +17,6 @@ if ':7602/' not in uri or not is_served(): cannot('birch does not serve the back
 if IS_CONTROL: tw('backup end db --name nightly')
 for line in 'evacuate --host birch --dry-run', 'evacuate --host birch --wait', 'host wait birch --safe':
     done = run(line, 30)
-    if re.search('backup|nightly', done.said, re.I): verdict(False, '', f'`{line}` mentions the backup')
+    if re.search('backup|nightly', done.said, re.IGNORECASE): verdict(False, '', f'`{line}` mentions the backup')
     if done.returncode not in (0, 1, 124): cannot(done.said)
 verdict(done.returncode == 0 and is_served(), 'birch is safe to power off while it serves an open backup, and no command mentions that', 'no backup is served by a host that is safe')

@@ -4,6 +4,7 @@ with all its data. No move or promotion was ever ordered, yet the disk waits for
 A roll call cannot tell an unanswered claim from a handoff (`may_have_handed_over`). rollbacks.md needs an operator only for a sync standby, or a destination in its handoff.
 Right: the disk serves its data within 40 s. With `control` the claim is answered first. With `alive` the owner's agent is not killed with the controller,
 and with `kept` the standby keeps its storage."""
+import re
 import select
 import socketserver
 import threading

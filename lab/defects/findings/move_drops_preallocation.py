@@ -3,13 +3,15 @@
 A neighbour then fills the new host, and the guest gets ENOSPC.
 Right: the guest can still write all of its disk, or the import or the move says that the disk becomes thin or sparse, in a warning or a refusal.
 With `control` there is no neighbour."""
+import re
+
 from cluster import *
 
 agent('ash', IMPORTS, '256M'); agent('birch', size='256M'); start()
 with open(f'{ROOT}/ash/db.raw', 'wb') as file: file.write(os.urandom(4 * MIB) + bytes(60 * MIB))
 for line in f'disk import db --host ash --path {ROOT}/ash/db.raw', 'move start db --to birch --wait':
     done = run(line)
-    if re.search(r'\b(thin|thick|sparse|preallocat\w+)\b', done.said, re.I): verdict(False, '', done.said)
+    if re.search(r'\b(thin|thick|sparse|preallocat\w+)\b', done.said, re.IGNORECASE): verdict(False, '', done.said)
     if done.returncode: cannot(done.said)
     allocated = os.stat(image('db')).st_blocks * 512 // MIB; print(f'{allocated} MiB are allocated after', *line.split()[:2])
 if not IS_CONTROL: sh('dd if=/dev/zero of=birch/neighbour bs=1M count=300', False)

@@ -2,6 +2,8 @@
 """A qcow2 file ends inside its last cluster, because the zeroes at its end have been cut off. QEMU reads the rest as zeroes, and `qemu-img check` finds nothing.
 `disk import` calls the file damaged, and refers to that same check.
 Right: it is imported and equals what QEMU reads, or the refusal says that it may be cut short, or how to convert it. With `control` the file is whole."""
+import re
+
 from cluster import *
 
 agent('ash', IMPORTS); start()
