@@ -1,6 +1,6 @@
 # Upgrading a cluster one daemon at a time
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: in force, except that [real builds](#real-builds-from-version-10-on) have replaced the feature `previous-version`.
 
 **Problem.** A fleet of 2,000 hosts cannot be upgraded at once, yet daemons with different protocol numbers refused each other. Reading the code
 showed three further faults that no version check would have caught:
@@ -92,3 +92,49 @@ wait for the cluster's version. It belongs to version 8 as defined above, but th
 
 The parent of 1810815, whose formats are older than version 8, was tried against b7712e8. Its registry, its agent and its data directory were each refused
 with advice.
+
+## Real builds, from version 10 on
+
+Date: 2027-01-08.
+
+**Problem.** The feature tested a program that nobody had ever run. It cost 153 marked lines and 22 constants, and it missed the mix that really existed.
+7da652d4 and 14f354d1 both say version 9, and an evacuation with sync standbys hung between them in three runs of three. Version 8 also had a
+[defect that could not be fixed](bugs/review-12-version-8-replaces-standby-of-dead-owner.md). So version 8 is refused now, and the tests start from real builds.
+
+| how the old executables are made | CPU minutes for 14f354d1 and 7da652d4 | assessment |
+| --- | --- | --- |
+| each by itself, all at `opt-level = 1` | 21 and 19 | It was the first version, and nearly doubled the suite's 49 minutes of compiling. |
+| **one after the other in one target directory, with Tidewater's crates unoptimised** (kept) | 13 for both | The second build reuses all dependencies. It took 2 min 21 s with 8 jobs, beside other work. |
+| in the checkout's own target directory | not built | Cargo locks that directory, so it could not run beside the main build. Crates of the two workspaces also have the same relative paths, from which Cargo makes their fingerprints. |
+| committed data in place of 7da652d4 | none | Unpacked files have other inodes and times, so every copy would take the path of a rollback, and a file that is served in place could not be tested at all. |
+
+Format 1 is the exception. It is only refused, so 3 KB that a real agent of 94616d9 left are enough. That run showed a wrong message: a registry from before
+version 8 was told to run version 9, which refuses it too. It is told to import its images again.
+
+The price is that the tests need the repository's history. `scripts/build-previous` says what to do without it.
+
+### Telling 7da652d4 from 14f354d1
+
+An agent of 14f354d1 puts its id in every report, and one of 7da652d4 has none. A controller refuses a report of version 9 without it. That host then gets no orders and
+counts as down, so no move or exchange of standbys waits for it, while its guests carry on. Its files open as any others of format 4.
+
+A controller of 7da652d4 stops by itself once a newer one has registered a host, because that entry has fields which it does not know. A new agent cannot tell such a controller
+before it converts its files, because both builds answer its question about admission alike. So the runbook has the controllers upgraded first.
+
+What 7da652d4 stored needed no new code. Its proofs have no name, and count as proofs of the grant but not of the name, as they did in 14f354d1. Each owner gets a new one when it next claims an epoch.
+The branch that was deleted believed a nameless proof's name only in a cluster at version 8.
+
+### Retiring a member
+
+The rule used to be that nothing is ever removed, but version 10 deletes whole features. Allowing any removal would have let a positional variant shift its followers, or a stored field
+stop every controller. So a removal must be listed with its reason, and the test checks what is left in its place. `serde::de::IgnoredAny` could not be that placeholder, because the controller's check for
+unknown fields sees a skipped value. `serde_json::Value` worked, but linking it into `volume` broke the inference of types in that crate's tests. `Ignored` reads the value through an untagged enum instead.
+
+### Tests that were replaced
+
+| was | is now |
+| --- | --- |
+| no zstd is sent to an agent of version 8, and the mutant `zstd-to-old-peer` | Both are gone with their subject. No daemon may log a frame that it cannot decode, as before. |
+| `--prepare` and `backup begin` are refused before `upgrade finish` | The features of version 10 are refused at the same steps. |
+| the previous build's types equal the golden list of version 8 | The present types extend the golden list of version 9, which a real release wrote. |
+| `restore_undoes_finished_upgrade.py` passed on a failover or on an alert | Version 9 fails over too, so the story requires both the failover and the version. |

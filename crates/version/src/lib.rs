@@ -40,6 +40,13 @@ pub enum Mismatch {
         Version::FIRST
     )]
     Unsupported,
+    /// One version is so old that no release can upgrade it.
+    #[error(
+        "Versions before {} cannot be upgraded in place. Start a new cluster, and import the disks' \
+         images into it",
+        Version::FIRST_UPGRADABLE
+    )]
+    NotUpgradable,
     /// The versions are two or more apart.
     #[error(
         "Only consecutive versions work together. Upgrade the older to version {next} first, or go \
@@ -67,6 +74,9 @@ pub enum Mismatch {
 }
 
 impl Version {
+    /// The first version that works with any other.
+    const FIRST_UPGRADABLE: Self = Self(8);
+
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(9);
 
@@ -92,20 +102,28 @@ impl Version {
     /// the older one accepts a newer peer without knowing anything about that peer's formats.
     pub fn agree(self, other: Self) -> Result<Self, Mismatch> {
         let (older, newer) = (self.min(other), self.max(other));
-        if older < Self::FIRST {
-            Err(Mismatch::Unsupported)
-        } else if newer > older.next() {
+        older.expect_supported()?;
+        if newer > older.next() {
             Err(Mismatch::TooFarApart { next: older.next() })
         } else {
             Ok(older)
         }
     }
 
+    fn expect_supported(self) -> Result<(), Mismatch> {
+        if self < Self::FIRST_UPGRADABLE {
+            Err(Mismatch::NotUpgradable)
+        } else if self < Self::FIRST {
+            Err(Mismatch::Unsupported)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Fails unless a cluster of this version may have a controller or an agent of version `daemon`.
     pub fn admit(self, daemon: Self) -> Result<(), Mismatch> {
-        if self.min(daemon) < Self::FIRST {
-            Err(Mismatch::Unsupported)
-        } else if daemon < self {
+        self.min(daemon).expect_supported()?;
+        if daemon < self {
             let next = daemon.next();
             Err(Mismatch::BehindCluster { next })
         } else if daemon > self.next() {
@@ -154,6 +172,7 @@ mod tests {
         assert_eq!(Version(10).agree(Version(10)), Ok(Version(10)));
         assert_eq!(Version(10).agree(Version(9)), Ok(Version(9)));
         assert_eq!(Version(9).agree(Version(8)), Err(Mismatch::Unsupported));
+        assert_eq!(Version(7).admit(Version(10)), Err(Mismatch::NotUpgradable));
         assert_eq!(
             Version(9).agree(Version(11)),
             Err(Mismatch::TooFarApart { next: Version(10) })

@@ -6,7 +6,24 @@ import sys
 import time
 
 import nbd
-from common import BIN, IP, agent, agents, conn, controller, controllers, current, disk, hosts_up, kill, previous_binary, run, tw, until, verdict
+from common import (
+    BIN,
+    IP,
+    agent,
+    agents,
+    conn,
+    controller,
+    controllers,
+    current,
+    disk,
+    hosts_up,
+    kill,
+    previous_binary,
+    run,
+    tw,
+    until,
+    verdict,
+)
 from relay import Relay
 
 OLD, HOSTS = previous_binary(), ['ash', 'birch', 'cedar']

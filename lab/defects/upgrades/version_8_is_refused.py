@@ -4,7 +4,24 @@ import json
 from pathlib import Path
 
 import nbd
-from common import BIN, ROOT, agent, agents, conn, controller, controllers, hosts_up, kill, log, previous_binary, restart, run, tw, until, verdict
+from common import (
+    BIN,
+    ROOT,
+    agent,
+    agents,
+    conn,
+    controller,
+    controllers,
+    hosts_up,
+    kill,
+    log,
+    previous_binary,
+    restart,
+    run,
+    tw,
+    until,
+    verdict,
+)
 
 OLD, STORE, BACKUP = previous_binary(), f'{ROOT}/restored', Path(ROOT, 'backup.json')
 

@@ -26,3 +26,4 @@ mod limits;
 mod moves;
 mod power;
 mod second_boots;
+mod upgrades;

@@ -1,0 +1,60 @@
+//! The guest runs on, while every daemon under it is upgraded from the last release.
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tidewater_rig::{Cluster, StandbyState, built_binary, previous_binary};
+
+use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario};
+
+on_both_protocols!(
+    files_survive_an_upgrade_that_begins_with_the_guests_host,
+    files_survive_an_upgrade_that_ends_with_the_guests_host,
+);
+
+fn files_survive_an_upgrade_that_begins_with_the_guests_host(protocol: Protocol) -> Result<()> {
+    upgrade_in_order(
+        ["dogwood", "birch", "controller-0", "cedar", "ash"],
+        protocol,
+    )
+}
+
+fn files_survive_an_upgrade_that_ends_with_the_guests_host(protocol: Protocol) -> Result<()> {
+    upgrade_in_order(
+        ["controller-0", "ash", "cedar", "birch", "dogwood"],
+        protocol,
+    )
+}
+
+/// The guest is on `dogwood`. Each daemon is killed and upgraded during an evacuation of the disk's owner or
+/// of its sync standby, so the new agent on `dogwood` finds the requests that the old one left unanswered.
+fn upgrade_in_order(order: [&str; 5], protocol: Protocol) -> Result<()> {
+    let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch", "cedar", "dogwood"]);
+    run_scenario(hosts, |cluster| {
+        let cli = cluster.cli();
+        let guest = boot(cluster, "dogwood", &attach(cluster, "dogwood", protocol)?)?;
+        cli.run(&["host", "cordon", "dogwood"])?;
+        cli.standby_add(DISK, &["--to", "cedar", "--sync"])?;
+        for (name, evacuated) in order.into_iter().zip(["cedar", "ash"].into_iter().cycle()) {
+            cli.wait_for_standby(DISK, StandbyState::Current)?;
+            let id = cli.evacuate(&["--host", evacuated])?.id;
+            let node = cluster.node(name);
+            node.kill();
+            node.install(&built_binary()?);
+            node.start()?;
+            cluster.wait_until_up()?;
+            guest.wait_for_more()?;
+            cli.run(&["evacuation", "show", &id, "--wait"])?;
+            cli.run(&["evacuation", "return", &id, "--wait"])?;
+            guest.wait_for_more()?;
+        }
+        let before: Value = cli.json(&["upgrade", "status"])?;
+        let after: Value = cli.json(&["upgrade", "finish"])?;
+        ensure!(after["cluster_version"].as_u64() > before["cluster_version"].as_u64());
+        guest.wait_for_more()?;
+        for host in ["dogwood", "ash"] {
+            cluster.node(host).restart()?;
+            guest.wait_for_more()?;
+        }
+        expect_no_harm(cluster, &guest)
+    })
+}
