@@ -118,7 +118,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [authorization](authorization.md) | what one host may make another do |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
-| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
+| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
+| [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 
