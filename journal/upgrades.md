@@ -117,6 +117,8 @@ The price is that the tests need the repository's history. `scripts/build-previo
 
 An agent of 14f354d1 puts its id in every report, and one of 7da652d4 has none. A controller refuses a report of version 9 without it. That host then gets no orders and
 counts as down, so no move or exchange of standbys waits for it, while its guests carry on. Its files open as any others of format 4.
+We expected that such agents could then be upgraded one by one, and the test showed otherwise. After an embedded registry has restarted, an upgraded agent's disks wait for the roll call, which
+the refused hosts cannot answer. That is the safe outcome, and an alert names those hosts. So they are upgraded together.
 
 A controller of 7da652d4 stops by itself once a newer one has registered a host, because that entry has fields which it does not know. A new agent cannot tell such a controller
 before it converts its files, because both builds answer its question about admission alike. So the runbook has the controllers upgraded first.

@@ -254,9 +254,9 @@ fn an_early_builds_agents_are_refused_but_serve_until_they_are_upgraded() -> Res
         ensure!(birch.log()?.contains("runs an early build of protocol 9"));
         birch.kill();
 
+        // The registry has restarted, so a new agent's disks wait until every host has been heard.
         for host in ["ash", "cedar", "dogwood"] {
             upgrade(host)?;
-            writing.wait_for_more()?;
         }
         run_as(cluster, birch, NEW)?;
         cluster.operate("evacuate --host cedar --wait")?;
