@@ -15,6 +15,8 @@ use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{Volume, WriteOp};
 
 const COPIES: &str = "crashed-copies.lz4";
+/// What 7da652d4 left. Format 4 still grew after that commit.
+const EARLY_COPIES: &str = "early-crashed-copies.lz4";
 const SECTORS: u64 = 256;
 /// The beginnings of the names of the logs. Recovery tolerates a log that it cannot read, so the test
 /// makes sure that each of these makes a difference to some copy.
@@ -138,8 +140,9 @@ fn the_crashed_copies_of_every_format_that_is_still_read_are_recovered() {
     let present = golden_path("files", FILE_FORMAT, COPIES);
     bless(&present, make_golden);
     assert!(present.exists(), "{ADVICE}");
-    for format in FILE_FORMAT_MIN..=FILE_FORMAT {
-        let Ok(golden) = fs::read(golden_path("files", format, COPIES)) else {
+    let formats = (FILE_FORMAT_MIN..=FILE_FORMAT).map(|format| (format, COPIES));
+    for (format, name) in formats.chain([(4, EARLY_COPIES)]) {
+        let Ok(golden) = fs::read(golden_path("files", format, name)) else {
             continue;
         };
         let golden = lz4_flex::block::decompress_size_prepended(&golden).unwrap();
