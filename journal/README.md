@@ -20,6 +20,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 9. **[copy-task](copy-task.md).** One task owns each copy. Its decisions are a pure state machine, which the model checker and the simulation run too.
 10. **[machines](machines.md).** A service on each host migrates VMs for the controller. Both hosts are asked where a VM runs, and libvirt's reply is not trusted.
 
+[limits](limits.md) has the argument for each defect that cannot be fixed.
+
 ## Handoffs and streams
 
 | file | subject |
@@ -116,7 +118,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [authorization](authorization.md) | what one host may make another do |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
-| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
+| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
+| [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 
