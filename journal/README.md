@@ -79,7 +79,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [guests](guests.md) | guests that outlive their agent |
-| [second-boots](second-boots.md) | how a second boot is told from a migration; attaching again; the runs under libvirt |
+| [handover](handover.md) | an attachment serves one process, and a disk passes to the next only by a handover |
+| [second-boots](second-boots.md) | how a second boot used to be told from a migration; attaching again; the runs under libvirt |
 | [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
 | [adoption](adoption.md) | a running domain is switched to its copy while it is paused, so that no crash can boot a stale disk |

@@ -1,6 +1,6 @@
 # One guest at a time
 
-Date: 2027-01-04. Status: in force. [second-boots](second-boots.md) corrects its rule for a migration.
+Date: 2027-01-04. Status: in force. [handover](handover.md) replaces its rule for a migration.
 
 ## The problem
 

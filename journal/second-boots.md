@@ -1,6 +1,6 @@
 # Telling a second boot from a migration
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: replaced by [handover](handover.md).
 
 ## The problem
 
