@@ -34,6 +34,11 @@ pub struct AttachmentNumber(pub u32);
 impl AttachmentNumber {
     /// No attachment has this number, so a guest that presents it is treated as fenced.
     pub const NONE: Self = Self(0);
+
+    /// Whether this is [`AttachmentNumber::NONE`].
+    pub fn is_none(&self) -> bool {
+        *self == Self::NONE
+    }
 }
 
 impl fmt::Display for AttachmentNumber {

@@ -46,18 +46,17 @@ pub struct Attachment {
     #[schema(value_type = String)]
     pub host: HostName,
     /// The attachment's number, which the disk never gives to another.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "AttachmentNumber::is_none")]
     #[schema(value_type = u32)]
     pub attachment: AttachmentNumber,
     /// The path of the vhost-user-blk socket on that host.
     #[schema(value_type = String)]
     pub socket: PathBuf,
     /// The path of the NBD socket on that host.
-    #[serde(default)]
-    #[schema(value_type = String)]
-    pub nbd_socket: PathBuf,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub nbd_socket: String,
     /// `nbd_socket` and `nbd_export` as one URI.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub nbd_socket_uri: String,
     /// `nbd_address` and `nbd_export` as one URI. Over TCP, the agent cannot tell one client from another.
     pub nbd_uri: String,

@@ -42,10 +42,10 @@ pub struct Disk {
     #[schema(value_type = Option<String>)]
     pub writer: Option<HostName>,
     /// The attachment that may read and write.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holder: Option<AttachmentState>,
     /// The attachment that waits for a handover.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub successor: Option<AttachmentState>,
     /// The hosts on which a guest gets only errors from the disk.
     #[serde(default)]

@@ -99,8 +99,9 @@ pub(crate) struct Tombstone {
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
     /// Version 9 has stored this, and nothing uses it any more.
-    #[serde(default, skip_serializing, rename = "next_mark")]
-    _next_mark: Ignored,
+    #[serde(default, skip_serializing)]
+    #[expect(dead_code, reason = "it only lets an older entry be read")]
+    pub next_mark: Ignored,
 }
 
 impl Tombstone {
@@ -109,7 +110,7 @@ impl Tombstone {
         Self {
             at: Timestamp::now(),
             last_owner,
-            _next_mark: Ignored,
+            next_mark: Ignored,
         }
     }
 

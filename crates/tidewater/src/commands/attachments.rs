@@ -1,10 +1,12 @@
 //! The commands `disk attach`, `disk handover` and `disk detach`.
 
 use anyhow::{bail, ensure};
+use clap::error::ErrorKind;
 use clap::{ArgGroup, Args};
 use tidewater_api::{AttachOptions, Client, Disk, DiskFilter, DiskHandover};
 use tidewater_ownership::{AttachMode, DiskName, HostName, Refusal, RunName};
 
+use crate::exit;
 use crate::output::Output;
 
 #[derive(Debug, Args)]
@@ -40,13 +42,16 @@ pub(crate) struct Attach {
     #[arg(long)]
     force: bool,
     // Scripts for earlier versions pass this, and must fail before they migrate.
-    #[arg(long, hide = true, num_args = 0..=1, require_equals = true, default_missing_value = "",
-        value_parser = |_: &str| Err::<bool, _>(Refusal::Migrating))]
-    migrating: Option<bool>,
+    #[arg(long, hide = true)]
+    migrating: bool,
 }
 
 impl Attach {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        if self.migrating {
+            let message = format!("--migrating is gone, because {}\n", Refusal::Migrating);
+            exit::unparsed(&clap::Error::raw(ErrorKind::UnknownArgument, message));
+        }
         let mode = if self.force {
             AttachMode::Force
         } else if self.successor || self.resume.is_some() {

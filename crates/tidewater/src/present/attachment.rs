@@ -13,7 +13,8 @@ impl ForPeople for Attachment {
             ..
         } = self;
         let socket = self.socket.display();
-        let (nbd_socket, uri) = (self.nbd_socket.display(), &self.nbd_uri);
+        let (nbd_socket, uri) = (self.socket.with_extension("nbd"), &self.nbd_uri);
+        let nbd_socket = nbd_socket.display();
         let certificates = match self.nbd_tls {
             true => ", and the guest's certificates",
             false => "",

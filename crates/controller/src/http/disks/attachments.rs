@@ -165,8 +165,8 @@ pub(in crate::http) fn ready_attachment(
     }
     let entry = cluster.host_entry(host).map_err(|why| why.to_string())?;
     let nbd_export = render::export_name(record, number);
-    let nbd_socket = socket.with_extension("nbd");
-    let path = utf8_percent_encode(&nbd_socket.to_string_lossy(), RESERVED_IN_QUERY).to_string();
+    let nbd_socket = socket.with_extension("nbd").display().to_string();
+    let path = utf8_percent_encode(&nbd_socket, RESERVED_IN_QUERY).to_string();
     Ok(Attachment {
         disk: disk.clone(),
         host: host.clone(),
