@@ -1,12 +1,11 @@
 //! The commands `disk attach`, `disk handover` and `disk detach`.
 
 use anyhow::{bail, ensure};
-use clap::error::ErrorKind;
 use clap::{ArgGroup, Args};
 use tidewater_api::{AttachOptions, Client, Disk, DiskFilter, DiskHandover};
 use tidewater_ownership::{AttachMode, DiskName, HostName, Refusal, RunName};
 
-use crate::exit;
+use crate::exit::BadUsage;
 use crate::output::Output;
 
 #[derive(Debug, Args)]
@@ -48,10 +47,13 @@ pub(crate) struct Attach {
 
 impl Attach {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
-        if self.migrating {
-            let message = format!("--migrating is gone, because {}\n", Refusal::Migrating);
-            exit::unparsed(&clap::Error::raw(ErrorKind::UnknownArgument, message));
-        }
+        ensure!(
+            !self.migrating,
+            BadUsage(format!(
+                "--migrating is gone, because {}",
+                Refusal::Migrating
+            ))
+        );
         let mode = if self.force {
             AttachMode::Force
         } else if self.successor || self.resume.is_some() {
