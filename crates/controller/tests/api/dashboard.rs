@@ -162,11 +162,11 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
         browser.screenshot("host").await;
 
         attach("db", "aspen", "force").await;
-        attach("db", "beech", "migrating").await;
+        attach("db", "beech", "successor").await;
         browser.click("#vms a[href$='open=db']").await;
         for (host, right) in [
             ("aspen", "may write"),
-            ("beech", "migrating in"),
+            ("beech", "successor"),
             ("birch", "fenced"),
         ] {
             browser

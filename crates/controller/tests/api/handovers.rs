@@ -206,8 +206,10 @@ async fn a_host_with_an_idle_process_is_not_safe_to_power_off(cluster: Cluster) 
     });
     start_guest(&cluster, "db", "birch", AttachMode::Exclusive).await;
     enforce(&cluster, "db").await;
-    let birch = serde_json::to_string(&cluster.host("birch").await).unwrap();
-    assert!(birch.contains("may be idle"), "{birch}");
+    let birch = cluster.client.host(&name("birch")).await.unwrap();
+    let is_named = |reason: &String| reason.contains("have used db, and may be idle");
+    assert!(birch.unsafe_reasons.iter().any(is_named), "{birch:?}");
+    assert!(!birch.safe_to_power_off);
     end_run(&cluster, "birch", 1).await;
     until(async || cluster.host("birch").await.safe_to_power_off.then_some(())).await;
 }
