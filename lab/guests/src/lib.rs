@@ -6,6 +6,6 @@ mod boot;
 mod files;
 mod machine;
 
-pub use boot::{make_boot_files, repository};
+pub use boot::{make_boot_disk, make_boot_files, repository};
 pub use files::{Files, check_file_system, make_file_system};
-pub use machine::Machine;
+pub use machine::{Firmware, Machine};

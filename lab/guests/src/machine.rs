@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_for};
 
-use crate::boot::{make_boot_files, unpacked_packages};
+use crate::boot::{make_boot_disk, make_boot_files, unpacked_loaders, unpacked_packages};
 use crate::files::Files;
 
 /// Not a multiple of 64 pages. With one, QEMU 7.2 now and then leaves an emulated processor's last
@@ -18,6 +18,16 @@ const MEMORY: &str = "262152K";
 /// With RDRAND, Linux seeds its random numbers before it starts the second processor. It otherwise patches
 /// their code while the writers run it, which now and then locks an emulated processor up.
 const PROCESSOR: &str = "qemu64,+rdrand";
+const KERNEL_OPTIONS: &str = "console=ttyS0 loglevel=1 no_timer_check";
+
+/// What loads a guest's kernel from its disk.
+#[derive(Clone, Copy, Debug)]
+pub enum Firmware {
+    /// QEMU's BIOS.
+    SeaBios,
+    /// Its UEFI firmware.
+    Ovmf,
+}
 
 /// A Linux guest that takes shell commands on a serial port.
 ///
@@ -28,6 +38,8 @@ pub struct Machine<'a> {
     sandbox: &'a Sandbox,
     name: String,
     tools: PathBuf,
+    /// QEMU's arguments that say where the kernel comes from.
+    loader: String,
     /// The host whose QEMU runs the guest now, and so receives its commands.
     pub host: String,
     qemu: Option<Process>,
@@ -39,13 +51,16 @@ impl<'a> Machine<'a> {
     /// Prepares the guest's kernel and initial file system, but does not boot it.
     pub fn new(sandbox: &'a Sandbox, name: &str, host: &str) -> Result<Self> {
         let tools = unpacked_packages()?;
-        make_boot_files(&sandbox.path(name), include_str!("init.sh"))?;
+        let home = sandbox.path(name);
+        make_boot_files(&home, include_str!("init.sh"))?;
+        let home = home.display();
         let name = name.into();
         let host = host.into();
         Ok(Self {
             sandbox,
             name,
             tools,
+            loader: format!("-kernel {home}/kernel -initrd {home}/initrd -append '{KERNEL_OPTIONS}'"),
             host,
             qemu: None,
             orders: 0.into(),
@@ -53,12 +68,22 @@ impl<'a> Machine<'a> {
         })
     }
 
+    /// Has `firmware` boot the guest from now on, and returns the image that its boot disk must hold.
+    pub fn use_firmware(&mut self, firmware: Firmware) -> Result<PathBuf> {
+        let ovmf = unpacked_loaders()?.join("usr/share/ovmf/OVMF.fd");
+        self.loader = match firmware {
+            Firmware::SeaBios => String::new(),
+            Firmware::Ovmf => format!("-bios {}", ovmf.display()),
+        };
+        make_boot_disk(&self.sandbox.path(&self.name), KERNEL_OPTIONS)
+    }
+
     /// Returns the QEMU command line that starts the guest on `host`, without its disks.
     pub fn command_line(&self, host: &str) -> String {
         let tools = self.tools.display();
         let home = self.sandbox.path(&self.name);
         let home = home.display();
-        let transcript = self.transcript_path();
+        let (loader, transcript) = (&self.loader, self.transcript_path());
         let libraries = "lib/x86_64-linux-gnu";
         format!(
             "env LD_LIBRARY_PATH={tools}/usr/{libraries}:{tools}/{libraries} \
@@ -66,8 +91,7 @@ impl<'a> Machine<'a> {
              -L {tools}/usr/share/qemu -L {tools}/usr/share/seabios -nodefaults -display none \
              -accel tcg -cpu {PROCESSOR} -smp 2 -m {MEMORY} \
              -object memory-backend-memfd,id=ram,size={MEMORY},share=on \
-             -machine memory-backend=ram -kernel {home}/kernel -initrd {home}/initrd \
-             -append 'console=ttyS0 loglevel=1 no_timer_check' \
+             -machine memory-backend=ram {loader} \
              -chardev file,id=console,append=on,path={} -serial chardev:console \
              -serial unix:{home}/{host},server=on,wait=off -pidfile {home}/{host}.pid",
             transcript.display()
