@@ -58,6 +58,16 @@ impl Connection {
         )
     }
 
+    /// Sends any request, and returns `None` if it has no reply after `limit`. The server may still carry it out.
+    pub fn execute_within(
+        &self,
+        request: Request,
+        limit: Duration,
+    ) -> Option<Result<Reply, ClientError>> {
+        let reply = async { timeout(limit, self.client.execute(request)).await };
+        self.runtime.block_on(reply).ok()
+    }
+
     /// Sends any request, and waits for its reply.
     pub fn execute(&self, request: Request) -> Result<Reply> {
         Ok(self.runtime.block_on(execute(&self.client, request))?)

@@ -279,13 +279,15 @@ impl<'a> Imported<'a> {
 
     /// The NBD URI through which a second client can write beside a guest of this kind.
     pub(crate) fn uri_beside(&self, protocol: Protocol) -> Result<String> {
-        // An attached disk takes writes only through its attachment.
-        let export = match protocol {
-            Protocol::Vhost => self.attach("nbd_export")?,
-            Protocol::Nbd | Protocol::NbdSocket => self.name.clone(),
-        };
-        self.cluster
-            .guest_uri(&self.host.copy_uri(&export), &self.name)
+        if protocol != Protocol::Vhost {
+            let uri = self.host.copy_uri(&self.name);
+            return self.cluster.guest_uri(&uri, &self.name);
+        }
+        // An attached disk takes writes only from the process of its guest, which is this one.
+        let socket = self.cluster.sandbox().path(&format!("{}.nbd", self.name));
+        tidewater_rig::relay_socket(&socket, self.attach("nbd_socket")?.as_ref())?;
+        let export = self.attach("nbd_export")?;
+        Ok(format!("nbd+unix:///{export}?socket={}", socket.display()))
     }
 
     /// Attaches the disk to its first host, unless it is already, and returns a field of the answer.

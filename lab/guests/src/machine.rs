@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
@@ -60,7 +60,9 @@ impl<'a> Machine<'a> {
             sandbox,
             name,
             tools,
-            loader: format!("-kernel {home}/kernel -initrd {home}/initrd -append '{KERNEL_OPTIONS}'"),
+            loader: format!(
+                "-kernel {home}/kernel -initrd {home}/initrd -append '{KERNEL_OPTIONS}'"
+            ),
             host,
             qemu: None,
             orders: 0.into(),
@@ -93,7 +95,8 @@ impl<'a> Machine<'a> {
              -object memory-backend-memfd,id=ram,size={MEMORY},share=on \
              -machine memory-backend=ram {loader} \
              -chardev file,id=console,append=on,path={} -serial chardev:console \
-             -serial unix:{home}/{host},server=on,wait=off -pidfile {home}/{host}.pid",
+             -serial unix:{home}/{host},server=on,wait=off \
+             -monitor unix:{home}/{host}.monitor,server=on,wait=off -pidfile {home}/{host}.pid",
             transcript.display()
         )
     }
@@ -115,6 +118,43 @@ impl<'a> Machine<'a> {
                 .spawn(&name, place.command("sh").args(["-c", &line]))?,
         );
         Ok(())
+    }
+
+    /// Ends the guest's QEMU, as a power cut would.
+    pub fn destroy(&mut self) {
+        self.qemu = None;
+    }
+
+    /// Stops the whole of the guest's QEMU while `meanwhile` runs.
+    pub fn freeze(&mut self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        let qemu = self.qemu.as_mut().context("it was not started")?;
+        qemu.pause()?;
+        meanwhile()?;
+        qemu.resume()
+    }
+
+    /// Waits until the guest's QEMU has ended by itself.
+    pub fn await_exit(&mut self) -> Result<()> {
+        let qemu = self.qemu.as_mut().context("it was not started")?;
+        wait_for("QEMU to end", TIMEOUT, || {
+            qemu.exit_status()?.context("it has not")
+        })?;
+        Ok(())
+    }
+
+    /// Sends QEMU's monitor a command, and returns what it prints.
+    pub fn monitor(&self, command: &str) -> Result<String> {
+        let path = (self.sandbox.path(&self.name)).join(format!("{}.monitor", self.host));
+        let mut monitor = wait_for("the monitor", TIMEOUT, || Ok(UnixStream::connect(&path)?))?;
+        monitor.set_read_timeout(Some(TIMEOUT))?;
+        writeln!(monitor, "{command}")?;
+        let (mut printed, mut buffer) = (String::new(), [0; 4096]);
+        while printed.matches("(qemu) ").count() < 2 {
+            let length = monitor.read(&mut buffer)?;
+            ensure!(length > 0, "QEMU has ended: {printed}");
+            printed += &String::from_utf8_lossy(&buffer[..length]);
+        }
+        Ok(printed)
     }
 
     /// Resets the machine, inside the same QEMU.

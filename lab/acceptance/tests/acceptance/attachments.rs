@@ -92,7 +92,7 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
         ensure!(
             cluster
                 .refusal("disk attach db --host cedar")?
-                .contains("--migrating")
+                .contains("--successor")
         );
         let address = |host| cluster.node(host).nbd_address().to_string();
         let elsewhere = uri.replace(&address("birch"), &address("cedar"));
@@ -113,18 +113,19 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
 }
 
 #[test]
-fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
+fn only_a_handover_fences_the_old_one() -> Result<()> {
     with_cluster(|cluster| {
         let (old_uri, old) = first_guest(cluster, "birch")?;
-        let abandoned = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
+        let abandoned = Connection::open(&attach(cluster, "--host cedar --successor")?)?;
         abandoned.read(0, 512)?;
         abandoned.execute(Request::Flush)?;
         drop(abandoned);
         cluster.operate("disk detach db --host cedar")?;
         old.write(0, &OLD)?;
 
-        let new = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
+        let new = Connection::open(&attach(cluster, "--host cedar --successor")?)?;
         old.write(0, &OLD)?;
+        cluster.operate("disk handover db --to cedar")?;
         new.execute(Request::Zero {
             offset: 0,
             length: 512,
@@ -134,12 +135,13 @@ fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
         ensure!(old.execute(Request::Flush).is_err());
 
         // The guest migrates back, and the one that was left behind must not return with it.
-        let returned = Connection::open(&attach(cluster, "--host birch --migrating")?)?;
+        let returned = Connection::open(&attach(cluster, "--host birch --successor")?)?;
         ensure_cannot_write(&old)?;
         ensure!(
             Connection::open(&old_uri).is_err(),
             "a fenced guest reconnected"
         );
+        cluster.operate("disk handover db --to birch")?;
         returned.write(0, &NEW)?;
         ensure_cannot_write(&new)?;
         ensure_holds(cluster, &NEW)
@@ -212,14 +214,16 @@ fn a_promotion_alone_fences_no_guest() -> Result<()> {
 }
 
 #[test]
-fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
+fn a_fence_by_a_handover_survives_the_death_of_the_owner() -> Result<()> {
     with_cluster(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
-        Connection::open(&attach(cluster, "--host birch --migrating")?)?.write(0, &NEW)?;
+        let new = Connection::open(&attach(cluster, "--host birch --successor")?)?;
+        cluster.operate("disk handover db --to birch")?;
+        new.write(0, &NEW)?;
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
         ensure!(
@@ -506,9 +510,11 @@ fn an_attachments_nbd_socket_opens_only_that_attachment_and_goes_with_it() -> Re
         };
 
         open(&text(&db["nbd_export"]))?;
-        for export in [&text(&other["nbd_export"]), "follow/other", "follow/db"] {
+        for export in [&text(&other["nbd_export"]), "follow/other", "db"] {
             ensure!(open(export).is_err(), "it opened {export}");
         }
+        let plain = format!("nbd+unix:///follow/db?socket={socket}");
+        (Command::new("nbdinfo").args(["--is", "read-only", &plain])).run()?;
 
         cluster.operate("disk detach db --host birch")?;
         wait_until("the socket to go", TIMEOUT, || Ok(!fs::exists(&socket)?))
@@ -558,7 +564,7 @@ fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write()
                 Ok(())
             })?;
             assert_eq!(
-                exit_code("disk attach db --host cedar --migrating"),
+                exit_code("disk attach db --host cedar --successor"),
                 Some(3)
             );
             assert_eq!(first.join().expect("the command does not panic"), Some(3));
@@ -576,13 +582,14 @@ fn a_migration_is_not_confirmed_until_the_owner_has_stored_its_attachment() -> R
         cluster.node("ash").kill();
         let early = cluster
             .cli()
-            .run(&words("disk attach db --host cedar --migrating"));
+            .run(&words("disk attach db --host cedar --successor"));
         assert_eq!(early.err().and_then(|error| error.code), Some(3));
 
         cluster.node("ash").start()?;
         let uri = wait_for("the owner to confirm", TIMEOUT, || {
-            attach(cluster, "--host cedar --migrating")
+            attach(cluster, "--host cedar --successor")
         })?;
+        cluster.operate("disk handover db --to cedar")?;
         Connection::open(&uri)?.write(0, &NEW)
     })
 }
@@ -590,12 +597,11 @@ fn a_migration_is_not_confirmed_until_the_owner_has_stored_its_attachment() -> R
 #[test]
 fn forcing_keeps_the_attachment_that_the_hosts_guest_is_connected_through() -> Result<()> {
     with_cluster(|cluster| {
-        drop(first_guest(cluster, "ash")?);
-        attach(cluster, "--host birch --migrating")?;
-        let uri = attach(cluster, "--host ash --migrating")?;
-        let returned = Connection::open(&uri)?;
+        let (uri, guest) = first_guest(cluster, "ash")?;
+        let waiting = Connection::open(&attach(cluster, "--host ash --successor")?)?;
         ensure!(attach(cluster, "--host ash --force")? == uri);
-        returned.write(0, &NEW)
+        guest.write(0, &NEW)?;
+        ensure_cannot_write(&waiting)
     })
 }
 
@@ -654,7 +660,10 @@ fn a_host_is_not_safe_while_an_idle_guest_has_yet_to_reconnect() -> Result<()> {
         })?;
         ensure!(shown()?.contains(r#""safe_to_power_off":false"#));
 
+        // Nothing shows that a client on TCP has gone for good, so that takes the operator's word.
         wait_for("the agent", TIMEOUT, || Connection::open(&uri))?.write(0, &NEW)?;
+        wait_until("the guest to be awaited again", TIMEOUT, is_awaited)?;
+        cluster.operate("disk detach db --host birch")?;
         wait_until("the host to be safe", TIMEOUT, || {
             Ok(shown()?.contains(r#""safe_to_power_off":true"#))
         })
@@ -668,31 +677,6 @@ fn a_guest_that_connected_just_before_its_agent_was_killed_is_awaited() -> Resul
         let uri = attach(cluster, "--host birch")?;
         let birch = cluster.node("birch");
         let _idle = Connection::open(&uri)?;
-        birch.kill();
-        birch.start()?;
-        let controller = cluster.with_role(Role::Controller).next().context("none")?;
-        wait_until("the guest to be awaited", TIMEOUT, || {
-            let address = controller.listen_address();
-            Ok(http(address, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
-        })
-    })
-}
-
-#[test]
-fn a_guest_is_awaited_although_it_could_not_be_listed_in_the_data_directory() -> Result<()> {
-    let run = tempfile::tempdir()?;
-    let run_dir = run.path().to_string_lossy();
-    let hosts = three_hosts()?.env("birch", "TIDEWATER_AGENT_RUN_DIR", &run_dir);
-    run_scenario(hosts.tls(false), |cluster| {
-        cluster.cli().disk_create("db", GIB, "ash")?;
-        let uri = attach(cluster, "--host birch")?;
-        let birch = cluster.node("birch");
-        // The list's draft cannot be written there now.
-        std::fs::create_dir(birch.data_dir().join("guests.new"))?;
-        let _idle = Connection::open(&uri)?;
-        wait_until("the guest to be listed", TIMEOUT, || {
-            Ok(run.path().join("guests.json").exists())
-        })?;
         birch.kill();
         birch.start()?;
         let controller = cluster.with_role(Role::Controller).next().context("none")?;

@@ -2,12 +2,17 @@
 
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{Cluster, Run, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{DISK, is_safe_to_power_off, run_scenario, three_hosts};
+
+/// Connects to a socket once, and then stays idle.
+const CONNECT: &str = "import signal, socket, sys
+link = socket.socket(socket.AF_UNIX); link.connect(sys.argv[1]); signal.pause()";
 
 fn attach(cluster: &Cluster, field: &str) -> Result<String> {
     let attachment: Value = cluster
@@ -30,11 +35,16 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
         let socket = attach(cluster, "socket")?;
         ensure!(is_safe_to_power_off(cluster, "cedar")?);
 
-        let _gone = UnixStream::connect(&socket)?;
+        let mut hypervisor = Command::new("/usr/bin/python3");
+        hypervisor.args(["-c", CONNECT, &socket]);
+        let hypervisor = cluster.sandbox().spawn("hypervisor", &mut hypervisor)?;
+        wait_until("its run", TIMEOUT, || {
+            Ok(!is_safe_to_power_off(cluster, "cedar")?)
+        })?;
         ensure!(detach().is_err_and(|error| error.is_refusal()));
         cluster.node("cedar").restart()?;
-        let hypervisor = wait_for("the socket", TIMEOUT, || {
-            // The guest is away for a moment, and must not be forgotten meanwhile.
+        wait_for("the socket", TIMEOUT, || {
+            // The guest is away, and must not be forgotten meanwhile.
             assert!(!is_safe_to_power_off(cluster, "cedar")?);
             Ok(UnixStream::connect(&socket)?)
         })?;

@@ -40,16 +40,31 @@ pub(crate) fn attach(cluster: &Cluster, host: &str, protocol: Protocol) -> Resul
     attach_with(cluster, host, &[], protocol)
 }
 
-/// Like [`attach`], with flags such as `--migrating`.
+/// Like [`attach`], with flags such as `--successor`.
 pub(crate) fn attach_with(
     cluster: &Cluster,
     host: &str,
     flags: &[&str],
     protocol: Protocol,
 ) -> Result<String> {
+    recipe(
+        cluster,
+        DISK,
+        &[&["--host", host], flags].concat(),
+        protocol,
+    )
+}
+
+/// Runs `disk attach DISK FLAGS`, and returns the lines that it prints for QEMU.
+pub(crate) fn recipe(
+    cluster: &Cluster,
+    disk: &str,
+    flags: &[&str],
+    protocol: Protocol,
+) -> Result<String> {
     let printed = cluster
         .cli()
-        .command(&[&["disk", "attach", DISK, "--host", host], flags].concat())
+        .command(&[&["disk", "attach", disk], flags].concat())
         .run()?;
     let heading = if protocol == Protocol::Vhost {
         "QEMU, with"

@@ -20,10 +20,12 @@ macro_rules! on_both_protocols {
 mod attachments;
 mod evacuation;
 mod fencing;
+mod firmware;
 mod growth;
 mod harness;
 mod limits;
 mod moves;
 mod power;
+mod saved_memory;
 mod second_boots;
 mod upgrades;

@@ -12,9 +12,7 @@ on_both_protocols!(files_survive_moves_and_the_death_of_agents);
 
 fn files_survive_moves_and_the_death_of_agents(protocol: Protocol) -> Result<()> {
     run_scenario(three_hosts()?.tls(true), |cluster| {
-        let certificates = cluster.issue("guest", DISK)?;
         let disks = attach(cluster, "ash", protocol)?;
-        let disks = disks.replace("GUEST_CERTIFICATES", &certificates.to_string_lossy());
         let guest = boot(cluster, "ash", &disks)?;
         guest.run("[ $(ls /sys/block/vda/mq | wc -l) = 2 ] && fstrim /mnt")?;
         for owner in ["birch", "cedar", "ash", "cedar"] {

@@ -1,14 +1,10 @@
 //! The ways in which a VM comes to be booted a second time, while it still runs on another host.
 //!
-//! Each scenario runs with a VM that keeps writing, and with one that is idle. An idle VM is known
-//! to be running only on vhost-user-blk.
+//! Each scenario runs with a VM that keeps writing, and with one that is idle.
 
-use std::os::unix::net::UnixStream;
-
-use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use anyhow::{Result, ensure};
 use tidewater_guests::Machine;
-use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_until};
+use tidewater_rig::{Cluster, StandbyState};
 
 use crate::harness::{
     DISK, Protocol, attach, attach_with, await_failing_guest, boot, expect_no_harm, run_scenario,
@@ -44,7 +40,10 @@ under_both_loads!(
     a_start_that_was_abandoned_while_it_waited_for_its_socket_is_fenced,
     a_fenced_vm_that_reboots_is_fenced_again,
 );
-on_both_protocols!(a_second_boot_on_a_leftover_attachment_is_fenced);
+on_both_protocols!(
+    a_second_boot_on_a_leftover_attachment_is_fenced,
+    a_second_qemu_does_not_start_beside_a_paused_vm_whose_agent_has_restarted,
+);
 
 /// Boots the VM that really runs.
 fn run_on<'a>(cluster: &'a Cluster, host: &str, load: Load) -> Result<Machine<'a>> {
@@ -63,8 +62,16 @@ fn detach(cluster: &Cluster, host: &str) -> Result<()> {
         .run(&["disk", "detach", DISK, "--host", host])?)
 }
 
-/// The second VM, which has booted, cannot write. The real one can, and has suffered no harm.
+/// The second VM, which has booted, can neither read nor write, and fails once its attachment has ended. The real
+/// one has suffered no harm.
 fn expect_fenced(cluster: &Cluster, second: &Machine, running: &Machine) -> Result<()> {
+    let read = "dd if=/dev/vda of=/dev/null bs=4K skip=1 count=1 iflag=direct";
+    second.run(&format!(
+        "for request in '{read}' '{WRITE}'; do ($request && touch /tmp/served) & done; \
+         until awk '{{ exit !($1 && $2) }}' /sys/block/vda/inflight; do :; done; sleep 1"
+    ))?;
+    attach_with(cluster, &running.host, &["--force"], Protocol::Vhost)?;
+    second.run("wait; [ ! -e /tmp/served ]")?;
     ensure!(!second.attempt(WRITE)?.0, "the second boot has written");
     await_failing_guest(cluster, &second.host)?;
     running.run("mount -o remount,rw /mnt && touch /mnt/later && sync")?;
@@ -75,7 +82,7 @@ fn expect_fenced(cluster: &Cluster, second: &Machine, running: &Machine) -> Resu
 fn start_and_wake<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a>> {
     let mut second = Machine::new(cluster.sandbox(), "second", host)?;
     second.start(cluster.client(), disks)?;
-    attach_with(cluster, host, &["--migrating"], Protocol::Vhost)?;
+    attach_with(cluster, host, &["--successor"], Protocol::Vhost)?;
     second.await_boot()?;
     Ok(second)
 }
@@ -117,7 +124,7 @@ fn a_fenced_vm_that_reboots_is_fenced_again(load: Load) -> Result<()> {
             &attach(cluster, "birch", Protocol::Vhost)?,
         )?;
         let running = run_on(cluster, "cedar", load)?;
-        attach_with(cluster, "birch", &["--migrating"], Protocol::Vhost)?;
+        attach_with(cluster, "birch", &["--successor"], Protocol::Vhost)?;
         second.reboot()?;
         expect_fenced(cluster, &second, &running)
     })
@@ -126,37 +133,31 @@ fn a_fenced_vm_that_reboots_is_fenced_again(load: Load) -> Result<()> {
 fn a_second_boot_on_a_leftover_attachment_is_fenced(protocol: Protocol) -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let running = boot(cluster, "birch", &attach(cluster, "birch", protocol)?)?;
-        let leftover = attach_with(cluster, "cedar", &["--migrating"], protocol)?;
+        let leftover = attach_with(cluster, "cedar", &["--successor"], protocol)?;
         let mut second = Machine::new(cluster.sandbox(), "second", "cedar")?;
         second.boot(cluster.client(), &leftover)?;
-        second.run("dd if=/dev/vda of=/dev/null bs=64K count=1")?;
         running.wait_for_more()?;
         expect_fenced(cluster, &second, &running)
     })
 }
 
-/// A host that keeps its sockets under `/run` has none after a reboot.
-#[test]
-fn a_second_boot_on_an_old_host_that_has_lost_its_sockets_bars_a_paused_vm() -> Result<()> {
+fn a_second_qemu_does_not_start_beside_a_paused_vm_whose_agent_has_restarted(
+    protocol: Protocol,
+) -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
-        let socket = |host| (cluster.node(host).data_dir()).join(format!("vhost/{DISK}.sock"));
-        let disks = attach(cluster, "cedar", Protocol::Vhost)?;
-        let migrating = ["disk", "attach", DISK, "--host", "birch", "--migrating"];
-        let arrived: Value = cluster.cli().json(&migrating)?;
-        let uri = cluster.guest_uri(arrived["nbd_uri"].as_str().context("no URI")?, DISK)?;
-        let _paused = UnixStream::connect(socket("birch"))?;
-        cluster.node("cedar").kill();
-        std::fs::remove_file(socket("cedar"))?;
-        cluster.node("cedar").start()?;
-        wait_until("the new socket", TIMEOUT, || Ok(socket("cedar").exists()))?;
-
-        let second = boot(cluster, "cedar", &disks)?;
-        // NBD makes the paused VM's write, which is easier to send that way.
-        let mut write = cluster.client().command("qemu-io");
-        second.run("stop_writing && sync && umount /mnt")?;
-        drop(second);
-        let outcome = write.args(["-f", "raw", "-c", "write 0 512", &uri]).run();
-        ensure!(outcome.is_err(), "the paused VM has written");
-        Ok(())
+        let disks = attach(cluster, "birch", protocol)?;
+        let mut running = boot(cluster, "birch", &disks)?;
+        // Its whole process is stopped, so that the second one is sure to connect first.
+        running.freeze(|| {
+            cluster.node("birch").restart()?;
+            cluster.wait_until_up()?;
+            attach(cluster, "birch", protocol)?;
+            let mut second = Machine::new(cluster.sandbox(), "second", "birch")?;
+            second.start(cluster.client(), &disks)?;
+            second.await_exit()
+        })?;
+        ensure!(cluster.node("birch").log()?.contains("turned away"));
+        running.wait_for_more()?;
+        expect_no_harm(cluster, &running)
     })
 }

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, StandbyState, built_binary, previous_binary};
+use tidewater_rig::{
+    Cluster, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for, wait_until,
+};
 
 use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario};
 
@@ -55,6 +57,42 @@ fn upgrade_in_order(order: [&str; 5], protocol: Protocol) -> Result<()> {
             cluster.node(host).restart()?;
             guest.wait_for_more()?;
         }
+        expect_no_harm(cluster, &guest)
+    })
+}
+
+#[test]
+fn requests_that_the_old_agent_has_taken_are_answered_by_the_new_one() -> Result<()> {
+    let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch"]);
+    run_scenario(hosts, |cluster| {
+        let upgrade = |name| {
+            cluster.node(name).install(&built_binary()?);
+            cluster.node(name).restart()
+        };
+        let guest = boot(
+            cluster,
+            "birch",
+            &attach(cluster, "birch", Protocol::Vhost)?,
+        )?;
+        guest.run("start_reading")?;
+        cluster.node("ash").pause()?;
+        guest.run(
+            "sleep 1 && until awk '{ exit !($1 + $2) }' /sys/block/vda/inflight; do :; done",
+        )?;
+        upgrade("birch")?;
+        cluster.node("ash").resume()?;
+        for name in ["controller-0", "ash"] {
+            guest.wait_for_more()?;
+            upgrade(name)?;
+        }
+        wait_for("the upgrade to finish", TIMEOUT, || {
+            Ok(cluster.cli().run(&["upgrade", "finish"])?)
+        })?;
+        wait_until("the guest's run to be recorded", TIMEOUT, || {
+            let disk: Value = cluster.cli().json(&["disk", "show", DISK])?;
+            Ok(disk["holder"]["process"].is_string())
+        })?;
+        guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)
     })
 }

@@ -1,6 +1,7 @@
 //! Names the process at the other end of a Unix socket, and tells when it has exited.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -9,7 +10,15 @@ use rustix::process::{Pid, test_kill_process};
 use tidewater_api::agent::this_boot;
 use tidewater_ownership::Process;
 
-static BOOT: LazyLock<u64> = LazyLock::new(this_boot);
+/// The inode of the machine's own PID namespace, which the kernel fixes.
+const FIRST_NAMESPACE: u64 = 0xefff_fffc;
+/// The bit of [`BOOT`] which says that the agent runs in that namespace.
+const SEES_ALL: u64 = 1;
+
+static BOOT: LazyLock<u64> = LazyLock::new(|| {
+    let namespace = fs::metadata("/proc/self/ns/pid").map(|it| it.ino());
+    this_boot() & !SEES_ALL | u64::from(namespace.is_ok_and(|it| it == FIRST_NAMESPACE))
+});
 
 /// What the agent can see of the process that has an id now.
 #[derive(Debug, PartialEq, Eq)]
@@ -64,7 +73,10 @@ pub(super) fn has_exited(process: Process) -> bool {
     let Process::Local { boot, pid, started } = process else {
         return false;
     };
-    boot != *BOOT || ![Sight::Since(started), Sight::Hidden].contains(&look_at(pid))
+    // An agent that has since been put into a container has only lost sight of the process.
+    let is_in_sight = boot & SEES_ALL <= *BOOT & SEES_ALL;
+    boot | SEES_ALL != *BOOT | SEES_ALL
+        || (is_in_sight && ![Sight::Since(started), Sight::Hidden].contains(&look_at(pid)))
 }
 
 /// Whether `process` has been running for longer than this agent.
@@ -91,7 +103,7 @@ mod tests {
         let Process::Local { boot, pid, started } = process else {
             panic!("{process:?}");
         };
-        for (boot, started) in [(boot, started + 1), (boot ^ 1, started)] {
+        for (boot, started) in [(boot, started + 1), (boot ^ 2, started)] {
             assert!(has_exited(Process::Local { boot, pid, started }));
         }
 
