@@ -125,7 +125,9 @@ fn only_a_new_process_needs_a_controller() -> Result<()> {
         let next = attached.launch(cluster, "nbd_socket")?;
         thread::scope(|scope| {
             let booting = scope.spawn(|| next.connect()?.write(0, &OLD));
-            ensure_holds(cluster, &NEW)?;
+            wait_until("its request for a run", TIMEOUT, || {
+                Ok(cluster.node("birch").log()?.contains("has no result yet"))
+            })?;
             ensure!(!booting.is_finished(), "a run has begun unrecorded");
             cluster.node("controller-0").start()?;
             booting.join().expect("no panic")
