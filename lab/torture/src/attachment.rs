@@ -26,6 +26,8 @@ pub struct AttachmentCommand {
 pub enum AttachmentOrder {
     /// `disk attach` to this host.
     Attach(String, AttachMode),
+    /// `disk handover` to this host.
+    HandOver(String),
     /// `disk detach` from this host.
     Detach(String),
     /// `disk delete` without `--force`.
@@ -37,8 +39,8 @@ pub enum AttachmentOrder {
 pub enum AttachMode {
     /// No flag.
     Exclusive,
-    /// `--migrating`.
-    Migrating,
+    /// `--successor`.
+    Successor,
     /// `--force`.
     Force,
 }
@@ -57,13 +59,20 @@ impl AttachmentCommand {
     pub fn attach(&self) -> Option<(&str, AttachMode)> {
         match &self.order {
             AttachmentOrder::Attach(host, mode) => Some((host, *mode)),
-            AttachmentOrder::Detach(_) | AttachmentOrder::Delete => None,
+            AttachmentOrder::HandOver(_) | AttachmentOrder::Detach(_) | AttachmentOrder::Delete => {
+                None
+            }
         }
     }
 
     /// Whether this is a `disk attach` with that flag.
     pub fn has_mode(&self, mode: AttachMode) -> bool {
         self.attach().is_some_and(|(_, given)| given == mode)
+    }
+
+    /// Whether this is a `disk handover` to `host`.
+    pub fn hands_over_to(&self, host: &str) -> bool {
+        matches!(&self.order, AttachmentOrder::HandOver(to) if to == host)
     }
 
     /// The part of the printed export's name that names the disk and its write session.

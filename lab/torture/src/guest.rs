@@ -90,15 +90,15 @@ pub(crate) fn start_on_old_attachments<'scope>(
     });
 }
 
-/// How the guest of a new attachment begins.
+/// How the guest of a new attachment begins. It takes no notice of whether there has been a handover.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Arrival {
     /// Its first request is a write.
     AtOnce,
     /// For a while it reads only the disk's first 4 KiB, as QEMU does while it receives a VM. Then
-    /// it reads everything and writes, while the other guests are stopped.
+    /// it reads everything and writes.
     Migration,
-    /// It reads everywhere for a while and then writes, while the other guests carry on.
+    /// It reads everywhere for a while and then writes.
     SecondBoot,
 }
 
@@ -217,7 +217,8 @@ impl<'a> Guest<'a> {
             if let Some((host, mut session)) = self.open_attachment(command) {
                 let mut is_accepted = arrival
                     .take()
-                    .is_none_or(|arrival| self.arrive(arrival, &mut session, &host));
+                    .is_none_or(|arrival| self.arrive(arrival, &mut session, &host))
+                    && !session.awaits_handover();
                 for _ in 0..self.random.u32(..400) {
                     if session.is_broken() || !is_running(&self) || self.is_being_detached(&host) {
                         break;
@@ -259,14 +260,8 @@ impl<'a> Guest<'a> {
             sleep_ms(self.random.u64(..100));
         }
         let write = session::write(self.subject, self.sectors(), false);
-        // A hypervisor stops the guest at the source before it lets it run at the destination.
-        let stopped_others = (arrival == Arrival::Migration)
-            .then(|| self.subject.quiet.try_write_for(Duration::from_secs(1)))
-            .flatten();
-        match stopped_others {
-            Some(_stopped) => session.read_all().is_ok() && session.submit(vec![write]).is_ok(),
-            None => self.submit(session, vec![write]),
-        }
+        (arrival != Arrival::Migration || session.read_all().is_ok())
+            && self.submit(session, vec![write])
     }
 
     /// Connects to attachments of any age, so that old fences are tried after every kind of fault.

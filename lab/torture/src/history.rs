@@ -502,6 +502,15 @@ impl Request {
         )
     }
 
+    /// Whether a successor must wait for its handover with this request.
+    pub fn needs_the_holder(&self) -> bool {
+        match &self.action {
+            Action::Write { .. } => true,
+            Action::Read { sectors, .. } => sectors.end > HEADER_SECTORS,
+            Action::Flush => false,
+        }
+    }
+
     /// Whether this is a read that succeeded.
     pub fn is_good_read(&self) -> bool {
         self.answer == Answer::Done && matches!(self.action, Action::Read { .. })

@@ -1,7 +1,7 @@
 //! As much of an NBD client as guests need: the fixed newstyle handshake, TLS, simple replies.
 
 use std::{
-    io::{self, IoSlice, Read, Write},
+    io::{self, BufRead, BufReader, IoSlice, Read, Write},
     net::{SocketAddr, TcpStream},
     path::Path,
     sync::Arc,
@@ -96,7 +96,10 @@ impl Write for TimedSocket {
 
 /// A blocking NBD connection in its transmission phase.
 pub(crate) struct Client {
-    stream: Box<dyn Stream>,
+    stream: BufReader<Box<dyn Stream>>,
+    /// The socket under `stream`.
+    control: TcpStream,
+    timeout: Duration,
     flags: u16,
 }
 
@@ -154,7 +157,12 @@ impl Client {
         let go = [&name_length, export.as_bytes(), &[0, 0]].concat();
         let flags = negotiate(&mut stream, OPTION_GO, &go)?;
         control.set_read_timeout(Some(timeout))?;
-        Ok(Self { stream, flags })
+        Ok(Self {
+            stream: BufReader::new(stream),
+            control,
+            timeout,
+            flags,
+        })
     }
 
     pub(crate) fn is_read_only(&self) -> bool {
@@ -175,8 +183,16 @@ impl Client {
             &header.length.to_be_bytes(),
             data,
         ];
-        self.stream.write_all(&message.concat())?;
-        self.stream.flush()
+        self.stream.get_mut().write_all(&message.concat())?;
+        self.stream.get_mut().flush()
+    }
+
+    /// Waits until the next reply begins to arrive. The connection stays usable if that times out.
+    pub(crate) fn await_reply(&mut self, timeout: Duration) -> io::Result<()> {
+        self.control.set_read_timeout(Some(timeout))?;
+        let waited = self.stream.fill_buf().map(drop);
+        self.control.set_read_timeout(Some(self.timeout))?;
+        waited
     }
 
     /// Returns the next reply's cookie and error number. After a successful read, the caller must

@@ -1,4 +1,5 @@
-//! A second operator, who attaches one disk to rival hosts and starts a guest on each attachment.
+//! A second operator, who attaches one disk to rival hosts, starts a guest on each attachment, and
+//! hands the disk over to some of the successors.
 //!
 //! It works beside the disk's first operator, so its commands race with moves and promotions.
 
@@ -13,7 +14,7 @@ use crate::{
     attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
     guest,
     harness::{Harness, Phase, Subject, sleep_ms},
-    history::{Export, Outcome, Seen},
+    history::{Export, Outcome, SECOND, Seen, Time},
     operator::outcome,
     session::Session,
 };
@@ -23,13 +24,20 @@ pub(crate) fn contest(harness: &Harness, subject: &Subject, mut random: Rng) {
     let operator = RivalOperator { harness, subject };
     thread::scope(|scope| {
         guest::start_on_old_attachments(scope, harness, subject, random.fork());
+        // A handover is given when it is due, even if its successor has been ended meanwhile.
+        let mut handovers: Vec<(Time, String)> = Vec::new();
         while subject.is_in_use() {
             sleep_ms(random.u64(20..700));
             let (phase, _permit) = harness.await_permit();
             if phase != Phase::Working {
                 continue;
             }
+            for (_, host) in handovers.extract_if(.., |(due, _)| *due <= harness.now()) {
+                operator.hand_over(&host);
+                sleep_ms(random.u64(..300));
+            }
             if let Some(command) = operator.step(&mut random) {
+                handovers.extend(operator.plan_handover(command, &mut random));
                 guest::start_on_attachment(scope, harness, subject, command, random.fork());
             }
         }
@@ -37,8 +45,8 @@ pub(crate) fn contest(harness: &Harness, subject: &Subject, mut random: Rng) {
 }
 
 /// Connects in the way that lets a guest write: through `follow/` on `host` if `view` lists no
-/// attachment, and otherwise through an attachment whose export is asked for again. In the middle of
-/// a migration every such request may be refused, and then the disk is attached with `--force`.
+/// attachment, and otherwise through an attachment whose export is asked for again. While there is
+/// a successor, every such request may be refused, and then the disk is attached with `--force`.
 pub(crate) fn open_for_writing<'a>(
     harness: &'a Harness<'a>,
     subject: &'a Subject,
@@ -50,10 +58,10 @@ pub(crate) fn open_for_writing<'a>(
     let Some(&oldest) = attached.first() else {
         return Session::open(harness, subject, host, Export::Follow, timeout);
     };
-    let is_migrating = attached.len() > 1;
+    let has_successor = view.other.get("successor").is_some_and(|it| !it.is_null());
     let plainly = attached.iter().map(|&host| (host, AttachMode::Exclusive));
     let (host, command) = plainly
-        .chain(is_migrating.then_some((oldest, AttachMode::Force)))
+        .chain(has_successor.then_some((oldest, AttachMode::Force)))
         .find_map(|(host, mode)| {
             Some((host, RivalOperator { harness, subject }.attach(host, mode)?))
         })
@@ -97,7 +105,7 @@ impl RivalOperator<'_> {
         let attached_host = random.choice(attached.iter().copied()).unwrap_or(any_host);
         let (host, mode) = match random.u8(..100) {
             0..25 => (any_host, AttachMode::Force),
-            25..50 => (any_host, AttachMode::Migrating),
+            25..50 => (any_host, AttachMode::Successor),
             50..62 => (any_host, AttachMode::Exclusive),
             62..80 => (attached_host, AttachMode::Exclusive),
             80..88 => {
@@ -128,7 +136,7 @@ impl RivalOperator<'_> {
         let mut arguments = vec!["disk", "attach", &self.subject.name, "--host", host];
         arguments.extend(match mode {
             AttachMode::Exclusive => None,
-            AttachMode::Migrating => Some("--migrating"),
+            AttachMode::Successor => Some("--successor"),
             AttachMode::Force => Some("--force"),
         });
         self.give(AttachmentOrder::Attach(host.into(), mode), |cli| {
@@ -140,6 +148,29 @@ impl RivalOperator<'_> {
             }
             Ok(export)
         })
+    }
+
+    /// When and where to hand over, if the command at this position has made a successor. A third
+    /// of the successors get the disk at the next step, a third within 2 s, and the rest never.
+    fn plan_handover(&self, command: usize, random: &mut Rng) -> Option<(Time, String)> {
+        let order = self.harness.record(&self.subject.name, |history| {
+            history.attachment_commands[command].order.clone()
+        });
+        let AttachmentOrder::Attach(host, AttachMode::Successor) = order else {
+            return None;
+        };
+        match random.u8(..3) {
+            0 => Some((0, host)),
+            1 => Some((self.harness.now() + random.u64(..2 * SECOND), host)),
+            _ => None,
+        }
+    }
+
+    fn hand_over(&self, host: &str) {
+        let arguments = ["disk", "handover", &self.subject.name, "--to", host];
+        self.give(AttachmentOrder::HandOver(host.into()), |cli| {
+            cli.run(&arguments).map(|()| None)
+        });
     }
 
     /// Shuts down the honest guests on `host`, which would keep it from being detached.

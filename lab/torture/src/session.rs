@@ -5,11 +5,16 @@ use std::{io, ops::Range, sync::atomic::Ordering, time::Duration};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
+    attachment::AttachMode,
     harness::{Harness, Subject},
-    history::{Action, Answer, Connection, Content, Export, NEVER, Request},
+    history::{Action, Answer, Connection, Content, Export, NEVER, Outcome, Request},
     nbd::{Client, Header, Verb},
     sector::{SECTOR_BYTES, islands},
 };
+
+/// How long a successor's guest waits for an answer while there has been no handover. None may ever
+/// come, and a request in flight keeps the disk from being idle for those who need that.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(1);
 
 /// An open NBD connection. Its requests are added to the disk's history when it is dropped.
 pub(crate) struct Session<'a> {
@@ -97,6 +102,20 @@ impl<'a> Session<'a> {
         self.is_broken
     }
 
+    /// Whether this is a successor's connection, and no `disk handover` to its host has exited 0.
+    pub(crate) fn awaits_handover(&self) -> bool {
+        let Export::Attached(position) = self.connection.export else {
+            return false;
+        };
+        self.harness.record(&self.subject.name, |history| {
+            let commands = &history.attachment_commands[position..];
+            commands[0].has_mode(AttachMode::Successor)
+                && !commands.iter().any(|command| {
+                    command.hands_over_to(&self.connection.host) && command.outcome == Outcome::Done
+                })
+        })
+    }
+
     /// Takes the requests that were recorded so far. The caller must add them to a history.
     pub(crate) fn take_record(&mut self) -> Connection {
         let requests = std::mem::take(&mut self.connection.requests);
@@ -172,7 +191,14 @@ impl<'a> Session<'a> {
     fn exchange(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
         let count = actions.len();
         self.send(actions, first)?;
+        let is_successor = self.awaits_handover();
         for _ in 0..count {
+            if is_successor
+                && let Err(error) = self.client.await_reply(SUCCESSOR_PATIENCE)
+                && (unanswered(&error) == Answer::Dropped || self.awaits_handover())
+            {
+                return Err(error);
+            }
             let (cookie, error) = self.client.receive()?;
             let index = usize::try_from(cookie).unwrap_or(usize::MAX);
             let request = self.connection.requests.get_mut(index);
@@ -240,8 +266,7 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         let record = self.take_record();
-        // The end of an attachment's connection matters even if it had no request.
-        if !record.requests.is_empty() || matches!(record.export, Export::Attached(_)) {
+        if !record.requests.is_empty() {
             self.harness
                 .record(&self.subject.name, |history| history.add_connection(record));
         }

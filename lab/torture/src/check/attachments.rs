@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{activity::Activity, restores::Restores};
+use super::restores::Restores;
 use crate::{
     attachment::{AttachMode, AttachmentCommand, AttachmentOrder, LATE_EFFECT},
-    history::{Connection, DiskHistory, Export, History, NEVER, Order, Outcome, Span, Time},
+    history::{
+        Answer, Connection, DiskHistory, Export, History, NEVER, Order, Outcome, Span, Time,
+    },
 };
 
 /// One attachment, however often `disk attach` printed it.
@@ -20,15 +22,17 @@ pub(super) struct Attachment<'a> {
     pub(super) first_command: &'a AttachmentCommand,
     /// The start of the earliest command that may have made it.
     made_after: Time,
-    /// What its guests did.
-    activity: Activity,
-    /// From the proof that its guest is a second boot, until a command may have changed what
-    /// follows from that.
-    pub(super) second_boot: Option<Span>,
+    /// Its successful requests of the kinds that only a holder is served.
+    served: Vec<Span>,
+    /// The first moment at which it may have been the holder. For a successor that is the start of
+    /// a handover, and [`NEVER`] if there was none.
+    pub(super) may_hold_from: Time,
+    /// The earliest proof that it is the holder, or has been.
+    held_since: Time,
     /// The earliest proof that it had been fenced.
     pub(super) fence: Option<Fence>,
-    /// The positions of the attachments that are known to have come after it.
-    pub(super) successors: Vec<usize>,
+    /// The positions of the attachments that are known to have held the disk after it.
+    pub(super) later_holders: Vec<usize>,
     /// The times in which nothing can have fenced or detached it.
     live: Vec<Span>,
 }
@@ -45,12 +49,12 @@ pub(super) struct Fence {
 pub(super) enum FenceCause {
     /// `disk attach --force` exited 0, and printed another attachment.
     Forced,
-    /// A later attachment's write was acknowledged.
-    NewcomerWrote,
+    /// `disk handover` exited 0, and gave the disk to another attachment.
+    HandedOver,
+    /// A later attachment was served as the holder.
+    Overtaken,
     /// `disk attach` made a new attachment with no flag.
     Replaced,
-    /// It was refused a write as a second boot.
-    SecondBoot,
 }
 
 impl Attachment<'_> {
@@ -70,28 +74,21 @@ impl Attachment<'_> {
             && self.first_command.attach() == Some((self.host, AttachMode::Exclusive))
     }
 
-    /// The fence that is proved by the first write that it was refused as a second boot.
-    fn fence_as_second_boot(&self) -> Option<Fence> {
-        let second_boot = self.second_boot?;
-        let refusals = self.activity.refused_writes.iter();
-        let as_second_boot = refusals.filter(|write| second_boot.contains(**write));
-        Some(Fence {
-            since: as_second_boot.map(|write| write.end).min()?,
-            cause: FenceCause::SecondBoot,
-        })
+    /// Until when its requests may wait for a handover.
+    pub(super) fn waits_until(&self) -> Time {
+        let ended = self.fence.map_or(NEVER, |fence| fence.since);
+        self.held_since.min(ended)
     }
 
-    /// The first moment from `read` on at which one of its writes may have outdated another guest's cache. Only
-    /// those count that were `sent_after` a time, and were not sent while it was fenced or known to be a second boot.
-    fn first_outdating_write(&self, read: Time, sent_after: Time) -> Time {
-        let may_land = |write: &&Span| {
-            self.fence.is_none_or(|it| it.since > write.start.max(read))
-                && self.second_boot.is_none_or(|it| !it.contains(**write))
-        };
-        let writes = self.activity.writes.iter().filter(may_land);
-        let later = writes.filter(|write| write.start > sent_after && write.end >= read);
-        let starts = later.map(|write| write.start.max(read));
-        starts.min().unwrap_or(NEVER)
+    fn began_as_successor(&self) -> bool {
+        self.first_command.has_mode(AttachMode::Successor)
+    }
+
+    /// Whether `command` is a `disk attach --successor` that may have made a later attachment than this.
+    fn may_be_followed_by(&self, command: &AttachmentCommand) -> bool {
+        command.has_mode(AttachMode::Successor)
+            && !std::ptr::eq(command, self.first_command)
+            && command.effect().is_some_and(|it| it.end >= self.made_after)
     }
 
     /// Whether `command` is a `disk attach --force` that did not print this attachment.
@@ -103,29 +100,19 @@ impl Attachment<'_> {
         self.first_command.span.end < other.made_after
     }
 
-    /// When a write of `other` first proved that `other` had taken this attachment's place.
-    /// Where unknown outcomes hide which is older, the one that wrote first is.
+    /// When an answer to `other` first proved that `other` had taken this attachment's place.
+    /// Where unknown outcomes hide which is older, the one that was served first is.
     fn overtaken_by(&self, other: &Self) -> Option<Time> {
         if other.is_older_than(self) {
             return None;
         }
-        let has_written = self
-            .activity
-            .acknowledged_writes
-            .iter()
-            .map(|write| write.end)
-            .min();
         let since = if self.is_older_than(other) {
             0
         } else {
-            has_written?
+            self.served.iter().map(|request| request.end).min()?
         };
-        let later = other
-            .activity
-            .acknowledged_writes
-            .iter()
-            .filter(|write| write.start > since);
-        later.map(|write| write.end).min()
+        let later = other.served.iter().filter(|request| request.start > since);
+        later.map(|request| request.end).min()
     }
 }
 
@@ -159,10 +146,12 @@ impl<'a> Attachments<'a> {
         attachments.identify();
         for connection in &disk.connections {
             if let Some(position) = attachments.position_of(connection) {
-                attachments.all[position].activity.add(connection);
+                let served = (connection.requests.iter())
+                    .filter(|request| request.answer == Answer::Done && request.needs_the_holder());
+                (attachments.all[position].served).extend(served.map(|request| request.span));
             }
         }
-        attachments.find_second_boots();
+        attachments.find_holders();
         attachments.find_fences();
         attachments.find_live_times();
         attachments.find_attached_times();
@@ -216,10 +205,11 @@ impl<'a> Attachments<'a> {
                     name,
                     first_command: command,
                     made_after: self.earliest_making(index, host),
-                    activity: Activity::default(),
-                    second_boot: None,
+                    served: Vec::new(),
+                    may_hold_from: 0,
+                    held_since: NEVER,
                     fence: None,
-                    successors: Vec::new(),
+                    later_holders: Vec::new(),
                     live: Vec::new(),
                 });
             }
@@ -228,7 +218,11 @@ impl<'a> Attachments<'a> {
 
     /// The start of the earliest command that may have made the attachment which the command at
     /// `index` was the first to print. It was made after the host's previous one was first printed.
+    /// A successor is always new.
     fn earliest_making(&self, index: usize, host: &str) -> Time {
+        if self.commands[index].has_mode(AttachMode::Successor) {
+            return self.commands[index].span.start;
+        }
         let previous = self.all.iter().rfind(|previous| previous.host == host);
         let since = previous.map_or(0, |previous| previous.first_command.span.end);
         let mut of_host = self.commands[..index].iter().rev();
@@ -268,186 +262,148 @@ impl<'a> Attachments<'a> {
         overrulings.map(|span| span.start).min().unwrap_or(NEVER)
     }
 
-    /// A guest is a second boot if an older attachment's write was sent after the guest had read
-    /// beyond the disk's first 4 KiB, and was acknowledged. The interface does not say what it may
-    /// do once that older attachment has ended, or once its own host has been attached again.
-    fn find_second_boots(&mut self) {
+    /// Only a handover makes a successor the holder. `disk attach` with no flag or with `--force` prints the holder.
+    fn find_holders(&mut self) {
         for position in 0..self.all.len() {
-            let newcomer = &self.all[position];
-            let older = self
-                .all
-                .iter()
-                .filter(|other| other.is_older_than(newcomer));
-            let proof = older
-                .flat_map(|other| &other.activity.acknowledged_writes)
-                .filter(|write| write.start > newcomer.activity.first_full_read.end)
-                .min_by_key(|write| write.end);
-            let Some(proof) = proof else { continue };
-            let may_matter = |command: &&AttachmentCommand| match &command.order {
-                AttachmentOrder::Attach(host, mode) => {
-                    host == newcomer.host || *mode == AttachMode::Force
-                }
-                AttachmentOrder::Detach(_) => true,
-                AttachmentOrder::Delete => false,
+            let attachment = &self.all[position];
+            let (may_hold_from, by_command) = if attachment.began_as_successor() {
+                let first = self.handovers_to(attachment).next();
+                (
+                    first.map_or(NEVER, |handover| handover.span.start),
+                    self.certain_handover(attachment).unwrap_or(NEVER),
+                )
+            } else {
+                (0, attachment.first_command.span.end)
             };
-            let mut effects = self
-                .commands
-                .iter()
-                .filter(may_matter)
-                .filter_map(AttachmentCommand::effect);
-            let change = effects.find(|effect| effect.end >= proof.start);
-            self.all[position].second_boot = Some(Span {
-                start: proof.end,
-                end: change.map_or(NEVER, |change| change.start),
-            });
+            let answers = attachment.served.iter().map(|request| request.end);
+            self.all[position].held_since = answers.fold(by_command, Time::min);
+            self.all[position].may_hold_from = may_hold_from;
         }
+    }
+
+    /// The handovers that may have made `successor` the holder. A handover names the attachment that it
+    /// finds as it begins, so a late one cannot reach a later successor. A successor that has certainly been
+    /// replaced or fenced is out of reach too.
+    fn handovers_to(&self, successor: &Attachment) -> impl Iterator<Item = &'a AttachmentCommand> {
+        let made = successor.first_command.span.end;
+        let later = self.commands.iter().filter(move |it| it.span.start > made);
+        let ends_it = |command: &&AttachmentCommand| {
+            command.outcome == Outcome::Done
+                && (command.has_mode(AttachMode::Successor) || command.has_mode(AttachMode::Force))
+        };
+        let ended = later.clone().find(ends_it).map_or(NEVER, |it| it.span.end);
+        later.filter(move |command| {
+            command.hands_over_to(successor.host)
+                && command.effect().is_some()
+                && command.span.start < ended
+        })
+    }
+
+    /// When a handover exited 0 at which `successor` was certainly still the successor, if it was not the holder already.
+    fn certain_handover(&self, successor: &Attachment) -> Option<Time> {
+        let done = (self.handovers_to(successor)).find(|it| it.outcome == Outcome::Done)?;
+        let end = self.earliest_end_as_successor(successor);
+        (done.span.end < end).then_some(done.span.end)
+    }
+
+    /// The first moment at which `successor` may have been ended, had there been no handover. Any other
+    /// `disk attach` ends it, and so does a detach, which may be the holder's.
+    fn earliest_end_as_successor(&self, successor: &Attachment) -> Time {
+        let own = successor.first_command;
+        let by_command = self.first_effect(own, |other| match other.order {
+            AttachmentOrder::Attach(..) => !std::ptr::eq(other, own),
+            AttachmentOrder::Detach(_) => true,
+            AttachmentOrder::HandOver(_) | AttachmentOrder::Delete => false,
+        });
+        let overrulings = self
+            .overrulings
+            .iter()
+            .filter(|it| it.end >= own.span.start);
+        overrulings.map(|it| it.start).fold(by_command, Time::min)
     }
 
     fn find_fences(&mut self) {
         for position in 0..self.all.len() {
             let attachment = &self.all[position];
             let mut fences = Vec::new();
-            let mut successors = Vec::new();
+            let mut later_holders = Vec::new();
+            let mut add = |since, cause| fences.push(Fence { since, cause });
             for (other_position, other) in self.all.iter().enumerate() {
                 if other_position == position {
                     continue;
                 }
                 if let Some(since) = attachment.overtaken_by(other) {
-                    fences.push(Fence {
-                        since,
-                        cause: FenceCause::NewcomerWrote,
-                    });
-                    successors.push(other_position);
+                    add(since, FenceCause::Overtaken);
+                    later_holders.push(other_position);
+                }
+                if other.began_as_successor()
+                    && attachment.is_older_than(other)
+                    && let Some(since) = self.certain_handover(other)
+                {
+                    add(since, FenceCause::HandedOver);
                 }
                 if other.is_made_exclusively() && other_position > position {
-                    let since = other.first_command.span.end;
-                    fences.push(Fence {
-                        since,
-                        cause: FenceCause::Replaced,
-                    });
+                    add(other.first_command.span.end, FenceCause::Replaced);
                 }
             }
-            for command in self.by_command.keys().map(|index| &self.commands[*index]) {
-                if attachment.may_be_forced_out_by(command)
-                    && command.span.start > attachment.first_command.span.end
+            let done = self
+                .commands
+                .iter()
+                .filter(|it| it.outcome == Outcome::Done);
+            for command in done.filter(|it| it.span.start > attachment.first_command.span.end) {
+                if attachment.may_be_forced_out_by(command) {
+                    add(command.span.end, FenceCause::Forced);
+                }
+                if matches!(&command.order, AttachmentOrder::HandOver(to) if to != attachment.host)
+                    && command.span.start > attachment.held_since
                 {
-                    fences.push(Fence {
-                        since: command.span.end,
-                        cause: FenceCause::Forced,
-                    });
+                    add(command.span.end, FenceCause::HandedOver);
                 }
             }
-            fences.extend(attachment.fence_as_second_boot());
-            fences.extend(self.fences_by_migrations_back(position));
             self.all[position].fence = fences.into_iter().min();
-            self.all[position].successors = successors;
+            self.all[position].later_holders = later_holders;
         }
     }
 
-    /// A migration to a host that has a leftover attachment may print that attachment again. Its
-    /// guest is a newcomer all the same, and fences the attachment at `position` by writing.
-    fn fences_by_migrations_back(&self, position: usize) -> impl Iterator<Item = Fence> {
-        let attached = self.all[position].first_command.span.end;
-        self.by_command.iter().filter_map(move |(&index, &other)| {
-            let command = &self.commands[index];
-            if other == position
-                || !command.has_mode(AttachMode::Migrating)
-                || command.span.start < attached
-            {
-                return None;
-            }
-            let writes = self.all[other].activity.acknowledged_writes.iter();
-            let later = writes.filter(|write| write.start > command.span.end);
-            Some(Fence {
-                since: later.map(|write| write.end).min()?,
-                cause: FenceCause::NewcomerWrote,
-            })
-        })
-    }
-
-    /// An attachment is known to be live once it has been made, forced or first printed with no flag, since no attachment from
-    /// before then can fence it. That lasts until a command or a newcomer's write may have
-    /// ended it, or until it may have been taken for a second boot.
+    /// An attachment is known to be live once it has been made, forced or first printed with no flag, since no
+    /// attachment from before then can fence it. Only a command ends that. No request of any guest does.
     fn find_live_times(&mut self) {
         for (&index, &position) in &self.by_command {
             let command = &self.commands[index];
             let attachment = &self.all[position];
-            let host = attachment.host;
-            let is_made = attachment.is_made_by_first_command()
-                && command.span.start == attachment.made_after;
             // This one may have replaced another at a forced start. It is the disk's newest all the same.
-            let is_newest = std::ptr::eq(command, attachment.first_command)
-                && command.has_mode(AttachMode::Exclusive);
-            if !is_made && !is_newest && !command.has_mode(AttachMode::Force) {
+            let is_first = std::ptr::eq(command, attachment.first_command);
+            if !is_first && !command.has_mode(AttachMode::Force) {
                 continue;
             }
-            let detach = AttachmentOrder::Detach(host.into());
-            let by_command = self.first_effect(command, |other| {
-                other.order == detach || attachment.may_be_forced_out_by(other)
-            });
-            let end = by_command
-                .min(self.earliest_takeover(position, command.span.start))
-                .min(self.earliest_second_boot(attachment))
-                .min(self.earliest_replacement(command));
-            self.all[position].live.push(Span {
-                start: command.span.end,
-                end,
-            });
+            let end = self.earliest_end_as_holder(attachment, command);
+            let start = command.span.end;
+            let mut live = vec![Span { start, end }];
+            if command.has_mode(AttachMode::Successor) {
+                let as_successor = self.earliest_end_as_successor(attachment);
+                if as_successor < attachment.held_since {
+                    live[0].end = end.min(as_successor);
+                    let start = attachment.held_since;
+                    live.push(Span { start, end });
+                }
+            }
+            self.all[position].live.extend(live);
         }
     }
 
-    /// The first moment at which the attachment at `position` may have been fenced by the write of
-    /// a guest that was attached after `since`.
-    fn earliest_takeover(&self, position: usize, since: Time) -> Time {
-        let takeovers = self.by_command.iter().filter_map(|(&index, &other)| {
-            let (command, newcomer) = (&self.commands[index], &self.all[other]);
-            let is_new = std::ptr::eq(command, newcomer.first_command);
-            let is_arrival = is_new || command.has_mode(AttachMode::Migrating);
-            // A second boot's writes fence nobody else.
-            let harmless_until = newcomer
-                .second_boot
-                .map_or(0, |second_boot| second_boot.end);
-            let first_write = newcomer.activity.first_write_sent_after(command.span.start);
-            (other != position && is_arrival && command.span.start > since)
-                .then_some(first_write.max(harmless_until))
+    /// The first moment at which `holder`, which `command` printed, may have lost the disk.
+    fn earliest_end_as_holder(&self, holder: &Attachment, command: &AttachmentCommand) -> Time {
+        let by_command = self.first_effect(command, |other| match &other.order {
+            AttachmentOrder::Attach(..) => holder.may_be_forced_out_by(other),
+            AttachmentOrder::HandOver(to) => self.commands.iter().any(|attach| {
+                attach.span.start < other.span.start
+                    && attach.attach().is_some_and(|(host, _)| host == to)
+                    && holder.may_be_followed_by(attach)
+            }),
+            AttachmentOrder::Detach(host) => host == holder.host,
+            AttachmentOrder::Delete => false,
         });
-        takeovers.min().unwrap_or(NEVER)
-    }
-
-    /// The first moment at which another guest may have written since `newcomer` first read beyond the disk's
-    /// first 4 KiB, or counted as having done so. An acknowledged write of its own proves that this never happened.
-    fn earliest_second_boot(&self, newcomer: &Attachment) -> Time {
-        if !newcomer.activity.acknowledged_writes.is_empty() {
-            return NEVER;
-        }
-        let rivals = |at: Time| {
-            self.all.iter().filter(move |other| {
-                !std::ptr::eq(*other, newcomer)
-                    && !newcomer.is_older_than(other)
-                    && other.fence.is_none_or(|fence| fence.since > at)
-            })
-        };
-        // A VM that has migrated brings a cache along, so it counts as having read once its source has left. For a new
-        // boot it must be connected. After a vacancy, any guest of the disk on its host will do.
-        let (made, connected) = (newcomer.made_after, newcomer.activity.first_connection);
-        let after_boots = rivals(connected).filter_map(|old| {
-            let left = (old.activity).earliest_goodbye_before_boot(old.made_after, connected)?;
-            let booted = left.max(connected);
-            // Any older guest's write then bars the newcomer, which is wider than it should be (review 600).
-            let others = rivals(booted).filter(|it| !std::ptr::eq(*it, old));
-            let writes = others.map(|it| it.first_outdating_write(booted, 0));
-            writes
-                .chain([old.first_outdating_write(booted, left)])
-                .min()
-        });
-        let after_vacancies = rivals(made).filter_map(|old| {
-            let left = old.activity.earliest_vacancy(old.made_after, made)?;
-            Some(old.first_outdating_write(left.max(made), left))
-        });
-        let read = newcomer.activity.first_full_read.start;
-        let after_read = rivals(read).map(|other| other.first_outdating_write(read, 0));
-        let all = after_boots.chain(after_vacancies).chain(after_read);
-        all.min().unwrap_or(NEVER)
+        by_command.min(self.earliest_replacement(command))
     }
 
     /// The disk stays attached until any host is detached, unless another's attachment is live.

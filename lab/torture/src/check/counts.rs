@@ -202,7 +202,7 @@ impl Counts {
         }
     }
 
-    /// A fence counts only once an exit status or an acknowledged write has proved it.
+    /// A fence counts only once an exit status or the answer to a later guest has proved it.
     fn add_attachments(
         &mut self,
         disk: &DiskHistory,
@@ -219,8 +219,8 @@ impl Counts {
         {
             let name = match fence.cause {
                 FenceCause::Forced => "fences:forced",
-                FenceCause::NewcomerWrote => "fences:by-first-write",
-                FenceCause::SecondBoot => "fences:of-second-boots",
+                FenceCause::HandedOver => "fences:by-handover",
+                FenceCause::Overtaken => "fences:seen-by-a-guest",
                 FenceCause::Replaced => continue,
             };
             let moment = Span {
@@ -235,6 +235,8 @@ impl Counts {
         for command in &disk.attachment_commands {
             let name = match (&command.order, &command.outcome) {
                 (AttachmentOrder::Attach(..), Outcome::Refused(_)) => "attaches-refused",
+                (AttachmentOrder::HandOver(_), Outcome::Done) => "handovers",
+                (AttachmentOrder::HandOver(_), Outcome::Refused(_)) => "handovers-refused",
                 (AttachmentOrder::Detach(_), Outcome::Done) => "detaches",
                 (AttachmentOrder::Delete, Outcome::Refused(_)) => "deletes-refused",
                 _ => continue,
@@ -244,6 +246,12 @@ impl Counts {
         for connection in &disk.connections {
             let attachment = attachments.of(connection);
             let fence = attachment.and_then(|attachment| attachment.fence);
+            if let Some(attachment) = attachment {
+                let early = connection.requests.iter().filter(|request| {
+                    request.needs_the_holder() && request.span.start < attachment.may_hold_from
+                });
+                self.add("requests-before-handovers", early.count() as u64);
+            }
             let requests = connection.requests.iter();
             let writes = requests.filter(|request| matches!(request.action, Action::Write { .. }));
             let (name, count) = if attachment.is_some() {

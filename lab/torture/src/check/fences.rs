@@ -101,13 +101,9 @@ fn check_answer(
         let evidence = || format!("{}, after {fence:?} of {}", describe(), attachment.name);
         findings.add(Breach::FencedGuestServed, span.end, evidence);
     }
-    if *answer == Answer::Done
-        && matches!(action, Action::Write { .. })
-        && let Some(second_boot) = attachment.second_boot
-        && (second_boot.start..second_boot.end).contains(&span.end)
+    if *answer == Answer::Done && request.needs_the_holder() && span.end < attachment.may_hold_from
     {
-        let evidence = || format!("{}, a second boot during {second_boot:?}", describe());
-        findings.add(Breach::SecondBootServed, span.end, evidence);
+        findings.add(Breach::SuccessorServed, span.end, describe);
     }
     if *answer == Answer::Error(EPERM) && attachment.is_live(*span) {
         findings.add(Breach::WronglyFenced, span.end, describe);
@@ -143,11 +139,8 @@ fn check_contents(
                 .flatten()
         };
         if let Some(attachment) = attachments.of(write.connection) {
-            if attachment
-                .second_boot
-                .is_some_and(|second_boot| second_boot.contains(read.span))
-            {
-                findings.add(Breach::SecondBootServed, end, found);
+            if end < attachment.may_hold_from {
+                findings.add(Breach::SuccessorServed, end, found);
             }
             let Some(fence) = attachment.fence else {
                 continue;
@@ -157,11 +150,11 @@ fn check_contents(
                 findings.add(Breach::FencedWriteLanded, end, evidence);
                 continue;
             }
-            // Every write of a successor lands after the fence, even the one that makes the fence.
+            // Every write of a later holder lands after the fence, even the one that proves the fence.
             let is_after_fence = |other: &Write| {
                 let writer = attachments.position_of(other.connection);
                 other.sent > fence.since
-                    || writer.is_some_and(|writer| attachment.successors.contains(&writer))
+                    || writer.is_some_and(|writer| attachment.later_holders.contains(&writer))
             };
             let since = attachment.first_command.span.start;
             if let Some(hidden) = hidden_write(since, &is_after_fence) {

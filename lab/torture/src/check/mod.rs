@@ -4,7 +4,6 @@
 //! only what is certain: where the history allows several orders of events, one order that keeps
 //! the promises is enough.
 
-mod activity;
 mod attachments;
 mod backups;
 mod counts;
@@ -73,7 +72,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         backups::check(disk, &mut findings);
         let attachments = Attachments::new(disk, history, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
-        stalls::check(history, disk, &owners, &mut findings);
+        stalls::check(history, disk, &owners, &attachments, &mut findings);
         check_calms(history, disk, &attachments, &handoffs, &mut findings);
     }
     for (name, vm) in &history.vms {

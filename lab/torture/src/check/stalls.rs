@@ -5,21 +5,26 @@
 //! move's destination, a standby and a bystander may fail in any way and for any time.
 
 use super::{
+    attachments::{Attachment, Attachments},
     ownership::Owners,
     verdict::{Breach, Findings},
 };
 use crate::history::{
-    Connection, DiskHistory, Fault, FaultKind, GUEST_WAIT_MAX, History, NEVER, Span,
+    Connection, DiskHistory, Fault, FaultKind, GUEST_WAIT_MAX, History, NEVER, Span, Time,
 };
 
 pub(super) fn check(
     history: &History,
     disk: &DiskHistory,
     owners: &Owners,
+    attachments: &Attachments,
     findings: &mut Findings,
 ) {
     for connection in disk.connections.iter().filter(|one| one.export.is_live()) {
-        for wait in long_waits(connection) {
+        // A successor must wait for its handover.
+        let attachment = attachments.of(connection);
+        let since = attachment.map_or(0, Attachment::waits_until);
+        for wait in long_waits(connection, since) {
             let Some(calm) = history.calms.iter().rfind(|calm| calm.start <= wait.start) else {
                 continue;
             };
@@ -60,17 +65,17 @@ pub(super) fn check(
     }
 }
 
-/// The periods longer than [`GUEST_WAIT_MAX`] in which a request was open and none was answered. A
-/// deep queue may take longer than that in all, as long as it keeps moving.
-fn long_waits(connection: &Connection) -> Vec<Span> {
-    let is_long = |span: &Span| span.end - span.start > GUEST_WAIT_MAX;
+/// The periods after `since`, and longer than [`GUEST_WAIT_MAX`], in which a request was open and none
+/// was answered. A deep queue may take longer than that in all, as long as it keeps moving.
+fn long_waits(connection: &Connection, since: Time) -> Vec<Span> {
+    let is_long = |span: &Span| span.end.saturating_sub(span.start) > GUEST_WAIT_MAX;
     let spans = || connection.requests.iter().map(|request| request.span);
     let mut waits: Vec<_> = spans()
         .filter(is_long)
         .map(|span| {
             let earlier_answers = spans().map(|other| other.end).filter(|end| *end < span.end);
             Span {
-                start: earlier_answers.fold(span.start, u64::max),
+                start: earlier_answers.fold(span.start.max(since), u64::max),
                 ..span
             }
         })

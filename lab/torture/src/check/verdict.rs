@@ -57,9 +57,9 @@ pub enum Breach {
     FencedGuestServed,
     /// A fenced attachment's write landed after the fence, or over its successor's data.
     FencedWriteLanded,
-    /// A newcomer's write succeeded or landed, although the other guest had written since the
-    /// newcomer first read beyond the disk's first 4 KiB.
-    SecondBootServed,
+    /// Before any handover, a successor's write succeeded or landed, or it read beyond the disk's
+    /// first 4 KiB.
+    SuccessorServed,
     /// An attachment that nothing can have fenced was refused, or replaced by another.
     WronglyFenced,
     /// `disk delete` without `--force` succeeded while the disk was attached.

@@ -6,6 +6,7 @@ mod evacuations;
 mod excuses;
 mod fences;
 mod forced_starts;
+mod handovers;
 mod scenario;
 mod unreadable;
 
