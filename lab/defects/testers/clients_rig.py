@@ -6,6 +6,7 @@ from loopback import *
 from vguest import *
 IS_CONTROL = 'control' in sys.argv
 def socket_of(host, flag='', disk='db'): return tw(f'disk attach {disk} --host {host} {flag}')['socket']
-def block(host, number=2, disk='db'):
-    h = connect(host, f'follow/{disk}'); value = reads(h, number); h.shutdown(); return value
-def shut_down(guest): assert guest.flush() == OK; guest.stop(); guest.close()
+def nbd_server(host: str) -> str:
+    "QEMU's options for the server of db's attachment. That is the Unix socket if the story was given `unix`."
+    if 'unix' in sys.argv: return 'server.type=unix,server.path=' + tw(f'disk attach db --host {host}')['nbd_socket']
+    return f'server.type=inet,server.host={IP},server.port={7600 + agents[host]["n"]}'

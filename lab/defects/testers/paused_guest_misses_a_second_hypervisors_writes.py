@@ -1,6 +1,6 @@
-"""A VM on vhost-user is paused, and is started a second time on the same host by mistake. The agent restarts, and the second QEMU gets the socket, boots and writes.
-Once the operator has ended it, the first VM's memory is saved and restored, and it is resumed. docs/guests.md says that it gets only errors, so it must not overwrite
-what the second has written. The story holds the first QEMU for a moment, so that it loses the socket.
+"""A VM on vhost-user is paused, and is started a second time on the same host by mistake. The agent restarts, and the second QEMU comes first. It must not write.
+Once the operator has ended it, the first VM's memory is saved and restored, and it is resumed. It must go on from where it was, and never write an older number than the disk has had.
+The story holds the first QEMU for a moment, so that it comes second.
 
     control   the first VM is resumed without being saved"""
 from clients_rig import *
@@ -21,15 +21,17 @@ def monitor(name, command, **arguments):
         return next(answer['return'] for answer in map(json.loads, s.makefile()) if 'id' in answer)
 def number(): return int.from_bytes(conn('ash', 'follow/db').pread(512, 4096)[:4], 'little')
 first, name = qemu('first'), 'first'; assert until(lambda: number() > 5, 30), 'the guest does not write'
-monitor('first', 'stop'); paused = number(); second = qemu('second'); time.sleep(2)
+monitor('first', 'stop'); paused, saved_run = number(), show()['holder']['run']; second = qemu('second'); time.sleep(2)
 first.send_signal(signal.SIGSTOP); kill('ash'); start_agent('ash'); hosts_up('ash')
-assert until(lambda: number() > paused + 100, 60), 'the second guest does not write'
+if second.poll() is not None: second = qemu('second')
+if until(lambda: number() > paused + 1, 15): verdict(True, 'a second QEMU writes beside a paused one', '')
 first.send_signal(signal.SIGCONT); time.sleep(2); second.kill(); second.wait(); time.sleep(2); flushed = number()
 if 'control' not in sys.argv:
     monitor('first', 'migrate', uri=f'exec:cat > {ROOT}/memory'); assert until(lambda: monitor('first', 'query-migrate')['status'] == 'completed', 30)
-    first.kill(); first.wait(); name = 'restored'; qemu(name, '-incoming', f'exec:cat {ROOT}/memory')
-    assert until(lambda: monitor(name, 'query-status')['status'] == 'paused', 30)
+    first.kill(); first.wait(); assert until(lambda: tw(f'disk attach db --host ash --resume {saved_run}'), 10, 0.2)
+    name = 'restored'; qemu(name, '-incoming', f'exec:cat {ROOT}/memory')
+    assert until(lambda: monitor(name, 'query-status')['status'] == 'paused', 30); tw('disk handover db --to ash')
 monitor(name, 'cont'); seen, end = [], time.time() + 3
 while time.time() < end: seen.append(number()); time.sleep(0.05)
 state = f'the disk had the number {flushed} when the second QEMU ended. It then goes from {min(seen)} to {seen[-1]}. Alerts: {alerts()}'
-verdict(min(seen) < flushed, state, state)
+verdict(min(seen) < flushed or seen[-1] == flushed and not IS_CONTROL, state, state)

@@ -12,6 +12,7 @@ ctl, ash, birch, cedar = Machine('ctl', 'controller'), Machine('ash', 'agent'), 
 start_all(); create(ash); protect(birch)
 path = tw('disk attach db --host cedar')['socket']; guest = Guest().connect(path)
 assert guest.write(OLD, 8192) == OK and guest.flush() == OK; time.sleep(1); snapshot = ash.snapshot()
+saved_run = tw('disk show db')['holder']['run']
 cut(ash, ctl)  # So that the controller never hears of the next flush.
 assert guest.write(NEW, 8192) == OK and guest.flush() == OK; guest.stop(); guest.close(); guest.inflight = None
 birch.kill(); ash.revert(snapshot); heal(ash, ctl); ash.start()
@@ -20,6 +21,9 @@ if 'cut-off' in sys.argv: cut(cedar, ctl)
 if sys.argv[1:]: tw('disk force-start db')
 else: tw('host waive birch')
 assert until(lambda: ash.read(2) is not None, 20), tw('alerts'); assert ash.read(2) == OLD; time.sleep(2)
-guest.connect(path); seen, statuses = guest.read(8192), (guest.write(OTHER, 4096), guest.flush())
+try: guest.connect(path); seen, statuses = guest.read(8192), (guest.write(OTHER, 4096), guest.flush())
+except ConnectionError: seen, statuses = None, ()
+guest.quit(); assert until(lambda: not tw('disk show db')['holder']['process'], 10)
+if (code := run(f'disk attach db --host ash --resume {saved_run}').returncode) != 1: verdict(True, f'`disk attach --resume` exits {code} for memory that is newer than the disk', '')
 state = f'the resumed guest reads {seen} where it had flushed {NEW}, and its write and flush have the statuses {statuses}'
 verdict(seen == OLD or OK in statuses, state, state)

@@ -1,6 +1,6 @@
-"""A VM runs on vhost-user, and is started a second time on the same host by mistake. docs/guests.md says that the second QEMU waits. The agent
-restarts, and both QEMUs connect again. If the second is first, it boots and writes. Once the operator has ended it, the first guest carries on
-with no error, and overwrites what the second has written from a cache that is out of date. The story holds the first QEMU for a moment, so that it loses.
+"""A VM runs on vhost-user, and is started a second time on the same host by mistake, again whenever that QEMU has ended. The agent
+restarts, and both QEMUs connect again. If the second could boot and write, the first guest would later overwrite that from a cache that is out of
+date. The first must carry on all the same. The story holds it for a moment, so that the second comes first.
 
     race      nothing holds the first QEMU, and the agent restarts up to eight times
     control   the agent does not restart"""
@@ -17,14 +17,16 @@ def qemu(name): return spawn(f'''env LD_LIBRARY_PATH={TOOLS}/usr/{LIB}:{TOOLS}/{
 def number(): return int.from_bytes(conn('ash', 'follow/db').pread(512, 4096)[:4], 'little')
 first = qemu('first'); assert until(lambda: number() > 5, 30), 'the guest does not write'
 for _ in range(8 if 'race' in sys.argv else 1):
-    second = qemu('second'); time.sleep(2); assert second.poll() is None, log('second')
+    second = qemu('second'); time.sleep(2)
     if not IS_CONTROL:
         if 'race' not in sys.argv: first.send_signal(signal.SIGSTOP)
-        kill('ash'); start_agent('ash'); hosts_up('ash'); time.sleep(3); first.send_signal(signal.SIGCONT)
+        kill('ash'); start_agent('ash'); hosts_up('ash')
+        if second.poll() is not None: second = qemu('second')
+        time.sleep(3); first.send_signal(signal.SIGCONT)
     time.sleep(5); flushed = number(); second.kill(); second.wait()
     seen, end = [], time.time() + 3
     while time.time() < end: seen.append(number()); time.sleep(0.05)
     print(flushed, min(seen), seen[-1], flush=True)
-    if min(seen) < flushed: break
+    if min(seen) < flushed or seen[-1] == flushed: break
 state = f'the disk had the number {flushed} when the second QEMU ended. It then goes from {min(seen)} to {seen[-1]}. Alerts: {alerts()}'
-verdict(min(seen) < flushed, state, state)
+verdict(min(seen) < flushed or seen[-1] == flushed, state, state)
