@@ -65,12 +65,14 @@ class Failed(RuntimeError): pass
 
 class Nbd:
     is_abandoned = False
-    def __init__(self, uri, seconds=10, context=None):
+    def __init__(self, uri, seconds=10, context=None, connection=None):
+        "With `connection`, which is an open socket, `uri` is only the export's name."
         self.uri, self.handle, end = uri, nbd.NBD(), now() + seconds
         self.handle.set_strict_mode(0); self.handle.set_uri_allow_local_file(True)
         if context: self.handle.add_meta_context(context)
         try:
-            self.handle.aio_connect_uri(uri)
+            if connection: self.handle.set_export_name(uri); self.handle.aio_connect_socket(connection.detach())
+            else: self.handle.aio_connect_uri(uri)
             while self.handle.aio_is_connecting() and now() < end: self.handle.poll(50)
         except nbd.Error as error: raise Failed(f'no connection: {error}') from None
         if not self.handle.aio_is_ready(): raise Failed('no connection')
@@ -89,13 +91,13 @@ class Nbd:
     def close(self): self.handle = None
 
 class Vhost:
-    "Like QEMU, it reconnects when the agent has gone away."
+    "It is a process of its own. Like QEMU, it reconnects when the agent has gone away."
     is_abandoned = False
     def __init__(self, path):
         import vguest
         self.machine, self.kinds = vguest.Guest(), dict(read=vguest.READ, write=vguest.WRITE, flush=vguest.FLUSH)
         try: self.machine.connect(path)
-        except OSError as error: raise Failed(f'no connection: {error}') from None
+        except OSError as error: self.close(); raise Failed(f'no connection: {error}') from None
 
     def request(self, kind, sector=0, data=b'', count=0, seconds=60):
         if count > 128: return self.request(kind, sector, count=128) + self.request(kind, sector + 128, count=count - 128)
@@ -110,7 +112,7 @@ class Vhost:
         if request.status: raise Failed(f'status {request.status}')
         return request.data
 
-    def close(self): self.machine.close()
+    def close(self): self.machine.quit()
 
 def can_write(link, seconds=10):
     "Whether a write outside of every ledger is acknowledged."
