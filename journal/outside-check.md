@@ -34,3 +34,62 @@ The first drills passed at once, which showed little. Builds with flaws from `la
   which had been exempt as a whole, are held to the same rule.
 - That stricter rule then failed a run of `failovers`. One disk of a protected VM was shown as `seeding` for 50 ms during the failover, just before its own promotion.
   [The manual](../docs/protected-vms.md) says that a VM has no common point from its first disk's promotion on, so the rule was wrong. It now allows that, but only once a failover that goes on to succeed has promoted another of its disks.
+
+## The first runs of the drills
+
+Their last long run was on the code of 19f49f14, and every claim held. A short run afterwards, on a busy machine, broke `ClusterRecovers` once: an async standby whose guest outran its link did not finish
+seeding within 30 s ([large-writes](large-writes.md)). At 7ecaf36 every claim held in one more run of each drill, with 552 faults.
+Earlier runs had [one finding](#the-finding), in how a protected VM's standbys were reported, which has been fixed.
+
+### Results
+
+| | at 19f49f14 | on earlier commits of the same day, while the check was being written |
+| --- | --- | --- |
+| runs; rounds | 13; 185 | 111; 1,491 |
+| faults | 961 | 7,177 |
+| of those, power cuts; old or empty devices | 337; 41 | 2,727; 241 |
+| writes acknowledged; refused | 1,043,201; 133,232 | 7,167,469; 987,407 |
+| changes of owner | 219 | 1,611 |
+
+The earlier runs found nothing else, apart from one mistake of the check's own. The tests below are those at 19f49f14. Those of the first three claims are reads.
+
+| claim | name in the output | tests | result |
+| --- | --- | --- | --- |
+| Promise 1: the active copy has every flushed or FUA write, and a flush covers every connection. | `FlushedWriteSurvives` | 438,863 | held |
+| Promises 1 and 3: only a power cut loses an acknowledged write, and never on a connection that goes on. | `AcknowledgedWriteIsVisible` | 438,863 | held |
+| Every sector holds a write that was sent to it and not refused. Trimmed sectors read as zeroes. | `OnlyWrittenDataIsRead` | 438,863 | held |
+| Promise 2: a host's own copy takes writes only while it is the owner. | `OnlyTheOwnerWrites` | 87,845 | held |
+| Promise 2: epochs only rise, and each has one owner, whichever controller is asked. | `EpochsOnlyRise` | 29,272 | held |
+| Promise 3: the copy that a move leaves behind is one instant of the disk. | `StaleCopyIsAPoint` | 8 | held |
+| Promise 4: a held move waits, an aborted one leaves the disk on its source, a fault fails no move, and an ending never changes. | `MovesAreHonest` | 264 | held |
+| A `follow/` guest gets an error only after a power cut, a promotion or its own agent's crash. | `GuestsOnlyPause` | 5,002 | held |
+| Promise 5: a standby's export, and a disk recovered from it, is one instant of the disk. | `StandbyIsAPoint` | 2,118 | held |
+| Promise 5: a protected disk has a recovery point, and is shown with one, through crashes, moves and evacuations. | `StandbyKeepsItsPoint` | 20,842 | held |
+| Promise 5: a standby that is not shown as `seeding` has every write that is older than its reported lag. | `LagIsAnUpperBound` | 1,933 | held |
+| Promise 5: the alert fires within 2 s of the lag passing 5 s. | `LagRaisesAnAlert` | 321 | held |
+| A current sync standby can take over from a dead, paused or cut-off owner. | `SyncStandbyCanBePromoted` | 13 | held |
+| A failover promotes all of a VM's disks or none, and lists them truthfully. | `FailoverTakesWholeVms` | 10 | held |
+| A fenced guest has no further write acknowledged. | `FencedGuestCannotWrite` | 24 | held |
+| A prepared evacuation hands nothing over. | `PreparationMovesNothing` | 18 | held |
+| A host that is called safe has no disk, standby or guest that depends on it. | `SafeHostCanBePoweredOff` | 137 | held |
+| A return brings back the disks and standbys that left. | `ReturnBringsDisksBack` | 42 | held |
+| A backup of a disk or a VM is one instant, with every write flushed before it began. | `BackupIsAnInstant` | 209 | held |
+| Its bitmap marks every block that was written since the earlier backup. | `BitmapMarksEveryChange` | 249 | held |
+| A protected VM's standbys, and a VM recovered from them, are one instant of all its disks. | `VmPointIsCommon` | 84 | held |
+| A disk made with `--from` is its template at one instant during the command. | `TemplateCopyIsAnInstant` | 77 | held |
+| `disk verify` finds no difference at the end. | `CopiesAreEqual` | 21 | held |
+| Within 30 s of the last fault, hosts are up, guests flush, and standbys are current. | `ClusterRecovers` | 317 | held |
+| Commands exit 0, 1 or 3, and no daemon ends by itself. | `ProgramsBehave` | 1,532 | held |
+
+### The finding
+
+**A protected VM's standbys were shown as `seeding` although they had a common point.** Disks that are protected singly never showed it. There were three cases:
+
+- When new standbys took the place of old ones, as after `vm protect --to`, an evacuation or a return. This needed no fault, and lasted about 0.3 s, or longer if their host failed just then.
+- For about a second after the standbys' host had lost power and returned.
+- For a moment after the controllers had restarted.
+
+Such a standby gave the time for which it had been `seeding` as its lag. After one power cut of the site that was 5.1 s, while the standby had received nothing for 18 s, so
+promise 5's report of the lag was wrong. The standbys themselves were sound. In every round in which the owner was failed just as the new standbys arrived, `vm recover` worked and gave one instant of the VM.
+
+The controller was corrected in bfb146f6 and 19f49f14, and the checker was not changed. Most runs of the two VM drills had shown the flaw before that, and none of the six afterwards did.

@@ -10,7 +10,8 @@ use tidewater_torture::{
 
 /// It lasts until this much has happened, so a slow machine takes longer and proves as much.
 const TARGETS: &str = "handoffs=150,faults=40,power-cuts=10,standby-images=100,promotions=10,\
-                       fences=15,writes=10000,writes-refused=1000,lanes=3";
+                       fences=15,handovers=3,requests-before-handovers=10,writes=10000,\
+                       writes-refused=1000,lanes=3";
 
 /// Rounds of rollbacks are slow, so this asks for a few of the commonest kinds only.
 const ROLLBACK_TARGETS: &str =
