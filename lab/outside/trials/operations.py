@@ -1,7 +1,8 @@
 """An operator's other commands and the remaining alerts, under load: plans, pauses, limits, resumed moves, failovers whose controller pauses, and lost storage."""
 from common import *
 use('promises')
-from hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, sh, shutil, signal, start_all, tw
+import uuid
+from hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, http, sh, shutil, signal, start_all, tw
 
 command, MEGA = commander(BIN, ENV), 1_000_000
 ctl, agents = Host('ctl', 'controller', '64M'), {name: Host(name, size='320M', drives=int(name == 'cedar')) for name in ('ash', 'birch', 'cedar')}
@@ -132,6 +133,43 @@ def needed_drive_is_retired(disk):
     drive = next(drive['id'] for drive in tw('host drives cedar') if path.startswith(drive['path'] + '/'))
     judge(77, command(f'host retire-drive cedar {drive}').code == 1, 'a drive that a disk needs was retired with no --force')
 
+def cancel_evacuations():
+    for evacuation in tw('evacuation list'):
+        if not evacuation['ended_at']: command(f'evacuation cancel {evacuation["id"]}')
+
+def orders_meet(disk):
+    "A return holds its move, and the disk's present host is then evacuated, across a restart of the controller."
+    home, *_ = some_hosts(); busy(disk, home); away = tw(f'evacuate --host {home.name} --wait')['id']; host = show(disk)['owner']
+    back = tw(f'evacuation return {away} --hold')['id']
+    held = eventually(lambda: [move['id'] for move in tw(f'evacuation show {back}')['moves'] if move['state'] == 'ready'])[0]
+    later = tw(f'evacuate --host {host}')['id']; time.sleep(2); ctl.kill(); ctl.start(); hosts_up(*agents.values()); time.sleep(3)
+    judge((20, 142), (state := tw(f'move show {held}')['state']) in ('copying', 'mirroring', 'ready'), f'an evacuation left a return\'s held move {state}')
+    judge(143, held not in [move['id'] for move in tw(f'evacuation show {later}')['moves']], 'an evacuation counts the move of a return as its own')
+    tw(f'evacuation cancel {back}')
+    judge((29, 142), eventually(lambda: show(disk)['owner'] != host), 'the evacuation did not go on once the return was cancelled'); cancel_evacuations()
+
+def evacuation_meets_a_damaged_standby(disk):
+    home, second, _ = some_hosts(); guest = busy(disk, home, f'{second.name} --sync', ballast=1); sound = follow(disk).request('read', SECTORS, count=8)
+    with open(next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == second.name), 'r+b', 0) as image:
+        assert eventually(lambda: os.pread(image.fileno(), 4096, SECTORS * SECTOR) == sound)
+        os.pwrite(image.fileno(), bytes([sound[0] ^ 4]), SECTORS * SECTOR); os.fsync(image.fileno())
+    command(f'evacuate --host {home.name} --wait', 20)
+    with guest.idle(): judge(144, guest.link.request('read', SECTORS, count=8) == sound, 'after an evacuation the guest reads the damage of its standby')
+    cancel_evacuations()
+
+def input_is_read_whole(disk):
+    one, other, _ = some_hosts(); busy(disk, one)
+    def post(path, body=None, **headers):
+        with contextlib.closing(http.client.HTTPConnection(ctl.ip, 7400, timeout=30)) as link:
+            link.request('POST', f'/v1/{path}', body and json.dumps(body), {'Content-Type': 'application/json', **headers}); return link.getresponse().status
+    def cordoned(): return {host['name'] for host in tw('host list') if host['cordoned']} - {'elm'}
+    for path, body in ('evacuations?dry_run=true', dict(hosts=[one.name])), ('evacuations', dict(hosts=[one.name], dryrun=True)), (f'hosts/{one.name}/cordon?if_empty=true', None):
+        judge(146, 400 <= (status := post(path, body)) < 500 and not cordoned(), f'POST {path} with {body} got {status}')
+    key = {'Idempotency-Key': str(uuid.uuid4())}; assert post(f'hosts/{one.name}/cordon', **key) == 200
+    judge(146, (post(f'hosts/{other.name}/cordon', **key) == 200) == (other.name in cordoned()), 'a request was answered with the result of another')
+    judge(147, (command(f'disk resize {disk} --size 10Mi').value or {}).get('size_bytes') == 10 << 20, '10Mi is not 10 MiB')
+    judge(147, command(f'move start {disk} --to elm --limit 100Mbps --give-up 1m30s --wait').code == 0, 'a rate or a time was refused')
+
 def settle():
     hosts_up(*agents.values())
     while guests:
@@ -142,4 +180,5 @@ def settle():
     for disk in tw('disk list'): eventually(lambda: command(f'disk delete {disk["name"]} --force').code == 0)
 
 play([evacuation_is_steered, move_resumes_and_returns, rack_is_capped, standby_pauses_and_is_emptied, request_waits_for_a_limit, failover_meets_a_paused_controller,
-      hosts_fall_silent, agent_stops_and_power_fails, host_fills_up, registry_fills_up, needed_drive_is_retired], clean, settle)
+      hosts_fall_silent, agent_stops_and_power_fails, host_fills_up, registry_fills_up, needed_drive_is_retired, orders_meet, evacuation_meets_a_damaged_standby,
+      input_is_read_whole], clean, settle)
