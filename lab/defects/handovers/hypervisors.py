@@ -6,6 +6,7 @@ the case on each of its protocols, and without a case it plays them all."""
 import contextlib
 import copy
 import json
+import os
 import select
 import subprocess
 import sys
@@ -161,7 +162,17 @@ class Vhost(Hypervisor):
         return value
 
     def quit(self) -> None:
-        self.guest.quit()
+        guest, inflight = self.guest, self.guest.inflight
+        guest.quit()
+        # Some cases have hundreds of hypervisors, and `select` takes only 1,024 descriptors.
+        guest.ram.close()
+        for descriptor in (
+            guest.file,
+            *guest.kicks,
+            *guest.calls,
+            *(inflight[1] if inflight else ()),
+        ):
+            os.close(descriptor)
 
 
 class Nbd(Hypervisor):
@@ -346,6 +357,8 @@ def expect_barred(vm: Hypervisor | None, who: str) -> None:
         return
     before = on_disk(vm.disk)
     assert before is not None, "the disk cannot be read"
+    if before == 99:
+        verdict(True, "a write that had no answer has landed since", "")
     if vm.writes(99):
         verdict(True, f"{who} has written over {before}", "")
     if (after := on_disk(vm.disk)) != before:

@@ -1,6 +1,6 @@
-"""A disk has no lineage until its attachments change in a cluster that has version 9, so its vhost-user guest gets no mark when it is paused. Such a
-VM on ash is fenced by `disk attach --force`, after the upgrade. Its successor on birch writes, and is shut down. The old VM, whose cache is now out of
-date, is then migrated to cedar and resumed. It must get errors. This needs the executable of `scripts/build-previous`.
+"""A VM on vhost-user is started before `upgrade finish`, when no run is recorded for it, and is paused. It is fenced by `disk attach --force`, after the
+upgrade. The next guest on birch writes. The old VM, whose cache is now out of date, is then migrated to cedar and resumed, both while that guest runs
+and once it is shut down. It must get errors. This needs the executable of `scripts/build-previous`.
 
     control   it was attached and paused after `upgrade finish`
     before    it was attached and paused before `upgrade finish`
@@ -29,11 +29,12 @@ guests['after'].stop(); guests['control'].stop()
 revived = []
 for story in 'control', 'before', 'after':
     new = Guest().connect(tw(f'disk attach {story} --host birch --force')['socket'])
-    assert new.write(2, 8192) == OK and new.flush() == OK; new.stop(); new.close()
-    attached = run(f'disk attach {story} --host cedar --migrating')
-    if attached.returncode == 1: print(f'{story}: refused'); continue
-    old = guests[story].migrate(json.loads(attached.stdout)['socket'])
-    status = old.write(3, 8192); block = conn('birch', story).pread(4096, 8192)[0]
-    print(f'{story}: after the migration the fenced guest\'s write has status {status}, and the block holds {block}, where its successor wrote 2')
+    assert new.write(2, 8192) == OK and new.flush() == OK; old = guests[story]
+    for origin in '--from ash', '':
+        if not origin: new.stop(); new.quit(); assert until(lambda: not disk(story)['holder']['process'], 10)
+        attached = run(f'disk attach {story} --host cedar --successor {origin}')
+        if attached.returncode != 1: old.migrate(json.loads(attached.stdout)['socket']); run(f'disk handover {story} --to cedar {origin}')
+    old.start(); status = old.write(3, 8192); block = conn('birch', story).pread(4096, 8192)[0]
+    print(f'{story}: the fenced guest\'s write has status {status}, and the block holds {block}, where its successor wrote 2')
     if status == OK or block != 2: revived.append(story)
-verdict(revived, f'a fenced guest that was paused without a lineage migrates, and overwrites its successor\'s flushed data: {revived}', 'the fenced guest stays fenced')
+verdict(revived, f'a fenced guest from before the upgrade migrates, and overwrites its successor\'s flushed data: {revived}', 'the fenced guest stays fenced')
