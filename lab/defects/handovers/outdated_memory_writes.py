@@ -237,17 +237,21 @@ def boot_before_a_restore(is_empty: bool) -> None:
 
 
 def boot_before_a_failover() -> None:
-    """As in `boot_before_a_restore`, but the owner dies with the registry, and its sync standby is promoted."""
+    """As in `boot_before_a_restore`, but the owner dies with the registry, and its sync standby is promoted.
+    That has not heard from a controller since the backup."""
     create("birch")
     loopback.protect("db", "cedar", "--sync")
     memory = boot("ash", 1).save()
     await_end_of_run()
     assert until(lambda: show()["standby"]["can_promote"], 10)
     backup = loopback.back_up()
+    loopback.relays["cedar"].cut()
     boot("ash", 2).shut_down()
     loopback.kill("birch")
     loopback.restore(backup)
+    loopback.lose_what_is_held(loopback.relays["cedar"])
     loopback.start_controller()
+    loopback.hosts_up("ash", "cedar", "dogwood")
     assert until(lambda: show()["waiting"], 30)
     tw("host waive birch")
     assert until(lambda: tw("standby promote db"), 40, 0.5), show()

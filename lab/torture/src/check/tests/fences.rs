@@ -7,11 +7,11 @@ use crate::{
         AttachmentCommand, AttachmentOrder, LATE_EFFECT,
     },
     check::{
-        Breach::{self, *},
+        Breach::*,
         Counts,
         ledger::{EIO, EPERM},
     },
-    history::{Action, Answer, Content::*, Export, FaultKind, NEVER, Order, Outcome, Span},
+    history::{Answer, Content::*, Export, FaultKind, NEVER, Order, Outcome, Span},
 };
 
 impl Scenario {
