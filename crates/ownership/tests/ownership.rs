@@ -194,3 +194,25 @@ fn a_replica_that_a_cutover_has_made_whole_claims_without_admitting_an_old_loss(
 fn durable_epochs_that_have_fallen_fail_an_assertion() {
     DurableEpochs::default().assert_follows(&serving_at_epoch_2().epochs());
 }
+
+#[test]
+fn a_claim_after_a_restart_is_told_from_a_handoff_however_often_the_owner_restarts() {
+    let claim_after_restart = |epochs| {
+        let mut machine = OwnershipMachine::new(OWNER, 512, epochs, false);
+        let actions = machine.step(Event::RecordReceived(record(2)));
+        let stored = actions.iter().find_map(|action| match action {
+            Action::Persist(stored) => Some(*stored),
+            _ => None,
+        });
+        assert_eq!(requested_change(actions).target_epoch(), Some(Epoch(3)));
+        stored.unwrap_or(epochs)
+    };
+    let mut machine = serving_at_epoch_2();
+    let unanswered = claim_after_restart(machine.epochs());
+    assert!(!unanswered.may_have_sent_cutover());
+    assert!(!claim_after_restart(unanswered).may_have_sent_cutover());
+
+    let _ = machine.step(Event::StartHandoff);
+    assert!(machine.epochs().may_have_sent_cutover());
+    assert!(claim_after_restart(machine.epochs()).may_have_sent_cutover());
+}

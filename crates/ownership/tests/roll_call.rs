@@ -9,8 +9,8 @@ use common::{ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, locat
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
     Answer, AttachMode, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch,
-    HostName, KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity,
-    Wait,
+    Event, HostName, KeepReason, Mode, Obstacle, OwnershipMachine, Position, Role, RollCall,
+    Sequence, Settlement, Validity, Wait,
 };
 
 /// The generation in which the records are made, and the one after a cold start.
@@ -817,4 +817,21 @@ fn a_start_that_may_lose_flushed_writes_fences_every_guest_and_leaves_its_host_a
     }
     let proven = settle(&record, WARM, &answers, Silent).record.unwrap();
     assert_eq!(proven.attachments, record.attachments);
+}
+
+#[test]
+fn a_lost_async_standby_is_no_obstacle_to_an_owner_whose_claim_was_not_answered() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let mut claimant = owner(ASH, at(1, 5));
+    claimant.notes.replicas.push(location(BIRCH));
+    let mut machine = OwnershipMachine::new(ASH, SIZE_BYTES, claimant.epochs, false);
+    let _ = machine.step(Event::RecordReceived(record.clone()));
+    (claimant.is_serving, claimant.epochs) = (false, machine.epochs());
+    let wait = |answer: &Answer| settle(&record, COLD, std::slice::from_ref(answer), Answered).wait;
+    assert_eq!(wait(&claimant), None);
+
+    // This is what a source stores, which may have handed the disk to that standby.
+    claimant.epochs.fence = Epoch(0);
+    let gone = Wait::Operator(Obstacle::SuccessorGone(host(BIRCH)));
+    assert_eq!(wait(&claimant), Some(gone));
 }

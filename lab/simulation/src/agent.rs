@@ -6,7 +6,7 @@ use std::io;
 
 use tidewater_mirror::{Cutover, OtherCopies, StandbySeed, export_standby_state};
 use tidewater_ownership::{
-    Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Event, HandoffAbort,
+    Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Epoch, Event, HandoffAbort,
     HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
 };
 use tidewater_volume::Volume;
@@ -139,7 +139,7 @@ pub(crate) fn cutover_for(
 
 /// Carries out [`Action::Persist`].
 pub(crate) fn persist(volume: &Volume, epochs: DurableEpochs) -> io::Result<()> {
-    if epochs.fence > volume.epochs().fence {
+    if epochs.won == Epoch::UNINITIALIZED && epochs.fence > volume.epochs().fence {
         // Each file reports an earlier failure of the drive once, and the agent tries again.
         while let Err(error) = volume.replica().reset_to_last_point() {
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());

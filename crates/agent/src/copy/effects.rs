@@ -42,10 +42,11 @@ impl CopyTask {
         }
     }
 
-    /// Stores `epochs`. If that raises the fence, it first makes all that the last stream brought
+    /// Stores `epochs`. If that raises a replica's fence, it first makes all that the last stream brought
     /// durable.
     async fn persist(&mut self, epochs: DurableEpochs) {
-        let is_fencing = epochs.fence > self.copy.volume.epochs().fence;
+        let is_replica = epochs.won == Epoch::UNINITIALIZED;
+        let is_fencing = is_replica && epochs.fence > self.copy.volume.epochs().fence;
         if epochs.validity == Validity::Stale {
             crash::point("source-before-retire");
         }

@@ -24,13 +24,22 @@ pub struct DurableEpochs {
     /// sent. So a record that makes this copy the owner at a higher epoch proves that the copy's
     /// directory was rolled back.
     pub asked: Epoch,
-    /// This copy accepts no writes from an owner whose epoch is lower than this one.
+    /// This copy accepts no writes from an owner whose epoch is lower than this one. An owner that has restarted
+    /// fences its own epoch, unless it had begun a handoff in that. See [`DurableEpochs::may_have_sent_cutover`].
     pub fence: Epoch,
     /// Whether this copy may still take part in the disk.
     pub validity: Validity,
 }
 
 impl DurableEpochs {
+    /// Returns whether this copy may have told another to take the disk, in the last epoch that it has won.
+    ///
+    /// A source stores that it may ask for the next epoch before it closes its gate for a handoff. So does an owner
+    /// that claims an epoch after a restart, but that one also fences its old epoch, in which it never serves again.
+    pub fn may_have_sent_cutover(&self) -> bool {
+        self.asked > self.won && self.fence != self.won.next()
+    }
+
     /// Asserts that these values may replace `earlier` ones of the same copy.
     ///
     /// # Panics
@@ -423,6 +432,9 @@ impl OwnershipMachine {
             if self.epochs.won == Epoch::UNINITIALIZED {
                 // A rollback may have undone the fence that keeps the former owner out.
                 self.epochs.fence = self.epochs.fence.max(record.epoch);
+            } else if self.gate == GateState::Closed && self.epochs.asked == self.epochs.won {
+                // The claim stores this together with the epoch that it asks for.
+                self.epochs.fence = self.epochs.fence.max(self.epochs.won.next());
             }
             return self.claim(record.epoch);
         }

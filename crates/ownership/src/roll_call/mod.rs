@@ -247,10 +247,9 @@ impl Answer {
         self.epochs.won > Epoch::UNINITIALIZED
     }
 
-    /// A source stores that it may ask for the next epoch before it closes its gate for a handoff,
-    /// and it opens the gate again only once that handoff cannot succeed.
+    /// A source opens its gate again only once its handoff cannot succeed.
     fn may_have_handed_over(&self) -> bool {
-        self.epochs.asked > self.epochs.won && !self.is_serving
+        self.epochs.may_have_sent_cutover() && !self.is_serving
     }
 
     /// Returns the replicas that could have taken the disk from this owner without its knowledge. Two
