@@ -41,6 +41,7 @@ The harmless twin is a history in which the other host never joined. Nobody who 
 ## Review 740
 
 The harmless twin is a leader that died before the commit. The controller that confirmed it is dead, and etcd's snapshot has overwritten the last witness. Raft assumes that no member forgets.
+Only the member's own machine can prevent this, and [`etcd-guard` does](bugs/review-740-etcd-snapshot-overwrites-a-commit.md#holding-a-member-back). The limit is that of an etcd which runs without it.
 
 ## Review 696
 

@@ -26,7 +26,7 @@ The embedded store needs none of this. It draws a new name whenever a process op
 ## The rules for etcd
 
 `etcd/run/machine.rs` holds them. Each client polls every member in rounds, with a linearizable read. The answers must agree on the term, the
-leader and the size of etcd's member list. A client that was given fewer addresses than that list has also polls the advertised ones.
+leader and the size of etcd's member list. A client also polls the advertised address of each member that none of its own leads to.
 
 1. **A session continues if a majority answers on kept connections.** The other connections that answered in that round are kept from then on.
    Silence ends nothing, so a stalled machine only delays the answer.

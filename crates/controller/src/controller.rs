@@ -28,7 +28,7 @@ use crate::config::Config;
 use crate::decide::LAST_REPORT_TIMEOUT;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
-use crate::followers::Followers;
+use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
 use crate::relay::Relay;
 use crate::state_lock::StateLock;
@@ -86,6 +86,7 @@ pub(crate) struct Controller {
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
+    pub stranded_hosts: StrandedHosts,
     /// Set by the registry watch once it has found that this version must not use the registry.
     pub incompatible: watch::Sender<Option<Incompatible>>,
     /// For each host, a channel that is notified when its orders may have changed.
@@ -208,6 +209,7 @@ impl Controller {
             registry_troubles: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
+            stranded_hosts: StrandedHosts::default(),
             incompatible: watch::Sender::new(None),
             order_watchers: Mutex::default(),
             pollers: Arc::default(),
@@ -263,10 +265,13 @@ impl Controller {
         .await
         {
             Ok(Ok(_)) => Ok(()),
-            _ => Err(ApiError::unavailable(
-                "this controller has fallen behind the registry",
-            )),
+            _ => Err(self.lacks_registry("this controller has fallen behind the registry")),
         }
+    }
+
+    /// The error for something that may follow from the store's refusals. It gives the reasons for those too.
+    pub(crate) fn lacks_registry(&self, failure: &str) -> ApiError {
+        ApiError::unavailable(self.store.registry.explain(failure))
     }
 
     /// Catches up with the registry and then reads, so the result is linearizable.

@@ -16,6 +16,7 @@ use std::{path::Path, sync::Arc};
 
 pub use embedded::backup;
 pub use error::{Error, OpenError};
+pub use etcd::Guard;
 pub use registry::{Campaign, Change, Changes, Entry, Listing, Registry, Relist, Status, Watch};
 pub use transaction::{Outcome, Revision, Transaction};
 

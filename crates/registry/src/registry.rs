@@ -73,14 +73,21 @@ pub trait Registry: fmt::Debug + Send + Sync {
         false
     }
 
+    /// Returns `failure`, followed by the reasons that the store has lately given for refusing any request. It is
+    /// for a failure that such a refusal may have caused, such as that there is no leader.
+    fn explain(&self, failure: &str) -> String {
+        failure.to_owned()
+    }
+
     /// Tells the leader that this candidate cannot reach it. A store that only one process can open
     /// has no use for that.
-    async fn complain(&self) -> Result<(), Error> {
+    async fn complain(&self, _evidence: &str) -> Result<(), Error> {
         Ok(())
     }
 
-    /// Returns a value that changes with each call of [`complain`](Self::complain), by any client.
-    async fn last_complaint(&self) -> Result<Option<Revision>, Error> {
+    /// Returns the evidence in the last call of [`complain`](Self::complain), by any client. The entry's version
+    /// changes with each call.
+    async fn last_complaint(&self) -> Result<Option<Entry>, Error> {
         Ok(None)
     }
 }

@@ -10,7 +10,7 @@ use crate::commands::{Dashboard, ManualCommand, OperatorCommand, RegistryCommand
 use crate::daemon::Daemon;
 use crate::demo::Demo;
 use crate::doctor::Doctor;
-use crate::setup::{Init, Join, TokenCommand};
+use crate::setup::{EtcdGuard, Init, Join, TokenCommand};
 
 const CONVENTIONS: &str = "\
 Sizes are powers of two (4K, 512M, 2T). Rates are decimal, per second (25Gbit, 300MB).
@@ -53,6 +53,8 @@ pub(crate) enum Command {
     Authority(Daemon<tidewater_join::Config>),
     /// Run a controller: the API, placement and alerts
     Controller(Daemon<tidewater_controller::Config>),
+    /// Run a member of etcd, and hold it back at each start until it is safe for it to vote
+    EtcdGuard(Daemon<EtcdGuard>),
     /// Run an agent: one host's disks, guests and mirrors
     Agent(Daemon<tidewater_agent::Config>),
     /// Run the service that reports a host's libvirt domains, and migrates them. It needs root

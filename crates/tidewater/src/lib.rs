@@ -78,6 +78,12 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
                 async { Ok(tidewater_controller::run(config, security, stop_requested()?).await?) };
             run_on(Builder::new_multi_thread(), serve)
         }
+        Command::EtcdGuard(daemon) => {
+            let security = access.security()?;
+            let guard = daemon.prepare();
+            let serve = async { guard.run(&security, stop_requested()?).await };
+            run_on(Builder::new_current_thread(), serve)
+        }
         Command::Agent(daemon) => {
             let controllers = access.controllers()?;
             let security = access.security()?;

@@ -3,7 +3,7 @@
 ash leads etcd, and cedar is cut off from it. birch stores the commit of a `rack set`, but never hears that it has been committed. The controller that
 made it dies with ash. ash returns from an older snapshot, votes for cedar, and dies again. cedar then overwrites birch's entry. The surviving
 controller is paused meanwhile. With `heard`, birch does hear that the entry is committed. With `snapshot` it does too, but ash and cedar then commit so
-much that cedar sends birch a snapshot in place of its log."""
+much that cedar sends birch a snapshot in place of its log. With `guarded`, each member runs under `tidewater etcd-guard`, as `init` and `join` set it up."""
 import http.client, os, socket, sys, threading, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
@@ -11,14 +11,21 @@ from sites import *
 
 members = [Machine(name, 'etcd') for name in ('ash', 'birch', 'cedar')]; doomed, ctl = Machine('doomed', ''), Machine('ctl', 'controller agent')
 ENV.update(ETCD_PRE_VOTE='true', ETCD_SNAPSHOT_COUNT='100')
-for member in members: member.start()
+is_guarded = 'guarded' in sys.argv
+def guarded(member):
+    etcd = Machine.command(member, 'etcd'); flags = [word for flag in ('--data-dir', '--advertise-client-urls', '--initial-cluster') for word in etcd[etcd.index(flag):][:2]]
+    return [BIN, 'etcd-guard', *flags, '--', 'setpriv', '--pdeathsig', 'KILL', *etcd]
+for member in members:
+    if is_guarded: member.command = lambda _, member=member: guarded(member)
+    member.start()
 def etcdctl(member, line): return sp.run(f'etcdctl --endpoints {member.ip}:2379 --dial-timeout 1s {line}'.split(), env=ENV, capture_output=True, text=True).stdout
 def status(member): return (json.loads(etcdctl(member, 'endpoint status -w json') or 'null') or [{}])[0].get('Status', {})
 def leads(member): now = status(member); return bool(now) and now.get('leader') == now['header']['member_id']
 def generation(at):
     try: return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f'http://{at.ip}:7400/v1/registry/mark', timeout=10))['generation']
     except OSError as error: raise RuntimeError(error)
-def signal_to(machine, number): [process.send_signal(number) for process in machine.running.values()]
+def children(process): return [int(pid) for task in glob.glob(f'/proc/{process.pid}/task/*/children') for pid in open(task).read().split()]
+def signal_to(machine, number): [os.kill(pid, number) for process in machine.running.values() for pid in (process.pid, *children(process))]
 def arrivals(verb, at, source):
     rule = f'add table ip from{source.name}; add chain ip from{source.name} in {{ type filter hook input priority 0; }}; add rule ip from{source.name} in ip saddr {source.ip} drop'
     sh(f"ip netns exec {at.name} nft '{rule if verb == 'drop' else f'delete table ip from{source.name}'}'")
@@ -58,13 +65,16 @@ else:
 signal_to(birch, signal.SIGSTOP); is_confirmed = change.poll() == 0; change.kill(); doomed.kill()
 assert has_cap(ash, '--consistency s'), 'etcd did not commit the change'
 if not is_confirmed: verdict(False, '', 'the change was not confirmed while only ash knew it to be committed')
+guarded_etcd = children(ash.running['etcd']); ash.kill(); assert until(lambda: not any(glob.glob(f'/proc/{pid}/task/*/fd/*') for pid in guarded_etcd))
 ash.revert(old)
 # A machine that has died sends nothing more, but the kernel would go on sending for the sockets that no process has.
 sh(f"ip netns exec {ash.name} nft 'add table ip dead; add chain ip dead out {{ type filter hook output priority 0; policy drop; }}; add rule ip dead out meta skuid 0 accept'")
+# One that has booted again does refuse connections.
+if is_guarded: sh(f"ip netns exec {ash.name} nft 'add rule ip dead out tcp flags rst accept'")
 if 'snapshot' in sys.argv: cut(birch, ash, cedar)
 heal(ash, cedar); ash.start()
 # A member that has just started is the last to call an election, but it may win one. Its log lacks the commit as cedar's does.
-assert until(lambda: leads(cedar) or leads(ash), 8)
+assert until(lambda: leads(cedar) or leads(ash), 30 if is_guarded else 8)
 if leads(ash): etcdctl(ash, f'move-leader {status(cedar)["header"]["member_id"]:x}')
 assert until(lambda: leads(cedar), 3)
 def put_many(_):

@@ -133,7 +133,13 @@ pub(super) async fn admit(
         if Instant::now() >= deadline && *leader.borrow() != Leader::This {
             match route {
                 RouteTo::LeaderIfAny => break,
-                _ => return Err(ApiError::unavailable("it cannot reach a leader")),
+                _ => {
+                    let host = access::reporting_host(&parts.method, parts.uri.path());
+                    if let Some(host) = host.and_then(|host| host.parse().ok()) {
+                        controller.stranded_hosts.add(host);
+                    }
+                    return Err(controller.lacks_registry("it cannot reach a leader"));
+                }
             }
         }
     }

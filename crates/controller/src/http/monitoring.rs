@@ -46,7 +46,7 @@ async fn health(State(controller): Shared) -> ApiResult<&'static str> {
         .is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
     is_recent
         .then_some("ok\n")
-        .ok_or_else(|| ApiError::unavailable("the registry is unavailable"))
+        .ok_or_else(|| controller.lacks_registry("the registry is unavailable"))
 }
 
 /// This controller's metrics. Only the leader's cover the cluster.

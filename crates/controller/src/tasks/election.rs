@@ -1,8 +1,11 @@
 //! Stands for election as the leader, and tracks which other controller leads in the meantime.
 
+use std::cmp::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::wire::base_url;
+use tidewater_registry::Entry;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::controller::{Controller, Leader};
@@ -92,24 +95,29 @@ async fn stand_for_election<Term: Future<Output = ()>>(
     lead: impl Fn() -> Term,
 ) {
     let mut campaign = controller.store.registry.campaign(&controller.address);
+    // Whether this controller has resigned, and has not been in touch with another since.
+    let has_made_way = &AtomicBool::new(false);
     loop {
         tokio::select! {
             () = campaign.won() => {}
-            () = track_leader(controller) => {}
+            () = track_leader(controller, has_made_way) => {}
         }
         set_leading(controller, true);
         let is_out_of_reach = tokio::select! {
             () = campaign.lost() => false,
             () = lead() => false,
-            () = until_out_of_reach(controller) => true,
+            () = until_out_of_reach(controller, has_made_way) => true,
         };
         set_leading(controller, false);
         if is_out_of_reach {
             tracing::warn!(
                 "neither the other controllers nor most hosts can reach this one, so it has resigned"
             );
+            has_made_way.store(true, Relaxed);
             drop(campaign);
-            timeout(ABSTENTION, track_leader(controller)).await.ok();
+            timeout(ABSTENTION, track_leader(controller, has_made_way))
+                .await
+                .ok();
             campaign = controller.store.registry.campaign(&controller.address);
         }
     }
@@ -118,14 +126,30 @@ async fn stand_for_election<Term: Future<Output = ()>>(
 /// Returns once this leader hears from no follower and from less than half of the hosts, while another
 /// controller says through the registry that it has been trying. Silence alone would not do, because there
 /// may be nobody to hear from. Nor is one host enough to stay, because it may be the leader's own machine.
-async fn until_out_of_reach(controller: &Controller) {
+///
+/// With exactly half, the others may simply be down. So the complaint must name one of them that reaches its sender.
+/// The next leader may fare no better, so each makes way only once for that.
+async fn until_out_of_reach(controller: &Controller, has_made_way: &AtomicBool) {
     let is_alone = || {
-        controller.followers.versions().is_empty()
-            && controller.read_briefly(|cluster| {
-                let hosts = &cluster.catalog.hosts;
-                let up = hosts.keys().filter(|host| cluster.is_up(host)).count();
-                cluster.fleet.has_long_listened() && 2 * up < hosts.len().max(1)
-            })
+        let has_followers = !controller.followers.versions().is_empty();
+        has_made_way.fetch_and(!has_followers, Relaxed);
+        !has_followers && controller.read_briefly(|cluster| cluster.fleet.has_long_listened())
+    };
+    let is_justified = |complaint: &Entry| {
+        controller.read_briefly(|cluster| {
+            let hosts = &cluster.catalog.hosts;
+            let up = hosts.keys().filter(|host| cluster.is_up(host)).count();
+            let names = String::from_utf8_lossy(&complaint.value);
+            let mut stranded = names.split(' ').filter_map(|name| name.parse().ok());
+            match (2 * up).cmp(&hosts.len().max(1)) {
+                Ordering::Less => true,
+                Ordering::Equal => {
+                    !has_made_way.load(Relaxed)
+                        && stranded.any(|host| hosts.contains_key(&host) && !cluster.is_up(&host))
+                }
+                Ordering::Greater => false,
+            }
+        })
     };
     let mut earlier = None;
     loop {
@@ -133,8 +157,9 @@ async fn until_out_of_reach(controller: &Controller) {
         if !is_alone() {
             earlier = None;
         } else if let Ok(latest) = controller.store.registry.last_complaint().await
-            && *earlier.get_or_insert(latest) != latest
+            && (earlier.replace(latest.clone())).is_some_and(|earlier| earlier != latest)
             && is_alone()
+            && latest.as_ref().is_some_and(is_justified)
         {
             return;
         }
@@ -158,7 +183,7 @@ fn set_leading(controller: &Controller, leading: bool) {
 }
 
 /// Keeps [`Controller::leader`] current while another controller leads. It never returns.
-async fn track_leader(controller: &Controller) {
+async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
     let mut waiting_since = Instant::now();
     loop {
         let mut is_unreachable = false;
@@ -166,6 +191,7 @@ async fn track_leader(controller: &Controller) {
         let leader = match elected {
             Ok(Ok(Some(other))) if other != controller.address => {
                 is_unreachable = !is_reachable(controller, &other).await;
+                has_made_way.fetch_and(is_unreachable, Relaxed);
                 match is_unreachable {
                     true => Leader::Unknown,
                     false => Leader::Other(other),
@@ -179,7 +205,8 @@ async fn track_leader(controller: &Controller) {
         if !is_unreachable {
             waiting_since = Instant::now();
         } else if waiting_since.elapsed() >= ISOLATION {
-            let complaint = timeout(PROBE_TIMEOUT, controller.store.registry.complain());
+            let hosts = controller.stranded_hosts.names();
+            let complaint = timeout(PROBE_TIMEOUT, controller.store.registry.complain(&hosts));
             if !matches!(complaint.await, Ok(Ok(()))) {
                 tracing::debug!("cannot tell the leader that it is out of reach");
             }

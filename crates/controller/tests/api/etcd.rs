@@ -6,6 +6,7 @@ use tidewater_transport::Security;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use crate::agent::Agent;
 use crate::cluster::{Cluster, Kind, config, patiently, until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,6 +66,41 @@ async fn a_leader_that_half_of_the_hosts_reach_stays_although_another_controller
         last = patiently(until(next_complaint)).await;
     }
     patiently(until(half_are_up)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_half_of_the_hosts_reach_makes_way_for_one_that_the_others_reach() {
+    let mut cluster = Cluster::without_hosts(Kind::Etcd, Security::insecure()).await;
+    for (host, address) in ["ash", "birch"].into_iter().zip(cluster.addresses.clone()) {
+        let client = Client::new(vec![address.to_string()], &cluster.security);
+        let agent = cluster
+            .agents
+            .entry(host)
+            .or_insert(Agent::new(host, "a", client));
+        agent.start();
+    }
+    let are_up = async || (cluster.client.status().await.ok()?.hosts_up == 2).then_some(());
+    patiently(until(are_up)).await;
+    ensure_each_leads(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_controller_that_starts_on_a_full_etcd_says_why_it_cannot_serve() {
+    let mut cluster = Cluster::without_hosts(Kind::Etcd, Security::insecure()).await;
+    cluster.kill_controllers().await;
+    cluster.etcd.as_ref().unwrap().declare_full();
+    let mut controllers = JoinSet::new();
+    let client = start_controller(&cluster, 1, &mut controllers).await;
+    let has_reason = |text: String| text.contains("database space exceeded").then_some(());
+    let read = async || has_reason(client.alerts().await.err()?.to_string());
+    let change = async || {
+        let failure = client
+            .cordon_host(&crate::cluster::name("ash"))
+            .await
+            .err()?;
+        has_reason(failure.to_string())
+    };
+    patiently(async { tokio::join!(until(read), until(change)) }).await;
 }
 
 /// Starts a leader that the other controller cannot reach, and then that other controller.

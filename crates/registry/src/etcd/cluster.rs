@@ -28,6 +28,7 @@ use super::{
     connection::Connector,
     keys,
     member::{Failure, FailureKind, Member},
+    members::Members,
     messages::{MemberStatus, Method, Operation, Range, RangeResponse, Txn, TxnResponse},
     run::RunMonitor,
 };
@@ -52,21 +53,17 @@ const SILENCE: &str = "no member of etcd answered in time";
 /// The connections to all the members of one etcd cluster.
 #[derive(Debug)]
 pub(super) struct Cluster {
-    members: Vec<Arc<Member>>,
-    /// The member that answered last, which is asked first.
+    pub members: Arc<Members>,
+    /// The place among [`Members::usable`] of the member that answered last, which is asked first.
     preferred: AtomicUsize,
     pub run: RunMonitor,
 }
 
 impl Cluster {
     pub(super) fn new(addresses: &[SocketAddr], tls: Option<ClientConfig>) -> Self {
-        let connector = Connector::new(tls);
-        let members: Vec<_> = addresses
-            .iter()
-            .map(|&address| Arc::new(Member::new(address, &connector)))
-            .collect();
+        let members = Arc::new(Members::new(addresses, Connector::new(tls)));
         Self {
-            run: RunMonitor::new(members.clone(), connector),
+            run: RunMonitor::new(members.clone()),
             members,
             preferred: AtomicUsize::new(0),
         }
@@ -107,12 +104,16 @@ impl Cluster {
     /// describes the cluster's alarms, because a member that is full still answers reads.
     pub(super) async fn troubles(&self) -> Vec<String> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let checks = self.members.iter().map(|member| async move {
-            match timeout_at(deadline, member.call(leader_request())).await {
-                Ok(result) => result.err().map(|failure| failure.description),
-                Err(_) => Some(format!("etcd at {} does not answer", member.address)),
-            }
-        });
+        let checks = self
+            .members
+            .expected()
+            .into_iter()
+            .map(|member| async move {
+                match timeout_at(deadline, member.call(leader_request())).await {
+                    Ok(result) => result.err().map(|it| self.members.explain(&it.description)),
+                    Err(_) => Some(format!("etcd at {} does not answer", member.address)),
+                }
+            });
         let (failures, status) = join(join_all(checks), self.ask(MemberStatus {})).await;
         let alarms = status.iter().flat_map(|status| status.alarms());
         let alarms = BTreeSet::from_iter(alarms)
@@ -155,8 +156,8 @@ impl Cluster {
             let failure = match timeout_at(deadline, self.call(&member, transaction.clone())).await
             {
                 Ok(Ok(response)) => return Ok(outcome(&response)),
-                Ok(Err(failure)) => failure,
-                Err(_) => return Err(Error::OutcomeUnknown(SILENCE.into())),
+                Ok(Err(failure)) => self.explained(failure),
+                Err(_) => return Err(Error::OutcomeUnknown(self.members.explain(SILENCE))),
             };
             match failure.kind {
                 FailureKind::NotProposed if Instant::now() < retry_until => {
@@ -170,6 +171,14 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Adds what other members have said. The last to fail may be one that is merely down.
+    fn explained(&self, mut failure: Failure) -> Failure {
+        if failure.kind != FailureKind::Refused {
+            failure.description = self.members.explain(&failure.description);
+        }
+        failure
     }
 
     /// Sends a request to one member, and shows the response to the monitor of the run.
@@ -219,6 +228,7 @@ type Attempt<'a, Response> = BoxFuture<'a, (usize, Result<Response, Failure>)>;
 /// One request that is sent to one member after another, while the earlier attempts stay open.
 struct Race<'a, M: Method> {
     cluster: &'a Cluster,
+    members: Vec<Arc<Member>>,
     request: M,
     attempts: FuturesUnordered<Attempt<'a, M::Response>>,
     next_member: usize,
@@ -232,11 +242,13 @@ struct Race<'a, M: Method> {
 
 impl<'a, M: Method> Race<'a, M> {
     fn new(cluster: &'a Cluster, request: M) -> Self {
+        let members = cluster.members.usable();
         let mut race = Self {
             cluster,
             request,
             attempts: FuturesUnordered::new(),
-            next_member: cluster.preferred.load(Relaxed),
+            next_member: cluster.preferred.load(Relaxed) % members.len(),
+            members,
             next_attempt: None,
             deadline: Instant::now() + REQUEST_TIMEOUT,
             failed_in_doubt: false,
@@ -260,7 +272,7 @@ impl<'a, M: Method> Race<'a, M> {
                 Some((index, result)) = self.attempts.next() => match result {
                     Ok(response) => {
                         self.cluster.preferred.store(index, Relaxed);
-                        return Some((self.cluster.members[index].clone(), response));
+                        return Some((self.members[index].clone(), response));
                     }
                     Err(failure) => self.failed(failure),
                 },
@@ -276,10 +288,10 @@ impl<'a, M: Method> Race<'a, M> {
     fn attempt(&mut self) {
         let index = self.next_member;
         let request = self.request.clone();
-        let call = self.cluster.call(&self.cluster.members[index], request);
-        self.attempts
-            .push(Box::pin(async move { (index, call.await) }));
-        self.next_member = (index + 1) % self.cluster.members.len();
+        let (cluster, member) = (self.cluster, self.members[index].clone());
+        let attempt = async move { (index, cluster.call(&member, request).await) };
+        self.attempts.push(Box::pin(attempt));
+        self.next_member = (index + 1) % self.members.len();
         self.next_attempt = Some(Instant::now() + PAUSE_AFTER_SILENCE);
     }
 
@@ -314,6 +326,6 @@ impl<'a, M: Method> Race<'a, M> {
             kind: FailureKind::Unknown,
             description: SILENCE.into(),
         };
-        self.last_failure.unwrap_or_else(silence)
+        (self.cluster).explained(self.last_failure.unwrap_or_else(silence))
     }
 }

@@ -1,6 +1,9 @@
-//! Opens TCP connections to etcd's members, numbers them, and reports when one closes.
+//! Opens TCP connections to etcd's members, numbers them, and reports when one closes. It also remembers why
+//! the members have refused requests, because those who suffer from that are often not those who asked.
 
 use std::{
+    collections::BTreeMap,
+    fmt::Display,
     io,
     net::SocketAddr,
     pin::Pin,
@@ -8,9 +11,11 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use rustls::ClientConfig;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -19,6 +24,9 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
+/// How long a refusal is remembered. It is a judgement: twice the time that a request may take.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
+
 /// Opens all the connections of one client.
 #[derive(Debug)]
 pub(super) struct Connector {
@@ -26,6 +34,8 @@ pub(super) struct Connector {
     next_number: AtomicU64,
     /// Notified whenever a connection closes.
     pub closed: Notify,
+    /// Each member's last refusal of a request or a certificate, and its time.
+    refusals: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
 }
 
 impl Connector {
@@ -38,7 +48,31 @@ impl Connector {
             tls,
             next_number: AtomicU64::new(1),
             closed: Notify::new(),
+            refusals: Mutex::default(),
         })
+    }
+
+    pub(super) fn note_refusal(&self, address: SocketAddr, reason: impl Display) {
+        let refusal = (reason.to_string(), Instant::now());
+        self.refusals.lock().insert(address, refusal);
+    }
+
+    /// Notes an error of TLS. HTTP/2 would often report only that the connection has closed.
+    fn note_error(&self, address: SocketAddr, error: &io::Error) {
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.note_refusal(address, error);
+        }
+    }
+
+    /// See [`crate::Registry::explain`].
+    pub(super) fn explain(&self, failure: &str) -> String {
+        let mut text = failure.to_owned();
+        for (address, (reason, at)) in self.refusals.lock().iter() {
+            if at.elapsed() < REFUSAL_MEMORY && !text.contains(reason) {
+                text += &format!("; etcd at {address}: {reason}");
+            }
+        }
+        text
     }
 
     pub(super) async fn connect(self: Arc<Self>, address: SocketAddr) -> io::Result<Connection> {
@@ -47,12 +81,13 @@ impl Connector {
         let stream: Pin<Box<dyn Stream>> = match self.tls.clone() {
             Some(tls) => {
                 let handshake = TlsConnector::from(tls).connect(address.ip().into(), socket);
-                Box::pin(handshake.await?)
+                Box::pin((handshake.await).inspect_err(|error| self.note_error(address, error))?)
             }
             None => Box::pin(socket),
         };
         Ok(Connection {
             number: self.next_number.fetch_add(1, Relaxed),
+            address,
             stream,
             connector: self,
         })
@@ -66,6 +101,7 @@ impl<T: AsyncRead + AsyncWrite + Send> Stream for T {}
 pub(super) struct Connection {
     /// A number that no other connection of this client has.
     pub number: u64,
+    address: SocketAddr,
     stream: Pin<Box<dyn Stream>>,
     connector: Arc<Connector>,
 }
@@ -82,7 +118,8 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.stream.as_mut().poll_read(context, buffer)
+        let result = ready!(self.stream.as_mut().poll_read(context, buffer));
+        Poll::Ready(result.inspect_err(|error| self.connector.note_error(self.address, error)))
     }
 }
 

@@ -8,6 +8,8 @@ pub(super) const COMPLAINT: &[u8] = b"tidewater/complaint";
 pub(super) const RUN: &[u8] = b"tidewater/run";
 /// This key exists while a client is waiting for another to vouch for the run.
 pub(super) const QUESTION: &[u8] = b"tidewater/run-question";
+/// This key never exists. Deleting it takes a commit, and changes nothing.
+pub(super) const NOTHING: &[u8] = b"tidewater/nothing";
 
 pub(super) fn encode(key: &str) -> Vec<u8> {
     [ENTRIES, key].concat().into_bytes()

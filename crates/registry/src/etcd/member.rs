@@ -40,6 +40,9 @@ const RESPONSE_BYTES_MAX: usize = 256 << 20;
 #[derive(Debug)]
 pub(super) struct Member {
     pub address: SocketAddr,
+    /// The id that the member at this address last gave in a round, or zero.
+    pub id: AtomicU64,
+    connector: Arc<Connector>,
     channel: Channel,
     /// The number of the channel's latest connection.
     connection: Arc<AtomicU64>,
@@ -68,9 +71,9 @@ pub(super) enum FailureKind {
 impl Member {
     pub(super) fn new(address: SocketAddr, connector: &Arc<Connector>) -> Self {
         let connection = Arc::new(AtomicU64::new(0));
-        let (connector, latest) = (connector.clone(), connection.clone());
-        let connector = tower::service_fn(move |_| {
-            let (connector, latest) = (connector.clone(), latest.clone());
+        let shared = (connector.clone(), connection.clone());
+        let connect = tower::service_fn(move |_| {
+            let (connector, latest) = shared.clone();
             async move {
                 let connection = timeout(CONNECT_TIMEOUT, connector.connect(address)).await??;
                 latest.store(connection.number, SeqCst);
@@ -81,9 +84,11 @@ impl Member {
         let channel = Endpoint::from_static("http://etcd")
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
-            .connect_with_connector_lazy(connector);
+            .connect_with_connector_lazy(connect);
         Self {
             address,
+            id: AtomicU64::new(0),
+            connector: connector.clone(),
             channel,
             connection,
         }
@@ -157,12 +162,20 @@ impl Member {
             (Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated, _) => {
                 FailureKind::Refused
             }
+            (Code::ResourceExhausted, message) if message.contains("larger than max") => {
+                FailureKind::Refused
+            }
             (Code::OutOfRange, _) => FailureKind::OutOfRange,
             _ => FailureKind::Unknown,
         };
         let reason = causes()
             .last()
             .map_or(status.message().to_owned(), ToString::to_string);
+        // A revision or a lease that is gone concerns only the request that named it.
+        if status.source().is_none() && !matches!(status.code(), Code::OutOfRange | Code::NotFound)
+        {
+            self.connector.note_refusal(self.address, &reason);
+        }
         Failure {
             kind,
             description: format!("etcd at {}: {reason}", self.address),

@@ -3,6 +3,8 @@
 //! Revisions and leases are `int64` in etcd, which has the same bytes on the wire as `uint64`.
 //! A `oneof` is written as optional fields, for the same reason.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use prost::Message;
 
@@ -240,16 +242,27 @@ impl Method for MemberList {
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct MemberListResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<ListedMember>,
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct ListedMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
+}
+
+impl ListedMember {
+    /// The address that the member advertises to clients. It has none until it has first started.
+    pub(super) fn address(&self) -> Option<SocketAddr> {
+        (self.client_urls.iter()).find_map(|url| url.split_once("://")?.1.parse().ok())
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]

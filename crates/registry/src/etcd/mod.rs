@@ -4,8 +4,10 @@ mod cluster;
 mod compaction;
 mod connection;
 mod election;
+mod guard;
 mod keys;
 mod member;
+mod members;
 mod messages;
 mod run;
 mod watch;
@@ -15,6 +17,7 @@ use std::{net::SocketAddr, sync::Arc};
 use async_trait::async_trait;
 use rustls::ClientConfig;
 
+pub use self::guard::Guard;
 use self::{
     cluster::{Cluster, leader_request},
     messages::{Compare, KeyValue, MemberStatus, Operation, Range, Txn},
@@ -121,15 +124,19 @@ impl Registry for Etcd {
         status.is_ok_and(|status| status.alarms().next().is_some())
     }
 
-    async fn complain(&self) -> Result<(), Error> {
-        let put = Operation::put(keys::COMPLAINT.into(), Default::default(), 0);
+    fn explain(&self, failure: &str) -> String {
+        self.0.members.explain(failure)
+    }
+
+    async fn complain(&self, evidence: &str) -> Result<(), Error> {
+        let put = Operation::put(keys::COMPLAINT.into(), evidence.to_owned().into(), 0);
         let request = Txn::new(Vec::new(), vec![put]);
         self.0.ask(request).await.map(drop)
     }
 
-    async fn last_complaint(&self) -> Result<Option<Revision>, Error> {
+    async fn last_complaint(&self) -> Result<Option<Entry>, Error> {
         let complaint = self.0.ask(Range::of(keys::COMPLAINT)).await?.entries.pop();
-        Ok(complaint.map(|complaint| Revision(complaint.mod_revision)))
+        Ok(complaint.map(entry))
     }
 }
 

@@ -178,6 +178,41 @@ async fn only_a_transaction_that_was_sent_is_in_doubt() {
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }
 
+/// The client is given as many addresses as etcd has members, but one is that of a member which has been replaced.
+#[tokio::test]
+async fn a_client_finds_a_member_that_has_replaced_another() {
+    let mut etcd = Etcd::start(3);
+    let [first, second] = [0, 1].map(|member| etcd.address(member));
+    let store = open(&format!("etcd://{first},{second},{}:1", first.ip())).await;
+    let until_healthy = async |troubles: usize| {
+        while store.status().await.is_err() || store.troubles().await.len() != troubles {}
+    };
+    with_timeout(until_healthy(0)).await;
+
+    etcd.kill(1);
+    with_timeout(async { while store.get("a").await.is_err() {} }).await;
+    with_timeout(until_healthy(1)).await;
+}
+
+#[tokio::test]
+async fn a_refusal_gives_etcds_reason_although_another_address_is_dead() {
+    let etcd = Etcd::start(1);
+    let store = open(&format!("{},{}:1", etcd.url(), etcd.address(0).ip())).await;
+    let version = put(&store, "a", "1").await;
+    etcd.declare_full();
+    let swap = Transaction::new().if_unchanged("a", Some(version));
+    let (swap, create, status) = tokio::join!(
+        store.commit(swap.put("a", "2")),
+        store.commit(Transaction::new().put("b", "1")),
+        store.status()
+    );
+    let errors = [swap.unwrap_err(), create.unwrap_err(), status.unwrap_err()];
+    let texts = errors.map(|error| error.to_string());
+    for text in texts.into_iter().chain([store.explain("nobody leads")]) {
+        assert!(text.contains("database space exceeded"), "{text}");
+    }
+}
+
 #[tokio::test]
 async fn a_watch_does_not_skip_a_delete_that_was_compacted() {
     let etcd = Etcd::start(1);
@@ -305,5 +340,8 @@ async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
     let stranger = tidewater_registry::open(&etcd.url(), anonymous)
         .await
         .unwrap();
-    assert!(stranger.get("a").await.is_err());
+    let (read, status) = tokio::join!(stranger.get("a"), stranger.status());
+    for error in [read.unwrap_err(), status.unwrap_err()] {
+        assert!(error.to_string().contains("Certificate"), "{error}");
+    }
 }

@@ -3,5 +3,6 @@
 mod contract;
 mod embedded;
 mod etcd;
+mod guard;
 mod runs;
 mod support;

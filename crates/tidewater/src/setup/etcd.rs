@@ -21,6 +21,9 @@ const UNIT_ADDITION_PATH: &str = "/etc/systemd/system/etcd.service.d/tidewater.c
 const UNIT_ADDITION: &str = r"[Service]
 # By default etcd has started only once a majority of its members have. The machine's boot must not wait for that.
 Type=exec
+# A member that has rebooted may have older data, so it must not form a quorum with just any other.
+ExecStart=
+ExecStart=/usr/bin/tidewater etcd-guard --tls /etc/etcd/tidewater -- /usr/bin/etcd $DAEMON_ARGS
 # Once this member has a log, the cluster exists. If it later loses that log, it must not form a new, empty cluster.
 ExecStartPost=+/bin/sh -c 'until [ -d /var/lib/etcd/tidewater/member/wal ]; do sleep 0.1; done; \
     sed -i s/CLUSTER_STATE=new/CLUSTER_STATE=existing/ /etc/default/etcd; sync /etc/default/etcd /etc/default'
@@ -48,11 +51,11 @@ pub(super) fn store(controllers: &Controllers) -> String {
 
 /// Configures and starts this machine's member. One that was set up earlier keeps its settings.
 pub(super) fn start(grant: &Grant) -> Result<()> {
+    system::write_public(UNIT_ADDITION_PATH.as_ref(), UNIT_ADDITION)?;
+    system::run("systemctl", &["daemon-reload"])?;
     if is_configured() {
         return system::enable("etcd");
     }
-    system::write_public(UNIT_ADDITION_PATH.as_ref(), UNIT_ADDITION)?;
-    system::run("systemctl", &["daemon-reload"])?;
     // Debian starts etcd when it is installed, as a cluster of its own.
     system::run("systemctl", &["stop", "etcd"])?;
     system::write_public(SETTINGS.as_ref(), &render(grant))?;

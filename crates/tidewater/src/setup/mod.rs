@@ -4,6 +4,7 @@
 //! [`HostOptions::install`], which writes the daemons' settings and starts their units.
 
 mod etcd;
+mod etcd_guard;
 mod host;
 mod init;
 mod join;
@@ -15,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use tidewater_transport::Role;
 
+pub(crate) use self::etcd_guard::EtcdGuard;
 use self::host::HostOptions;
 pub(crate) use self::init::Init;
 pub(crate) use self::join::Join;

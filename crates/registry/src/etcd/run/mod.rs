@@ -6,13 +6,11 @@
 mod machine;
 
 use std::{
-    net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     task::AbortHandle,
@@ -21,10 +19,12 @@ use tokio::{
 
 use self::machine::{Action, Answer, ProbeAnswer, Response, RunMachine};
 use super::{
-    connection::Connector,
     keys::{QUESTION, RUN},
     member::{Failure, Member},
-    messages::{Compare, MemberList, MemberStatus, Operation, Range, Txn, TxnResponse},
+    members::Members,
+    messages::{
+        Compare, ListedMember, MemberList, MemberStatus, Operation, Range, Txn, TxnResponse,
+    },
 };
 use crate::{error::Error, registry::random_name};
 
@@ -58,10 +58,9 @@ pub(super) struct RunMonitor {
 }
 
 impl RunMonitor {
-    pub(super) fn new(members: Vec<Arc<Member>>, connector: Arc<Connector>) -> Self {
+    pub(super) fn new(members: Arc<Members>) -> Self {
         let poller = Poller {
-            members: Arc::new(Mutex::new(members)),
-            connector,
+            members,
             machine: watch::Sender::default(),
             round_wanted: Arc::default(),
         };
@@ -96,7 +95,7 @@ impl RunMonitor {
             Ok(Ok(machine)) => machine.name_as_of(round).map(str::to_owned),
             Ok(Err(_)) | Err(_) => None,
         };
-        name.ok_or_else(|| Error::Unavailable(UNCONFIRMED.into()))
+        name.ok_or_else(|| Error::Unavailable(self.poller.members.explain(UNCONFIRMED)))
     }
 
     /// Returns once a probe has followed every response so far.
@@ -135,8 +134,7 @@ impl Drop for RunMonitor {
 /// Runs the rounds, as a task, and the probes.
 #[derive(Clone, Debug)]
 struct Poller {
-    members: Arc<Mutex<Vec<Arc<Member>>>>,
-    connector: Arc<Connector>,
+    members: Arc<Members>,
     machine: watch::Sender<RunMachine>,
     round_wanted: Arc<Notify>,
 }
@@ -147,8 +145,8 @@ struct Round {
     answers: Vec<Answer>,
     /// The member that answered first.
     fastest: Option<Arc<Member>>,
-    /// The addresses that the voting members advertise.
-    advertised: Vec<SocketAddr>,
+    /// The voting members, as the last to answer has listed them.
+    voters: Vec<ListedMember>,
 }
 
 impl Poller {
@@ -161,7 +159,9 @@ impl Poller {
             let mut action = None;
             self.machine
                 .send_modify(|machine| action = machine.end_round(&round.answers, elapsed));
-            self.add_missing_members(&round);
+            if !round.answers.is_empty() {
+                self.members.follow(round.voters);
+            }
 
             if let (Some(action), Some(member)) = (action, &round.fastest) {
                 match timeout(REQUEST_TIMEOUT, self.perform(action, member)).await {
@@ -178,7 +178,7 @@ impl Poller {
             tokio::select! {
                 () = sleep(pause) => {}
                 () = self.round_wanted.notified() => {}
-                () = self.connector.closed.notified(), if pause == POLL_INTERVAL => {}
+                () = self.members.connector.closed.notified(), if pause == POLL_INTERVAL => {}
             }
         }
     }
@@ -186,12 +186,12 @@ impl Poller {
     async fn poll_members(&self) -> Round {
         let started_at = Instant::now();
         let mut deadline = started_at + ROUND_TIMEOUT;
-        let mut polls: FuturesUnordered<_> = (self.members().into_iter())
+        let mut polls: FuturesUnordered<_> = (self.members.all().into_iter())
             .map(|member| async move { (poll(&member).await, member) })
             .collect();
         let mut round = Round::default();
         while let Ok(Some((result, member))) = timeout_at(deadline, polls.next()).await {
-            let (answer, advertised) = match result {
+            let (answer, voters) = match result {
                 Ok(polled) => polled,
                 Err(error) => {
                     tracing::trace!(?error, "a member of etcd is absent from a round");
@@ -200,10 +200,11 @@ impl Poller {
             };
             // Two addresses may lead to one member, which must count only once.
             let id = answer.response.member;
+            member.id.store(id, Relaxed);
             round.answers.retain(|other| other.response.member != id);
             round.answers.push(answer);
             round.fastest.get_or_insert(member);
-            round.advertised = advertised;
+            round.voters = voters;
             if self.machine.borrow().has_majority(&round.answers) {
                 // If the majority was slow, the others get that much longer too.
                 deadline = deadline.min(Instant::now() + started_at.elapsed() + STRAGGLER_TIMEOUT);
@@ -225,7 +226,7 @@ impl Poller {
                 probe(&member).await.map(|answer| (member, answer))
             }))
         };
-        let mut calls: FuturesUnordered<_> = (self.members().into_iter())
+        let mut calls: FuturesUnordered<_> = (self.members.all().into_iter())
             .filter(|member| self.machine.borrow().probes(member.connection()))
             .map(|member| ask(member, false))
             .collect();
@@ -242,24 +243,6 @@ impl Poller {
             }
         }
         answers
-    }
-
-    fn members(&self) -> Vec<Arc<Member>> {
-        self.members.lock().clone()
-    }
-
-    /// Connects to the advertised addresses too, if the client was given too few of its own.
-    fn add_missing_members(&self, round: &Round) {
-        let mut members = self.members.lock();
-        if members.len() >= round.advertised.len() {
-            return;
-        }
-        for &address in &round.advertised {
-            if members.iter().all(|member| member.address != address) {
-                let member = Member::new(address, &self.connector);
-                members.push(Arc::new(member));
-            }
-        }
     }
 
     /// Carries out an action. The next round shows whether a conditional write took effect.
@@ -295,8 +278,8 @@ impl Poller {
     }
 }
 
-/// Returns a member's answer for one round, and the addresses that the voting members advertise.
-async fn poll(member: &Member) -> Result<(Answer, Vec<SocketAddr>), Failure> {
+/// Returns a member's answer for one round, and its list of the voting members.
+async fn poll(member: &Member) -> Result<(Answer, Vec<ListedMember>), Failure> {
     // This call connects if necessary, so that the next two are on a known connection.
     let mut voters = member.call(MemberList {}).await?.members;
     voters.retain(|listed| !listed.is_learner);
@@ -312,11 +295,7 @@ async fn poll(member: &Member) -> Result<(Answer, Vec<SocketAddr>), Failure> {
         voters: voters.len(),
         question: response.value_of(QUESTION),
     };
-    let address_in = |url: &String| url.split_once("://")?.1.parse().ok();
-    let advertised = voters
-        .iter()
-        .filter_map(|listed| listed.client_urls.iter().find_map(address_in));
-    Ok((answer, advertised.collect()))
+    Ok((answer, voters))
 }
 
 /// Asks a member for its term, leader and revision, which it knows without asking any other member.

@@ -1,0 +1,91 @@
+//! The members that a client talks to: those whose addresses it was given, and those that etcd has listed since.
+//!
+//! Members are told apart by their ids. An address may lead to a member through a proxy, and so differ from the
+//! one that the member advertises.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+
+use super::{connection::Connector, member::Member, messages::ListedMember};
+
+#[derive(Debug)]
+pub(super) struct Members {
+    pub connector: Arc<Connector>,
+    /// These are never dropped, because the cluster may be restored at its old addresses.
+    given: Vec<Arc<Member>>,
+    listed: Mutex<Listed>,
+}
+
+#[derive(Debug, Default)]
+struct Listed {
+    /// The voting members, as etcd last listed them.
+    voters: Vec<ListedMember>,
+    /// The connections to those of them that no given address leads to.
+    added: Vec<Arc<Member>>,
+}
+
+impl Members {
+    pub(super) fn new(addresses: &[SocketAddr], connector: Arc<Connector>) -> Self {
+        let member = |&address| Arc::new(Member::new(address, &connector));
+        Self {
+            given: addresses.iter().map(member).collect(),
+            listed: Mutex::default(),
+            connector,
+        }
+    }
+
+    /// See [`crate::Registry::explain`].
+    pub(super) fn explain(&self, failure: &str) -> String {
+        self.connector.explain(failure)
+    }
+
+    /// Every address that may lead to a member.
+    pub(super) fn all(&self) -> Vec<Arc<Member>> {
+        [&self.given[..], &self.listed.lock().added].concat()
+    }
+
+    /// The addresses that requests may go to. One that was added counts once the listed member has answered there.
+    pub(super) fn usable(&self) -> Vec<Arc<Member>> {
+        let Listed { voters, added } = &*self.listed.lock();
+        let added = (added.iter()).filter(|member| voters.iter().any(|it| is_at(it, member)));
+        self.given.iter().chain(added).cloned().collect()
+    }
+
+    /// The addresses that ought to answer, which leaves out that of a member which has been removed.
+    pub(super) fn expected(&self) -> Vec<Arc<Member>> {
+        let mut members = self.all();
+        let voters = &self.listed.lock().voters;
+        let may_be_at = |voter: &ListedMember, member: &Member| {
+            is_at(voter, member) || voter.address() == Some(member.address)
+        };
+        let is_found = |voter| members.iter().any(|member| may_be_at(voter, member));
+        if !voters.is_empty() && voters.iter().all(is_found) {
+            members.retain(|member| voters.iter().any(|voter| may_be_at(voter, member)));
+        }
+        members
+    }
+
+    /// Takes in etcd's list of `voters`, and connects to those that no given address leads to.
+    pub(super) fn follow(&self, voters: Vec<ListedMember>) {
+        let is_given = |voter: &&ListedMember| {
+            (self.given.iter()).any(|it| is_at(voter, it) || voter.address() == Some(it.address))
+        };
+        let missing = voters.iter().filter(|voter| !is_given(voter));
+        let mut listed = self.listed.lock();
+        let added = missing.filter_map(ListedMember::address).map(|address| {
+            let known = listed.added.iter().find(|it| it.address == address);
+            (known.cloned()).unwrap_or_else(|| Arc::new(Member::new(address, &self.connector)))
+        });
+        let added = added.collect();
+        *listed = Listed { voters, added };
+    }
+}
+
+/// Whether `voter` is the last that has answered at the address of `member`.
+fn is_at(voter: &ListedMember, member: &Member) -> bool {
+    voter.id == member.id.load(Relaxed)
+}

@@ -1,0 +1,121 @@
+//! `tidewater etcd-guard`, which runs a member of etcd whenever [`Guard`] allows it.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use rustix::process::{Pid, Signal, kill_process};
+use tidewater_registry::Guard;
+use tidewater_transport::Security;
+use tokio::process::Command;
+
+use super::system;
+
+/// The file below etcd's data directory that lists the other members, because its settings name only the first ones.
+const OTHERS_FILE: &str = "member/tidewater-others";
+/// The pause before etcd is started again after a signal has killed it. It is that of the package's units.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Args)]
+pub(crate) struct EtcdGuard {
+    /// The member's data directory
+    #[arg(long, env = "ETCD_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where the member serves clients
+    #[arg(long, env = "ETCD_ADVERTISE_CLIENT_URLS", value_name = "SCHEME://IP:PORT", value_parser = address_in)]
+    advertise_client_urls: SocketAddr,
+    /// The cluster's first members, as etcd is given them. All must serve clients on the same port
+    #[arg(long, env = "ETCD_INITIAL_CLUSTER", value_name = "NAME=SCHEME://IP:PORT,...", required = true,
+        value_delimiter = ',', value_parser = address_in)]
+    initial_cluster: Vec<SocketAddr>,
+    /// etcd's command line
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+fn address_in(url: &str) -> Result<SocketAddr, &'static str> {
+    let address = url.split_once("://").and_then(|(_, it)| it.parse().ok());
+    address.ok_or("give a URL with an IP address and a port, such as https://10.0.0.1:2379")
+}
+
+impl EtcdGuard {
+    /// Runs etcd until it exits by itself, or until `stop`.
+    pub(crate) async fn run(
+        self,
+        security: &Security,
+        stop: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let mut stop = pin!(stop);
+        let tls = security.store_client_config();
+        let mut guard = Guard::new(self.advertise_client_urls, &self.others(), tls);
+        loop {
+            if self.may_have_forgotten() {
+                tracing::info!(
+                    "etcd starts once the other members have a quorum, or the machines of a majority are up"
+                );
+                tokio::select! {
+                    () = &mut stop => return Ok(()),
+                    () = guard.until_safe_to_start() => {}
+                }
+            }
+            let etcd = Command::new(&self.command[0])
+                .args(&self.command[1..])
+                .spawn();
+            let mut etcd =
+                etcd.with_context(|| format!("cannot run {}", self.command[0].display()))?;
+            tokio::select! {
+                biased;
+                () = &mut stop => {
+                    // A leader that is stopped in good order first hands over to another member.
+                    if let Some(pid) = etcd.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+                        kill_process(pid, Signal::TERM)?;
+                    }
+                    return Ok(etcd.wait().await.map(drop)?);
+                }
+                status = etcd.wait() => {
+                    let status = status?;
+                    if status.code().is_some() {
+                        ensure!(status.success(), "etcd has ended with {status}. Its log says why");
+                        return Ok(());
+                    }
+                    tracing::warn!(%status, "etcd was killed");
+                    tokio::time::sleep(RESTART_DELAY).await;
+                }
+                () = guard.until_in_the_way(|others| self.store_others(others)) => {
+                    tracing::warn!("no member has a quorum, so this one restarts together with another");
+                    etcd.kill().await?;
+                }
+            }
+        }
+    }
+
+    /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
+    /// a new cluster has given the other members up.
+    fn may_have_forgotten(&self) -> bool {
+        self.data_dir.join("member/wal").exists()
+            && !env::var("ETCD_FORCE_NEW_CLUSTER").is_ok_and(|value| value == "true")
+    }
+
+    /// Where the other members serve clients, as far as this one last knew.
+    fn others(&self) -> Vec<SocketAddr> {
+        let own = self.advertise_client_urls;
+        let stored = fs::read(self.data_dir.join(OTHERS_FILE)).unwrap_or_default();
+        serde_json::from_slice(&stored).unwrap_or_else(|_| {
+            let first = self.initial_cluster.iter().map(SocketAddr::ip);
+            let others = first.filter(|ip| *ip != own.ip());
+            others.map(|ip| SocketAddr::new(ip, own.port())).collect()
+        })
+    }
+
+    fn store_others(&self, others: &[SocketAddr]) {
+        let json = serde_json::json!(others).to_string();
+        if let Err(error) = system::write_public(&self.data_dir.join(OTHERS_FILE), &json) {
+            tracing::warn!(%error, "cannot store the addresses of etcd's other members");
+        }
+    }
+}
