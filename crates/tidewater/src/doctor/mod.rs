@@ -1,8 +1,10 @@
 //! `tidewater doctor`, which checks the host that it runs on, and changes nothing.
 //!
 //! `machine` checks what needs no network, and `reach` checks the controllers and the other hosts.
+//! `hazards` finds the set-ups in which a fault can lose data unnoticed.
 //! Each check gives a [`Finding`], which says what to do unless all is well.
 
+mod hazards;
 mod machine;
 mod reach;
 
@@ -52,7 +54,10 @@ impl Doctor {
         let drives = settings.flag_values("OPTIONS", "--drive");
         for directory in [settings.get("DATA")].into_iter().chain(drives) {
             findings.extend(machine::drive(directory));
+            findings.extend(hazards::write_cache(directory.as_ref()));
         }
+        let controller = Settings::read(&self.settings.with_file_name("controller.conf"));
+        findings.extend((controller.ok()).and_then(|it| hazards::registry(&it, &settings)));
         match membership(&settings) {
             Ok((host, security)) => {
                 findings.extend(machine::certificates(&host, &security));
