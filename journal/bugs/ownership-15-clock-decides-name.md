@@ -1,6 +1,6 @@
 # The wall clock decided which of two disks kept a name
 
-Date: 2027-01-05. Finding: ownership 15. Status: fixed, but for review 122. Found by the review of 7da652d4.
+Date: 2027-01-05. Findings: ownership 15 and review 122. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 
@@ -39,3 +39,30 @@ disks are forgotten only between generations. Nor does it take the name of one f
 
 What remains is review 122. A restored registry numbers its next generation above every one that a running agent remembers. If none remembers the forgotten disk's, and the clock has gone back, the new disk's generation gets a lower number. After one more cold
 start, the registry and the copy hold exactly what they would if the new disk had come first, and had been deleted in the history that was lost. Making both disks wait would stop the newer disk after every ordinary restore of that kind.
+
+## The third fix: no clock chooses
+
+This is from 2027-01-08. The last sentence above was wrong, because after an ordinary restore the deleted disk has no copy left, and that can be seen.
+
+The ids and the generations now only suggest which disk is the newer. That one gets the name only if the other is gone: a host can prove its deletion, or its hosts have reported no copy that could serve.
+A disk that was made in the present generation keeps its name too, which needs no clock. Otherwise both are listed as `NAME.ID`, `disk_waiting` fires for each, and `disk restore-name` gives the name to one.
+The roll call gives the hosts 5 s to show that one is gone, and serves neither meanwhile. The rules are in `roll_call/names.rs`.
+
+| option | verdict |
+| --- | --- |
+| Whichever disk has a live owner wins, with no comparison | A new disk whose host was wiped would silently be replaced by the forgotten one. So the comparison stays, as a further reason to refuse. |
+| One disk keeps the name, with a flag that refuses connections | The flag is a new field, which waits for the cluster's version. Every agent would have to check it, because an owner opens its own disk without a controller. |
+| **Neither has the name** | Chosen. A dispute is two spare names and no plain one, so nothing new is stored, and agents of version 9 obey it. |
+
+The tests are `a_name_that_two_live_disks_claim_opens_neither_until_an_operator_chooses` and `a_disk_that_is_gone_gives_up_its_name_without_an_operator` in `crates/controller/tests/api/reminders.rs`.
+
+One test played the old rule, and was divided:
+
+| old check | new checks |
+| --- | --- |
+| `a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since`: after a further cold start, `db` is the new disk | Without that cold start, the same test makes the same check. With it, the first test above checks that `db` opens neither, that both serve, that no third can be made, and that `db` is the new disk after the command. |
+
+The story `clock_decides_which_disk_keeps_its_name.py` is unchanged, and now also ends in a dispute.
+
+The cost is that a serving disk loses its name until an operator acts, if a forgotten namesake returns after a second cold start. A client that reconnects by that name is refused meanwhile.
+With no registry left there are no proofs, and a disk that has been settled before its namesake is reported simply keeps the name.

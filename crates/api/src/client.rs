@@ -324,6 +324,12 @@ impl Client {
         self.send(Method::POST, &path, request).await
     }
 
+    /// Gives a disk that is listed as `NAME.ID` its name back.
+    pub async fn restore_disk_name(&self, disk: &DiskName) -> ClientResult<Disk> {
+        let path = format!("/v1/disks/{disk}/restore-name");
+        self.send_without_body(Method::POST, &path).await
+    }
+
     /// Compares the disk's replicas with its owner. Copies that differ are a result, not an error.
     pub async fn verify_disk(
         &self,

@@ -90,7 +90,19 @@ pub(crate) struct Cluster<'a> {
 impl Cluster<'_> {
     /// The record of the disk with this name, or an error for the operator.
     pub(crate) fn record(&self, name: &DiskName) -> ApiResult<&Versioned<DiskRecord>> {
-        self.catalog.named(name).ok_or_else(|| no_such_disk(name))
+        (self.catalog.named(name)).ok_or_else(|| self.no_such_disk(name))
+    }
+
+    /// The error for a name that no disk has.
+    pub(crate) fn no_such_disk(&self, name: &DiskName) -> ApiError {
+        ApiError::not_found(match crate::roll_call::is_disputed(self, name) {
+            true => format!(
+                "two disks claim the name {name}, so it opens neither. `tidewater alerts` says how to give it to one"
+            ),
+            false => {
+                format!("there is no disk {name}. `tidewater disk list` shows those there are")
+            }
+        })
     }
 
     /// The registry's entry for a host, or an error for the operator.
@@ -393,11 +405,4 @@ impl Cluster<'_> {
     pub(crate) fn new_update(&self) -> RegistryUpdate {
         RegistryUpdate::new(self.catalog.generation.as_ref())
     }
-}
-
-/// The error for a disk name that does not exist.
-pub(crate) fn no_such_disk(name: &DiskName) -> ApiError {
-    ApiError::not_found(format!(
-        "there is no disk {name}. `tidewater disk list` shows those there are"
-    ))
 }

@@ -110,6 +110,11 @@ pub(crate) fn new_record(
         .map(str::parse::<DiskName>)
         .transpose()
         .map_err(ApiError::invalid)?;
+    if crate::roll_call::is_disputed(cluster, &name) {
+        return Err(ApiError::conflict(format!(
+            "two disks claim the name {name}. `tidewater alerts` says how to give it to one"
+        )));
+    }
     let catalog = cluster.catalog;
     Ok(DiskRecord {
         vm,
@@ -119,7 +124,7 @@ pub(crate) fn new_record(
 }
 
 /// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,
-/// that order decides which of two disks keeps their name.
+/// that order suggests which of two disks keeps their name.
 ///
 /// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
 /// Its last bits are chosen so that its guests' marks follow those of the name's earlier disks.

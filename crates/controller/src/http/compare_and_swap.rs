@@ -22,7 +22,6 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
-use crate::cluster::no_such_disk;
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
 use crate::decide::failover::companions;
 use crate::decide::machines::{Takeover, take_over};
@@ -450,7 +449,7 @@ async fn locate(
     let is_early = controller.read_briefly(|cluster| cluster.may_have_forgotten_disks());
     let record = match record.filter(|record| !record.deleted) {
         Some(record) if record.generation == generation.number => record,
-        None if !is_early => return Err(no_such_disk(&disk)),
+        None if !is_early => return Err(controller.read_briefly(|it| it.no_such_disk(&disk))),
         _ => return Err(unsettled()),
     };
     let revision = head.max(record.version);
@@ -471,7 +470,7 @@ async fn current_generation(
     let known = *controller.cached_revision.borrow();
     let (generation, head) =
         tokio::try_join!(store.get::<Generation>(Generation::ID), store.head())?;
-    let unready = || ApiError::unavailable("it has not loaded the registry yet");
+    let unready = || controller.lacks_registry("it has not loaded the registry yet");
     let generation = generation.ok_or_else(unready)?;
     if known > Some(head) {
         controller.suspect_restart.notify_one();

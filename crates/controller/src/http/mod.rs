@@ -85,6 +85,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(revocations::routes())
         .merge(disks::routes())
         .merge(disks::force_start::routes())
+        .merge(disks::names::routes())
         .merge(disks::creation::routes())
         .merge(disks::recovery::routes())
         .merge(disks::backups::routes())

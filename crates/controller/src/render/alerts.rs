@@ -19,7 +19,7 @@ use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
 use crate::cluster::Cluster;
 use crate::fleet::{AlertKey, HEARING_SECONDS, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED};
-use crate::{assess, clock, decide};
+use crate::{assess, clock, decide, roll_call};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
@@ -188,6 +188,24 @@ fn check_waiting_disks(cluster: &Cluster, firing: &mut Firing) {
     }
 }
 
+/// Alerts on each disk that waits for an operator to say whether it has its name.
+fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
+    for (name, records) in roll_call::disputes(cluster) {
+        for record in records {
+            let (disk, host) = (&record.name, &record.owner.host);
+            let command = format!("tidewater disk restore-name {disk}");
+            let message = format!(
+                "{disk} on {host} and another disk have both been called {name}, and the registry has \
+                 forgotten which came later. Their guests go on, but that name opens neither. Look at \
+                 both, and if this is the one that you mean, run `{command}`. Neither is deleted"
+            );
+            let key = (AlertKind::DiskWaiting, Some(disk.clone()), None);
+            firing.commands.insert(key.clone(), command);
+            firing.messages.insert(key, message);
+        }
+    }
+}
+
 /// Checks every alert except those of [`check_hosts`] and [`check_standbys`]. `own_expiry` is when this
 /// controller's certificate expires.
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
@@ -220,6 +238,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     check_lost_standbys(cluster, &mut firing);
     check_differences(cluster, &mut firing);
     check_waiting_disks(cluster, &mut firing);
+    check_disputed_names(cluster, &mut firing);
     if let Some(message) = held_back_alert(cluster) {
         firing.about_host(AlertKind::FailoverHeldBack, None, message);
     }
@@ -430,10 +449,16 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
 
 fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     if cluster.is_known_down(host) && !cluster.is_off_on_purpose(host) {
-        let message = format!(
+        let mut message = format!(
             "{host} has stopped reporting. Check its agent and its network{}",
             advice_for_owned_disks(cluster, host)
         );
+        if cluster.catalog.live_copies_on(host).next().is_none()
+            && !cluster.may_have_died_with_guests(host)
+        {
+            message +=
+                &format!(". If it is to stay off, `tidewater host cordon {host}` ends this alert");
+        }
         firing.about_host(AlertKind::HostDown, Some(host), message);
     }
     if let Some((kind, message)) = space_alert(cluster, host) {

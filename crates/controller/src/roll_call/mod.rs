@@ -8,12 +8,14 @@
 //! Nothing in this module does I/O.
 
 mod arrivals;
+mod names;
 mod reminders;
 mod updates;
 
 use std::collections::BTreeSet;
 
 pub(crate) use arrivals::{arrivals_for, forgotten_arrivals, store_arrivals};
+pub(crate) use names::{disputes, is_disputed, own_name, rename, spare_name};
 pub(crate) use reminders::{
     is_version_remembered, may_lack_revocations, proven_revocations, proven_standing, recall,
     standing_for,
@@ -23,7 +25,7 @@ use tidewater_ownership::{
     Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,
     HostName, RollCall,
 };
-pub(crate) use updates::{UnprovenRecords, record_unknown_disk, spare_name, store_settlement};
+pub(crate) use updates::{UnprovenRecords, record_unknown_disk, store_settlement};
 
 use self::arrivals::forgotten_hosts;
 use crate::cluster::Cluster;

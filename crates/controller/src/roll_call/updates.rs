@@ -1,20 +1,20 @@
 //! Builds the registry updates that store what roll calls have decided.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, KeepReason, Origin, Outcome,
-    Position, Retired, RollCall,
+    CopyLocation, DiskId, DiskRecord, HostName, KeepReason, Origin, Outcome, Position, Retired,
+    RollCall,
 };
 
-use super::{
-    has_been_granted, has_proof, has_proof_of_name, may_predate_registry, reported_copies,
-};
+use super::names::{self, spare_name};
+use super::{has_proof, has_proof_of_name, may_predate_registry, reported_copies};
 use crate::changes::{new_copy_on, reported_figures};
 use crate::clock;
 use crate::cluster::Cluster;
+use crate::fleet::UP_SECONDS;
 use crate::store::{LostStandby, MoveEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// A host that is named in this many records gets no further one made on its word alone. The value
@@ -107,11 +107,13 @@ pub(crate) fn store_settlement(
 /// The update that makes a record for a disk which hosts have reported and the registry lacks.
 ///
 /// The new record's owner is a copy that does not exist, so nothing is served until a roll call has
-/// found the true one.
+/// found the true one. If it is too early to say whether this disk or a namesake has the name, both are added to
+/// `undecided`.
 pub(crate) fn record_unknown_disk(
     cluster: &Cluster,
     disk: DiskId,
     unproven: &mut UnprovenRecords,
+    undecided: &mut BTreeSet<DiskId>,
 ) -> Option<RegistryUpdate> {
     let tombstone = cluster.catalog.tombstones.get(&disk);
     let copies = reported_copies(cluster, disk).filter(|(_, copy)| {
@@ -156,58 +158,33 @@ pub(crate) fn record_unknown_disk(
         return Some(update.replace(&disk, None, &record));
     }
     record.mark_owner_unknown();
-    match cluster.catalog.named(&copy.name) {
-        None => {}
-        Some(namesake) if takes_name(cluster, location, copy, namesake) => {
-            let mut renamed = namesake.value.clone();
-            renamed.name = spare_name(namesake);
-            // An unsettled record keeps the version with which a roll call compares the copies' notes.
-            renamed.version += u64::from(cluster.catalog.is_settled(namesake));
-            update = update
-                .replace(&renamed.id, Some(namesake), &renamed)
-                .replace(&renamed.name, None, &NameEntry(renamed.id))
-                .put(&record.name, &NameEntry(disk));
+    let Some(namesake) = cluster.catalog.named(&copy.name) else {
+        if names::is_disputed(cluster, &copy.name) {
+            record.name = spare_name(&record);
+        }
+        return Some(update.create(&record));
+    };
+    let is_settled = cluster.catalog.is_settled(namesake);
+    match names::winner(cluster, location, copy, namesake) {
+        Some(winner) if winner == disk => {
+            let update = names::rename(cluster, update, namesake, spare_name(namesake));
+            let update = update.put(&record.name, &NameEntry(disk));
             return Some(update.replace(&disk, None, &record));
         }
-        Some(namesake) if !cluster.catalog.is_settled(namesake) => return None,
-        Some(_) => record.name = spare_name(&record),
+        Some(_) if !is_settled => return None,
+        Some(_) => {}
+        // The hosts that are up may yet show that one of the two is gone.
+        None if !is_settled && cluster.seconds_in_generation() < UP_SECONDS => {
+            undecided.extend([disk, namesake.id]);
+            return None;
+        }
+        None => {
+            update = names::rename(cluster, update, namesake, spare_name(namesake))
+                .note(format!("two disks claim the name {}", copy.name));
+        }
     }
+    record.name = spare_name(&record);
     Some(update.create(&record))
-}
-
-/// Returns whether the unknown disk of `copy` has a better right to its name than `namesake` has.
-fn takes_name(
-    cluster: &Cluster,
-    location: &CopyLocation,
-    copy: &CopyReport,
-    namesake: &DiskRecord,
-) -> bool {
-    let rivals = || reported_copies(cluster, namesake.id);
-    // The older of two real disks must have been deleted or forgotten. Ids sort by the order of creation,
-    // but only a clock gives that order across a restore. A disk can be forgotten only between generations.
-    let seen = copy.notes.seen.generation;
-    let was_created_since = namesake.created_in.is_some_and(|generation| {
-        generation == cluster.catalog.mark().generation || (1..generation).contains(&seen)
-    });
-    let is_newer = namesake.id < copy.disk && !was_created_since;
-    if has_proof_of_name(cluster, location, copy) {
-        let is_invented = namesake.is_hearsay()
-            && rivals().any(|(_, rival)| rival.epochs.won > Epoch::UNINITIALIZED)
-            && !has_been_granted(cluster, namesake.id);
-        return is_newer || is_invented;
-    }
-    // Without a proof, both must be from before the registry, and the older must have no owner.
-    is_newer
-        && may_predate_registry(cluster, &location.host)
-        && namesake.is_hearsay()
-        && !rivals().any(|(at, rival)| has_proof_of_name(cluster, at, rival))
-}
-
-/// Returns the name under which a disk is listed when another disk has its own.
-pub(crate) fn spare_name(record: &DiskRecord) -> DiskName {
-    let name: String = record.name.as_str().chars().take(80).collect();
-    let spare = format!("{name}.{}", record.id.simple());
-    spare.parse().expect("a name with hex digits added")
 }
 
 /// Returns the origin for a record that is made again. Only an import matters, because its image is

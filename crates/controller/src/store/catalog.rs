@@ -69,6 +69,8 @@ pub(crate) struct Index {
     pub moving: BTreeSet<DiskId>,
     /// Disks with a copy that a verification found to differ.
     pub differing: BTreeSet<DiskId>,
+    /// Disks whose names end with their ids, as they do when another disk has had the same name.
+    pub renamed: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
@@ -516,6 +518,7 @@ impl Index {
             (&mut self.deleted, record.deleted),
             (&mut self.moving, record.moving.is_some()),
             (&mut self.differing, !record.differences.is_empty()),
+            (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.in_units, !record.protected_with.is_empty()),
             (

@@ -91,6 +91,11 @@ impl<T> Deref for Versioned<T> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NameEntry(pub DiskId);
 
+/// Whether the disk is listed as `NAME.ID`, because another has had its name.
+pub(super) fn is_renamed(record: &DiskRecord) -> bool {
+    (record.name.as_str()).ends_with(&record.id.simple().to_string())
+}
+
 /// Takes the place of a deleted disk's record. A host that is rolled back can bring back a copy of
 /// the disk, which would otherwise be taken for a disk that was made after the last backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -390,8 +395,7 @@ impl Generation {
     /// The proof for the owner of `record`, which has just won `epoch`. It leaves out a name that
     /// a restore has given the disk, because the disk's copies go on reporting their first.
     pub(crate) fn grant(&self, record: &DiskRecord, epoch: Epoch) -> u64 {
-        let is_renamed = (record.name.as_str()).ends_with(&record.id.simple().to_string());
-        let name = (!is_renamed).then_some(&record.name);
+        let name = (!is_renamed(record)).then_some(&record.name);
         self.proof(record.id, name, &record.owner, epoch)
     }
 

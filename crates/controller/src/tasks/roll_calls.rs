@@ -57,10 +57,12 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
     // Whichever hosts count as present have had their unknown disks recorded first. A deleted disk
     // that has come back is then never served under a name that a newer disk has taken.
     let absentees = controller.read(Absentees::of);
-    let unknown = record_unknown_disks(&mut controller.state.write());
+    let mut undecided = BTreeSet::new();
+    let unknown = record_unknown_disks(&mut controller.state.write(), &mut undecided);
     controller.commit_all(unknown, "controller").await?;
 
-    let due = controller.read(due_by_owner);
+    let mut due = controller.read(due_by_owner);
+    due.retain(|disk| !undecided.contains(disk));
     let mut updates = Vec::new();
     for disks in due.chunks(DISKS_AT_ONCE) {
         {
@@ -97,8 +99,12 @@ fn due_by_owner(cluster: &Cluster) -> Vec<DiskId> {
     sorted.into_iter().map(|(_, disk)| disk).collect()
 }
 
-/// Returns the updates that make records for the due disks which have none.
-fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
+/// Returns the updates that make records for the due disks which have none. The disks whose names are
+/// `undecided` must not be served yet.
+fn record_unknown_disks(
+    state: &mut State,
+    undecided: &mut BTreeSet<DiskId>,
+) -> Vec<RegistryUpdate> {
     let cluster = &state.current();
     let is_unknown = |disk: &&DiskId| !cluster.catalog.disks.contains_key(*disk);
     let unknown = BTreeSet::from_iter(due(cluster).filter(is_unknown).copied());
@@ -106,7 +112,7 @@ fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
     let mut finished = Vec::new();
     let mut unproven = UnprovenRecords::default();
     for disk in unknown {
-        let update = roll_call::record_unknown_disk(cluster, disk, &mut unproven);
+        let update = roll_call::record_unknown_disk(cluster, disk, &mut unproven, undecided);
         // The update may conflict, or wait for another disk of the same name. So it is tried again.
         let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
         if update.is_none() && !(is_reported && cluster.catalog.unsettled().next().is_some()) {

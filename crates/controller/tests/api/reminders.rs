@@ -2,10 +2,10 @@
 
 use tidewater_api::agent::{CopyReport, LATEST_ARRIVALS};
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, Sequence};
+use tidewater_ownership::{CopyId, DiskId, Sequence};
 
 use crate::agent::Agent;
-use crate::cluster::{Cluster, name, proof, until};
+use crate::cluster::{Cluster, assert_refused, name, proof, until};
 
 /// The rules do not depend on the kind of registry, and each test waits out some of the leader's limits.
 macro_rules! on_the_embedded_registry {
@@ -27,6 +27,8 @@ on_the_embedded_registry! {
     a_host_is_waited_for_however_many_have_joined_after_it,
     the_alert_offers_a_forgotten_standby_and_not_a_strangers_copy,
     a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since,
+    a_name_that_two_live_disks_claim_opens_neither_until_an_operator_chooses,
+    a_disk_that_is_gone_gives_up_its_name_without_an_operator,
 }
 
 /// Waits until `db` either serves or waits, and returns what it waits for.
@@ -143,10 +145,9 @@ async fn the_alert_offers_a_forgotten_standby_and_not_a_strangers_copy(mut clust
     assert!(waiting.reason.contains("a copy on beech"), "{waiting:?}");
 }
 
-/// The new disk is given the lower id, as it is if the controller's clock has gone back.
-async fn a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since(
-    mut cluster: Cluster,
-) {
+/// Has a restore forget the disk `db` on `ash`, which is left off, and makes another `db`. That is given the lower
+/// id, as it is if the controller's clock has gone back. Returns the ids of the forgotten disk and of the new one.
+async fn reuse_forgotten_name(cluster: &mut Cluster) -> (DiskId, DiskId) {
     let backup = cluster.backup().await;
     cluster.create("db", "ash").await;
     cluster.agent("ash").reboot().await;
@@ -156,7 +157,7 @@ async fn a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since(
     let new = cluster.record("db").await.id;
 
     // The forgotten disk gets a higher id, with the proof that the registry would have given it.
-    let forgotten = tidewater_ownership::DiskId::from_u128(new.as_u128() + (1 << 100));
+    let forgotten = DiskId::from_u128(new.as_u128() + (1 << 100));
     for copy in cluster.agents["ash"].state.lock().copies.values_mut() {
         copy.proof = Some(proof(
             &backup,
@@ -164,10 +165,68 @@ async fn a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since(
         ));
         copy.disk = forgotten;
     }
-    cluster.start_cold().await;
-    cluster.agent("ash").start();
-    let key = format!("disk/{forgotten}");
+    (forgotten, new)
+}
+
+async fn until_recorded(cluster: &Cluster, disk: DiskId) {
+    let key = format!("disk/{disk}");
     until(async || cluster.registry.get(&key).await.unwrap()).await;
     cluster.until_settled().await;
+}
+
+async fn a_forgotten_disk_does_not_take_the_name_of_one_that_was_created_since(
+    mut cluster: Cluster,
+) {
+    let (forgotten, new) = reuse_forgotten_name(&mut cluster).await;
+    cluster.agent("ash").start();
+    until_recorded(&cluster, forgotten).await;
     assert_eq!(cluster.record("db").await.id, new);
+}
+
+async fn a_name_that_two_live_disks_claim_opens_neither_until_an_operator_chooses(
+    mut cluster: Cluster,
+) {
+    let (forgotten, new) = reuse_forgotten_name(&mut cluster).await;
+    cluster.start_cold().await;
+    cluster.agent("ash").start();
+    until_recorded(&cluster, forgotten).await;
+    let client = &cluster.client;
+    assert_refused(client.disk(&name("db")).await, "two disks claim");
+    let third = CreateDisk {
+        name: name("db"),
+        size_bytes: Some(512),
+        host: None,
+        vm: None,
+        from: None,
+    };
+    assert_refused(client.create_disk(&third).await, "two disks claim");
+    let [forgotten_name, new_name] = [forgotten, new].map(|id| format!("db.{}", id.simple()));
+    cluster.until_served_by(&forgotten_name, "ash").await;
+    cluster.until_served_by(&new_name, "birch").await;
+    let commands = async || {
+        let alerts = client.alerts().await.unwrap().into_iter();
+        Vec::from_iter(alerts.filter_map(|alert| alert.command))
+    };
+    let command = |disk| format!("tidewater disk restore-name {disk}");
+    assert_eq!(commands().await, [&new_name, &forgotten_name].map(command));
+
+    client.restore_disk_name(&name(&new_name)).await.unwrap();
+    assert_eq!(cluster.record("db").await.id, new);
+    assert!(commands().await.is_empty());
+    let late = client.restore_disk_name(&name(&forgotten_name)).await;
+    assert_refused(late, "another disk is called db");
+}
+
+async fn a_disk_that_is_gone_gives_up_its_name_without_an_operator(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.client.delete_disk(&name("db")).await.unwrap();
+    until(async || cluster.agents["ash"].copies().is_empty().then_some(())).await;
+    let newer = cluster.create("db", "birch").await;
+
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.agents["ash"].state.lock().deletions.clear();
+    cluster.restore(Some(&backup)).await;
+    assert_eq!(cluster.until_served_by("db", "birch").await.id, newer.id);
 }

@@ -153,6 +153,11 @@ pub(crate) enum DiskCommand {
         #[arg(long = "use", value_name = "HOST")]
         host: Option<HostName>,
     },
+    /// Give a disk that is listed as NAME.ID its name back, after another disk has claimed that too
+    RestoreName {
+        /// The disk's name as it is listed
+        disk: DiskName,
+    },
     /// Make a new disk from the standby's last recovery point, or from an old copy
     Recover {
         /// The disk's name
@@ -279,6 +284,7 @@ impl DiskCommand {
             Self::ForceStart { disk, host } => {
                 output.show(&client.force_start_disk(&disk, &ForceStart { host }).await?)
             }
+            Self::RestoreName { disk } => output.show(&client.restore_disk_name(&disk).await?),
             Self::DiscardCopy { disk, host } => {
                 client.discard_copy(&disk, &host).await?;
                 let text = format!("Discarded the copy of {disk} on {host}.");

@@ -6,6 +6,7 @@ pub(super) mod creation;
 pub(super) mod force_start;
 mod in_use;
 pub(super) mod io;
+pub(super) mod names;
 pub(super) mod recovery;
 pub(super) mod resizing;
 mod verification;

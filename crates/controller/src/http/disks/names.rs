@@ -1,0 +1,45 @@
+//! Gives a disk its name back, after another disk has claimed that name too.
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::Disk;
+use tidewater_ownership::DiskName;
+use utoipa_axum::routes;
+
+use crate::controller::Caller;
+use crate::failure::ApiError;
+use crate::http::reply::{Reply, Routes, Shared};
+use crate::{render, roll_call};
+
+pub(in crate::http) fn routes() -> Routes {
+    Routes::new().routes(routes!(restore_name))
+}
+
+/// Gives a disk that is listed as `NAME.ID` the name `NAME` again. Refused while another disk has that name.
+#[utoipa::path(post, path = "/v1/disks/{disk}/restore-name", tag = "disks", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn restore_name(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+) -> Reply<Disk> {
+    controller.await_hosts().await;
+    let decision = controller.decide(&caller, |cluster| {
+        let record = cluster.record(&disk)?;
+        let name = roll_call::own_name(cluster, record).ok_or_else(|| {
+            ApiError::conflict(format!(
+                "{disk} has its own name. This command is for a disk that is listed as NAME.ID"
+            ))
+        })?;
+        if cluster.catalog.names.contains_key(&name) {
+            return Err(ApiError::conflict(format!(
+                "another disk is called {name}. Delete that one first, or go on using this one as {disk}"
+            )));
+        }
+        let mut renamed = record.value.clone();
+        renamed.name = name.clone();
+        let update = roll_call::rename(cluster, cluster.new_update(), record, name);
+        Ok((update, render::disk(cluster, &renamed)))
+    });
+    decision.await.map(Json)
+}
