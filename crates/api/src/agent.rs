@@ -500,6 +500,10 @@ pub struct CopyReport {
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,
+    /// Whether the copy holds an instant for a backup, or for a disk that is being copied from it. An agent of
+    /// version 9 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holds_instant: Option<bool>,
     /// For a [`CopyState::Missing`] copy: its directory is not gone, but opening or making the copy
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

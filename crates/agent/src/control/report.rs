@@ -379,6 +379,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             is_digesting_import: false,
             is_comparing_import: false,
             was_retired_whole: false,
+            holds_instant: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
             is_unreadable: found.is_some() || error.is_some_and(StoreError::may_hide_copy),
             error: error.map(ToString::to_string),

@@ -60,6 +60,8 @@ pub(crate) struct LocalCopy {
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
     pub(super) backups: OpenBackups,
+    /// Each instant that is held for a new disk has a clone of this, so that they can be counted.
+    pub(super) lent: Arc<()>,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,

@@ -46,8 +46,13 @@ impl DeletionWatch {
     /// The time between two looks. It is a judgement.
     const INTERVAL: Duration = Duration::from_secs(5);
 
-    /// Starts a look if one is due, and returns the error that the last one has found.
-    fn error(&mut self, volume: &Arc<Volume>, now: Instant) -> Option<String> {
+    /// Starts a look if one is due, and returns the error that the last one has found. Only a copy that is in use has one.
+    fn error(&mut self, volume: &Arc<Volume>, state: CopyState, now: Instant) -> Option<String> {
+        let advice = match state {
+            CopyState::Serving => "Move the disk to another host now",
+            CopyState::Replica => "Remove this standby, or abort this move, and begin again",
+            _ => return None,
+        };
         let next_look = self.next_look.get_or_insert(now + Self::INTERVAL);
         if now >= *next_look && Arc::strong_count(&self.is_deleted) == 1 {
             *next_look = now + Self::INTERVAL;
@@ -58,9 +63,9 @@ impl DeletionWatch {
             });
         }
         self.is_deleted.load(Ordering::Relaxed).then(|| {
-            "its image has been deleted or replaced, and lasts only as long as this agent runs. Move the \
-             disk to another host now"
-                .to_owned()
+            format!(
+                "its image has been deleted or replaced, and lasts only as long as this agent runs. {advice}"
+            )
         })
     }
 }
@@ -137,6 +142,7 @@ impl LocalCopy {
             is_digesting_import: volume.import_reading() == Some(ImportReading::Digest),
             is_comparing_import: volume.import_reading() == Some(ImportReading::Comparison),
             was_retired_whole: volume.was_retired_whole(),
+            holds_instant: Some(self.exports_backup() || Arc::strong_count(&self.lent) > 1),
             cannot_open: false,
             is_unreadable: false,
             furthest: volume.highest_known_position(),
@@ -151,11 +157,8 @@ impl LocalCopy {
                 .or(fault)
                 .or(status.errors.into_values().next())
                 .or_else(|| self.stale_role_error(epochs.validity))
-                .or_else(|| {
-                    self.bad_sector_error()
-                        .or_else(|| meters.deletion.error(volume, now))
-                        .filter(|_| state == CopyState::Serving)
-                }),
+                .or_else(|| (self.bad_sector_error()).filter(|_| state == CopyState::Serving))
+                .or_else(|| meters.deletion.error(volume, state, now)),
         });
 
         let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);

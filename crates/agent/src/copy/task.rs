@@ -130,6 +130,7 @@ pub(crate) fn start(
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
         backups: OpenBackups::default(),
+        lent: Arc::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),

@@ -40,6 +40,7 @@ pub(crate) enum FreezeError {
 #[derive(Debug)]
 pub(crate) struct FrozenTemplate {
     copy: Arc<LocalCopy>,
+    _lent: Arc<()>,
     pub snapshot: Arc<SnapshotReader>,
 }
 
@@ -49,7 +50,11 @@ impl FrozenTemplate {
         // The saved blocks are bounded by the disk's size, and by the free space.
         let open = move || {
             let snapshot = copy.volume.open_snapshot_if_serving(u64::MAX)?;
-            io::Result::Ok(snapshot.map(|snapshot| Self { copy, snapshot }))
+            io::Result::Ok(snapshot.map(|snapshot| Self {
+                _lent: Arc::clone(&copy.lent),
+                copy,
+                snapshot,
+            }))
         };
         let frozen = unblock(open).await?.ok_or(FreezeError::NotServing)?;
         // An owner whose sync standby has replaced it may hold writes that the disk never had.

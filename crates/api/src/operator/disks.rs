@@ -26,8 +26,11 @@ pub struct Disk {
     pub owner: HostName,
     /// The NBD URI, on the owner's host, of an export that follows the disk wherever it moves.
     pub attach_uri: String,
-    /// The owner's copy and all others.
+    /// The owner's copy, and every other that is in use or that a disk can be recovered from.
     pub copies: Vec<DiskCopy>,
+    /// Every other image of the disk that takes space on a host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leftovers: Vec<Leftover>,
     /// The disk's standby, if it has one.
     pub standby: Option<Standby>,
     /// The label that the disks of one VM share.
@@ -139,6 +142,21 @@ pub struct DiskCopy {
     pub path: PathBuf,
     /// Why the copy cannot fulfil its role.
     pub problem: Option<String>,
+}
+
+/// An image that serves nobody, such as that of a replaced standby or of an aborted move's destination.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leftover {
+    /// The host that has the image.
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// The path of the image on its host.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    /// The space that it takes, unless its host has not said.
+    pub allocated_bytes: Option<u64>,
+    /// Whether its host is to delete it. Otherwise it stays until it expires, to speed up a copy to that host.
+    pub is_discarded: bool,
 }
 
 /// What a copy of a disk is for.

@@ -1,6 +1,6 @@
 //! What keeps a host from being powered off.
 
-use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, Role};
+use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, Origin, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
@@ -22,6 +22,14 @@ pub(crate) enum Obstacle {
     /// Another host still forwards a guest's requests to a disk's former owner here. Without a controller,
     /// only this host can tell it where the disk has gone.
     Forwarder,
+    /// Another host has a guest of a disk that has left, and has not shown that it knows the new owner.
+    Uninformed,
+    /// This leader has never heard another host, so it does not know whether that has such a guest.
+    Unheard,
+    /// A retired copy exports a backup that is open.
+    Backup,
+    /// A new disk is being copied from a retired copy of its template.
+    Template,
     /// libvirt runs a domain on the host, whose disks need not be Tidewater's.
     Domain,
     /// The host has a libvirt service, which does not say what runs there.
@@ -36,7 +44,7 @@ pub(crate) enum Obstacle {
     Digest,
 }
 
-/// Each obstacle to powering `host` off, with the name of the disk or the domain that it concerns.
+/// Each obstacle to powering `host` off, with the name of the disk, domain or other host that it concerns.
 pub(crate) fn power_off_obstacles<'a>(
     cluster: &'a Cluster,
     host: &'a HostName,
@@ -85,6 +93,82 @@ pub(crate) fn power_off_obstacles<'a>(
         .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+        .chain(left_behind(cluster, host))
+}
+
+/// The obstacles that come from the disks which have left `host`.
+fn left_behind<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
+    let retired = move || {
+        let records = cluster.catalog.on_host(host);
+        let records = records.filter(move |record| !record.deleted && record.owner.host != *host);
+        records.flat_map(move |record| {
+            let copies = record.retired.iter().map(|retired| &retired.location);
+            copies
+                .filter(move |at| at.host == *host)
+                .map(move |at| (&record.value, at))
+        })
+    };
+    let lent = retired().filter_map(|(record, at)| {
+        Some((lent_instant(cluster, record, at)?, record.name.as_str()))
+    });
+    let uninformed = retired().flat_map(move |(record, _)| {
+        let others = cluster.fleet.hosts_with_guests(&record.name);
+        others.filter(move |other| *other != host && may_miss_owner(cluster, record, other))
+    });
+    let is_unheard = move |other: &&HostName| {
+        *other != host
+            && cluster.host_status(other).is_none()
+            && !cluster.is_waived(other)
+            && !cluster.is_off_on_purpose(other)
+    };
+    let others = retired().take(1).flat_map(|_| cluster.catalog.hosts.keys());
+    let unheard = others.filter(is_unheard);
+    lent.chain(uninformed.map(|other| (Obstacle::Uninformed, other.as_str())))
+        .chain(unheard.map(|other| (Obstacle::Unheard, other.as_str())))
+        .map(|(obstacle, name)| (obstacle, Some(name)))
+}
+
+/// Who still needs an instant that the retired copy `at` took while it was in use. Unless the copy says
+/// that it holds none, the records decide.
+fn lent_instant(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> Option<Obstacle> {
+    let copy = cluster.copy_report(at)?;
+    if copy.holds_instant == Some(false) || cluster.is_missing(at) {
+        return None;
+    }
+    let is_exported = (record.backups.iter()).any(|backup| backup.exporter() == Some(at));
+    let catalog = cluster.catalog;
+    let is_copied = (catalog.records(&catalog.index.uninitialized))
+        .any(|new| matches!(new.origin, Origin::Template { disk, .. } if disk == record.id));
+    (is_exported.then_some(Obstacle::Backup)).or(is_copied.then_some(Obstacle::Template))
+}
+
+/// Whether `other`, whose last report had a guest of this disk, may know only a former owner. Without a controller,
+/// only that owner's host could then tell it where the disk has gone.
+///
+/// That a host is up shows nothing, because one that has just been paused still counts as up.
+fn may_miss_owner(cluster: &Cluster, record: &DiskRecord, other: &HostName) -> bool {
+    let sessions = cluster.host_status(&record.owner.host);
+    let sessions = sessions.and_then(|owner| owner.forwarders.get(&record.name));
+    let mut copies = record.copies().filter(|(at, _)| at.host == *other);
+    let has_record = copies.any(|(at, _)| {
+        cluster.copy_report(at).is_some_and(|copy| {
+            copy.notes.seen >= record.mark() || copy.furthest.epoch >= record.owner_since
+        })
+    });
+    let knows_owner = record.owner.host == *other
+        || sessions.is_some_and(|hosts| hosts.contains(other))
+        || has_record;
+    let attachments = &record.attachments;
+    let has_lost_disk = (!attachments.live().is_empty() && attachments.on(other).is_none())
+        || cluster.host_status(other).is_some_and(|status| {
+            status.failing_guests.contains(&record.name) || status.means_namesake(record)
+        });
+    // A host that is up can have no session with an owner that does not serve.
+    let could_show = cluster.is_serving(record) || !cluster.is_up(other);
+    could_show && !knows_owner && !has_lost_disk && !cluster.is_waived(other)
 }
 
 /// Whether `host` is known to have a libvirt service, even if that does not report now.

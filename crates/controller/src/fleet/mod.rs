@@ -77,6 +77,8 @@ pub(crate) struct Fleet {
     /// When a host last proved an upgrade or a revocation that the registry lacked.
     pub reminded_at: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
+    /// For each name of a disk, the hosts whose last reports have guests of it.
+    guest_hosts: HashMap<DiskName, BTreeSet<HostName>>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
@@ -207,6 +209,7 @@ impl Fleet {
             generation_since: 0.0,
             reminded_at: 0.0,
             hosts: HashMap::new(),
+            guest_hosts: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
             progress,
@@ -396,6 +399,7 @@ impl Fleet {
             };
             has_retired(copy) && before.is_some_and(|before| !has_retired(before))
         });
+        self.index_guests(host, &report.guests);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
@@ -410,6 +414,28 @@ impl Fleet {
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
         changed_phase || has_failed_creation || has_retired_copy || has_seeded_replacement
+    }
+
+    /// The hosts whose last reports have a guest of `disk`.
+    pub(crate) fn hosts_with_guests(&self, disk: &DiskName) -> impl Iterator<Item = &HostName> {
+        self.guest_hosts.get(disk).into_iter().flatten()
+    }
+
+    /// Replaces the guests of the last report of `host` with these, for [`Fleet::hosts_with_guests`].
+    pub(crate) fn index_guests(&mut self, host: &HostName, guests: &BTreeMap<DiskName, u32>) {
+        let before = self.hosts.get(host).map(|status| &status.guests);
+        if before == Some(guests) {
+            return;
+        }
+        for disk in before.into_iter().flat_map(BTreeMap::keys) {
+            if (self.guest_hosts.get_mut(disk)).is_some_and(|it| it.remove(host) && it.is_empty()) {
+                self.guest_hosts.remove(disk);
+            }
+        }
+        for (disk, _) in guests.iter().filter(|(_, count)| **count > 0) {
+            let hosts = self.guest_hosts.entry(disk.clone()).or_default();
+            hosts.insert(host.clone());
+        }
     }
 
     /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.

@@ -1,7 +1,9 @@
 //! Disks as operators see them.
 
+use std::path::PathBuf;
+
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
-use tidewater_api::{CopyRole, Disk, DiskCopy};
+use tidewater_api::{CopyRole, Disk, DiskCopy, Leftover};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
 
 use super::standbys::standby;
@@ -27,6 +29,13 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
         status.is_some_and(|status| status.failing_guests.contains(&record.name))
     };
+    let (mut copies, mut leftovers) = (Vec::new(), Vec::new());
+    for (location, role) in record.copies() {
+        match copy(cluster, record, location, role) {
+            Some(copy) => copies.push(copy),
+            None => leftovers.extend(leftover(cluster, record, location, role)),
+        }
+    }
     Disk {
         name: record.name.clone(),
         id: record.id,
@@ -38,10 +47,8 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             &record.owner.host,
             format_args!("follow/{}", record.name),
         ),
-        copies: record
-            .copies()
-            .filter_map(|(location, role)| copy(cluster, record, location, role))
-            .collect(),
+        copies,
+        leftovers,
         standby: standby(cluster, record),
         vm: record.vm.clone(),
         attached,
@@ -109,30 +116,6 @@ fn copy(
             problem: Some("it came back older than it was, and is now listed as stale".to_owned()),
         });
     }
-    // A copy that was offered an imported file may have made an image of its own instead.
-    let imported = match cluster.copy_report(location) {
-        Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => {
-            (record.imported_path(location.copy)).filter(|_| copy.imported_path.is_some())
-        }
-        _ => record.imported_path(location.copy),
-    };
-    let path = imported.cloned().or_else(|| {
-        let entry = cluster.catalog.hosts.get(&location.host)?;
-        let drive = match cluster
-            .copy_report(location)
-            .map(|copy| (copy.drive, copy.state))
-        {
-            Some((Some(drive), _)) => entry.drives.in_use.get(&drive)?,
-            // Only its host can say which of several drives has a copy.
-            None | Some((None, CopyState::Missing | CopyState::Closed))
-                if !entry.drives.in_use.is_empty() =>
-            {
-                return None;
-            }
-            _ => &entry.registration.data_directory,
-        };
-        Some(copy_directory(drive, location.copy).join(IMAGE_FILE))
-    });
     let problem = cluster.copy_report(location).and_then(|copy| {
         copy.error.clone().or(match copy.state {
             CopyState::Quarantined => Some("quarantined".to_owned()),
@@ -152,9 +135,56 @@ fn copy(
         role,
         epoch,
         uri: uri(cluster, &location.host, &record.name),
-        path: path.unwrap_or_default(),
+        path: path(cluster, record, location),
         problem,
     })
+}
+
+/// Describes a retired copy that is not listed among the disk's copies, unless its host says that it is gone.
+fn leftover(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    location: &CopyLocation,
+    role: Role,
+) -> Option<Leftover> {
+    let report = cluster.copy_report(location);
+    let is_unheard = cluster.host_status(&location.host).is_none();
+    (is_unheard || (report.is_some() && !cluster.is_gone(location))).then(|| Leftover {
+        host: location.host.clone(),
+        path: path(cluster, record, location),
+        allocated_bytes: (report.filter(|it| it.state != CopyState::Missing && !it.is_unreadable))
+            .map(|copy| copy.allocated_bytes),
+        is_discarded: role == Role::Discarded,
+    })
+}
+
+/// The path of a copy's image on its host. It is empty if that is not known.
+fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> PathBuf {
+    // A copy that was offered an imported file may have made an image of its own instead.
+    let imported = match cluster.copy_report(location) {
+        Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => {
+            (record.imported_path(location.copy)).filter(|_| copy.imported_path.is_some())
+        }
+        _ => record.imported_path(location.copy),
+    };
+    let known = imported.cloned().or_else(|| {
+        let entry = cluster.catalog.hosts.get(&location.host)?;
+        let drive = match cluster
+            .copy_report(location)
+            .map(|copy| (copy.drive, copy.state))
+        {
+            Some((Some(drive), _)) => entry.drives.in_use.get(&drive)?,
+            // Only its host can say which of several drives has a copy.
+            None | Some((None, CopyState::Missing | CopyState::Closed))
+                if !entry.drives.in_use.is_empty() =>
+            {
+                return None;
+            }
+            _ => &entry.registration.data_directory,
+        };
+        Some(copy_directory(drive, location.copy).join(IMAGE_FILE))
+    });
+    known.unwrap_or_default()
 }
 
 /// The URI of one of `host`'s exports. Its scheme tells a client whether to use TLS.

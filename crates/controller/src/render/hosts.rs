@@ -68,6 +68,7 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
     }
     let explain = |(obstacle, mut names): (Obstacle, Vec<&str>)| {
         names.sort_unstable();
+        names.dedup();
         let unnamed = names.split_off(names.len().min(DISKS_NAMED_MAX)).len();
         let mut disks = names.join(", ");
         if unnamed > 0 {
@@ -94,6 +95,19 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Forwarder => {
                 format!("other hosts have yet to learn that {disks} left it")
             }
+            Obstacle::Uninformed => format!(
+                "guests on {disks} use disks that have left it, and may not know where those are now \
+                 (if such a host stays down, run `tidewater host waive HOST`)"
+            ),
+            Obstacle::Unheard => format!(
+                "nothing has been heard from {disks}, so it is not known whether guests there still look \
+                 for their disks on {host} (if such a host stays down, run `tidewater host waive HOST`)"
+            ),
+            Obstacle::Backup => format!(
+                "it serves an open backup of {disks} (`tidewater backup list DISK` shows it, and \
+                 `tidewater backup end` ends it)"
+            ),
+            Obstacle::Template => format!("new disks are being copied from {disks} there"),
             Obstacle::Domain => format!("libvirt runs {disks} there"),
             Obstacle::UnknownDomains => format!(
                 "{}, so domains may be running there (if libvirt has been taken off {host} for good, \

@@ -90,6 +90,7 @@ fn apply_host_change(
         wakeups.every_host |= registrations.any(|it| state.catalog.racks.contains_key(&it.rack));
     }
     if after.is_none() {
+        state.fleet.index_guests(&name, &Default::default());
         if let Some(status) = state.fleet.hosts.remove(&name) {
             state.fleet.roll_calls.remove(&name, &status);
         }

@@ -559,6 +559,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         is_digesting_import: false,
         is_comparing_import: false,
         was_retired_whole: false,
+        holds_instant: None,
         cannot_open: false,
         is_unreadable: false,
         drive: None,

@@ -36,6 +36,7 @@ mod lost_owners;
 mod monitoring;
 mod moves;
 mod namesakes;
+mod power_off;
 mod protected_vms;
 mod races;
 mod reminders;

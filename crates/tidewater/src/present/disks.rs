@@ -89,9 +89,20 @@ impl ForPeople for Disk {
                 problem
             ]
         });
+        let leftovers = self.leftovers.iter().map(|image| {
+            let size = (image.allocated_bytes).map_or("an unknown space".to_owned(), show_size);
+            let note = match image.is_discarded {
+                true => format!("takes {size} until its host deletes it"),
+                false => format!("takes {size} until it expires or is discarded"),
+            };
+            cells![image.host, "leftover", "-", "-", image.path.display(), note]
+        });
         format!(
             "{summary}\n\n{}",
-            table(&["HOST", "ROLE", "EPOCH", "URI", "PATH", ""], copies)
+            table(
+                &["HOST", "ROLE", "EPOCH", "URI", "PATH", ""],
+                copies.chain(leftovers)
+            )
         )
     }
 }

@@ -49,6 +49,7 @@ mod hung_drives;
 mod imports;
 mod kept_copies;
 mod late_tries;
+mod leftovers;
 mod machines;
 mod mending;
 mod missing_drives;

@@ -67,6 +67,11 @@ impl LocalCopy {
         }
     }
 
+    /// Whether this copy exports any backup that it has not given up.
+    pub(super) fn exports_backup(&self) -> bool {
+        (self.backups.0.lock().values()).any(|open| open.snapshot.failure().is_none())
+    }
+
     /// Closes the export of backup `id`, if this copy has it, and frees its space.
     pub(crate) async fn close_backup(&self, id: BackupId) {
         let Some(open) = self.backups.0.lock().get(&id).cloned() else {

@@ -73,6 +73,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         is_digesting_import: false,
         is_comparing_import: false,
         was_retired_whole: false,
+        holds_instant: None,
         cannot_open: false,
         is_unreadable: false,
         drive: None,
