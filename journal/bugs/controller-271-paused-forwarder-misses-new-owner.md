@@ -27,13 +27,13 @@ Finding 28 has the same kind of cause. "Safe" was worked out from the roles in t
 
 ## Fix
 
-`left_behind` in `assess/power_off.rs` looks at each retired copy. A host whose last report has a guest of that disk must be the owner, have a session with the owner, or have a copy that has heard of the owner.
+`left_behind` in `assess/power_off.rs` looks at each retired copy. A host whose last report has a guest of that disk must be the owner, have a session with the owner, or be named in the record and have seen the revision that wrote it.
 A guest that has been fenced does not count. A leader that has never heard a host says that it does not know.
 
 Two wrong guesses were dropped before they were built:
 
 - **Count only silent hosts.** In the story the host is paused three seconds before the evacuation, and a host counts as up for five. The answer would have been wrong for the first two.
-- **Ask only for a session with the owner.** The reports count the readers of backups and standbys as guests, and those have no session. A backup that was read from the standby would have kept the former owner on.
+- **Ask only for a session with the owner.** The reports count the readers of backups and standbys as guests, and those have no session. Nor need a hypervisor that has yet to start. A backup that was read from the standby would have kept the former owner on.
 
 The record need not remember a former owner whose copy has been deleted, because that host no longer redirects anybody.
 

@@ -1,9 +1,11 @@
 //! What keeps a host from being powered off.
 
+use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, Origin, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
+use crate::store::Versioned;
 
 /// One reason why a host must stay on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,7 +110,7 @@ fn left_behind<'a>(
             let copies = record.retired.iter().map(|retired| &retired.location);
             copies
                 .filter(move |at| at.host == *host)
-                .map(move |at| (&record.value, at))
+                .map(move |at| (record, at))
         })
     };
     let lent = retired().filter_map(|(record, at)| {
@@ -149,15 +151,16 @@ fn lent_instant(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> Op
 /// only that owner's host could then tell it where the disk has gone.
 ///
 /// That a host is up shows nothing, because one that has just been paused still counts as up.
-fn may_miss_owner(cluster: &Cluster, record: &DiskRecord, other: &HostName) -> bool {
+fn may_miss_owner(cluster: &Cluster, record: &Versioned<DiskRecord>, other: &HostName) -> bool {
     let sessions = cluster.host_status(&record.owner.host);
     let sessions = sessions.and_then(|owner| owner.forwarders.get(&record.name));
-    let mut copies = record.copies().filter(|(at, _)| at.host == *other);
-    let has_record = copies.any(|(at, _)| {
-        cluster.copy_report(at).is_some_and(|copy| {
-            copy.notes.seen >= record.mark() || copy.furthest.epoch >= record.owner_since
-        })
-    });
+    // A hypervisor that has yet to start its disk, or a reader of a standby, has no session. But its host gets the record.
+    let stored = RegistryMark {
+        revision: record.version.0,
+        ..cluster.catalog.mark()
+    };
+    let has_record = record.hosts().any(|named| named == other)
+        && (cluster.host_status(other)).is_some_and(|status| status.seen >= stored);
     let knows_owner = record.owner.host == *other
         || sessions.is_some_and(|hosts| hosts.contains(other))
         || has_record;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use tidewater_api::Filling;
 use tidewater_api::agent::{
-    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Report, StandbyReport,
+    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, RegistryMark, Report,
+    StandbyReport,
 };
 use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{
@@ -44,6 +45,7 @@ pub(crate) struct HostStatus {
     number: u64,
     /// The agent's previous run, whose delayed reports must not replace this one.
     former_incarnation: Option<u64>,
+    pub seen: RegistryMark,
     pub certificate_expires_at: Option<u64>,
     pub orders_generation: Option<u64>,
     /// The cluster's version in the agent's standing.
@@ -133,6 +135,7 @@ impl HostStatus {
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,
+            seen: report.seen,
             certificate_expires_at: report.certificate_expires_at,
             orders_generation: report.orders_generation,
             remembered_version: report.standing.map(|it| it.cluster_version),
