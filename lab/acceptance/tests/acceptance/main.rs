@@ -51,6 +51,7 @@ mod hypervisor;
 mod imports;
 mod kept_copies;
 mod late_tries;
+mod leftovers;
 mod machines;
 mod mending;
 mod missing_drives;
