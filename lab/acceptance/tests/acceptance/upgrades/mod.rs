@@ -4,6 +4,7 @@
 
 mod going_back;
 mod guests;
+mod migrations;
 mod rolling;
 mod stored;
 
