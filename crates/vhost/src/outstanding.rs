@@ -41,7 +41,7 @@ const END: u32 = LISTED | 0x7e1d;
 const FULL_AND_ANSWERING: u16 = 0b011;
 /// The flags of a full ring whose mark is [`Mark::Stopped`].
 const FULL_AND_STOPPED: u16 = 0b101;
-/// The word that a server of version 9 left behind a ring was at least this if its guest had stopped.
+/// The word that a server of version 9 left behind a ring was zero or at least this if its guest had stopped.
 const OLD_STOPPED: u16 = 0xc000;
 
 /// One used ring, and this server's private copy of the list in it. A *position* counts entries
@@ -128,7 +128,7 @@ impl Outstanding {
             _ if last & LISTED != 0 => count,
             _ => usize::from((word ^ self.next_used) & 1),
         };
-        let is_stopped = count == 0 && word >= OLD_STOPPED;
+        let is_stopped = count == 0 && self.is_used && (word == 0 || word >= OLD_STOPPED);
         Ok((count, is_stopped.then_some(Mark::Stopped)))
     }
 

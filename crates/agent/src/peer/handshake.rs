@@ -103,7 +103,7 @@ pub enum PeerRequest {
     /// The host that is making this new disk wants the owner of its template to serve one instant of
     /// that, as NBD.
     Template(DiskName),
-    /// An owner wants its standby to store the attachments that it enforces.
+    /// An owner wants its standby to store the attachments, before it enforces them.
     Attachments {
         /// The owner's copy.
         from: CopyId,

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidewater_guests::{Machine, repository};
 use tidewater_rig::{Cluster, Process, Role, Run, TIMEOUT, built_binary, have_root, wait_until};
 
-use crate::harness::{DISK, expect_no_harm, is_safe_to_power_off, run_scenario, three_hosts};
+use crate::harness::{DISK, Protocol, attach, expect_no_harm, is_safe_to_power_off, run_scenario, three_hosts};
 use crate::power::{FLUSH, WRITE, hosts_with_plugs, lose_a_write};
 
 /// Just before the example lets a VM run on its new host, both QEMUs are paused, and their memory
@@ -257,8 +257,9 @@ fn the_example_does_not_resume_the_older_of_two_abandoned_copies() -> Result<()>
         let guest = start(cluster, "ash", DISK)?;
         // The usual stand-in for ssh would refuse to resume a QEMU that has no twin.
         let plain = ssh(cluster).replace(COMPARE_MEMORY, ":");
-        let broken =
-            ssh(cluster).replace(COMPARE_MEMORY, r#"case $2 in *\"cont\"*) exit 255; esac"#);
+        // This ends the script after the migration, and before its handover.
+        let interrupt = "case $2 in *await_migration*) kill $PPID; esac";
+        let broken = ssh(cluster).replace(COMPARE_MEMORY, interrupt);
         let run = |ssh: &str, script: &str| {
             let mut shell = shell(cluster, script)?;
             succeeds(
@@ -310,34 +311,27 @@ fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure()
             .split("```")
             .find_map(|block| block.strip_prefix("sh\n#!/bin/sh"));
         let hook = hook.context("docs/guests.md has no hook")?;
-        let run_with = |virsh: &str| {
-            let order =
-                "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=birch TIDEWATER_TO=cedar";
-            succeeds(spawn(
-                cluster,
-                &format!("{order}; virsh() {{ {virsh}; }}; {hook}"),
-            )?)
+        let run_with = |virsh: &str, from: &str, to: &str| {
+            let order = format!("TIDEWATER_DISKS=db TIDEWATER_FROM={from} TIDEWATER_TO={to}");
+            let script = format!("TIDEWATER_VM=web {order}; virsh() {{ {virsh}; }}; {hook}");
+            succeeds(spawn(cluster, &script)?)
         };
         let attached =
             || anyhow::Ok(cluster.cli().json::<Value>(&["disk", "show", DISK])?["attached"].take());
-        let source: Value = cluster
-            .cli()
-            .json(&["disk", "attach", DISK, "--host", "birch"])?;
+        attach(cluster, "birch", Protocol::Vhost)?;
 
-        ensure!(
-            !run_with("false")?,
-            "a failed migration was called a success"
-        );
+        let has_succeeded = run_with("false", "birch", "cedar")?;
+        ensure!(!has_succeeded, "a failed migration was called a success");
         ensure!(attached()? == json!(["birch"]));
-
-        let left_behind = UnixStream::connect(source["socket"].as_str().context("no socket")?)?;
-        ensure!(
-            !run_with("true")?,
-            "a guest that stayed on the old host went unmentioned"
-        );
-        drop(left_behind);
-        ensure!(run_with("true")?);
+        ensure!(run_with("true", "birch", "cedar")?);
         ensure!(attached()? == json!(["cedar"]));
+
+        let source: Value = (cluster.cli()).json(&["disk", "attach", DISK, "--host", "cedar"])?;
+        let _left_behind = UnixStream::connect(source["socket"].as_str().context("no socket")?)?;
+        wait_until("its run", TIMEOUT, || Ok(!is_safe_to_power_off(cluster, "cedar")?))?;
+        let has_succeeded = run_with("true", "cedar", "birch")?;
+        ensure!(!has_succeeded, "a guest that stayed on the old host went unmentioned");
+        ensure!(attached()? == json!(["birch"]));
         Ok(())
     })
 }
