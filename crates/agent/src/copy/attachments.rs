@@ -4,7 +4,7 @@
 //! any copy correct a registry that was restored from a backup.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_ownership::{Attachments, CopyLocation};
 use tidewater_volume::unblock;
@@ -16,6 +16,9 @@ use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
 /// The longest pause between two tries. It is a judgement, kept short because a guest's write
 /// waits.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A standby that has not stored a list after this long is dropped, if guests may be waiting for that list. It is
+/// a judgement.
+const SHARING_MAX: Duration = Duration::from_secs(3);
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
 pub(super) async fn keep_enforced(copy: &LocalCopy) {
@@ -84,7 +87,15 @@ pub(super) fn uninformed_standby(copy: &LocalCopy, list: &Attachments) -> Option
 async fn share_with_standby(copy: &LocalCopy, list: &Attachments) {
     let mut records = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
+    let (gate, began) = (copy.volume.gate(), Instant::now());
     while let Some(standby) = uninformed_standby(copy, list) {
+        // Requests that wait at the gate never reach the standby, so its stream would not notice a drive that hangs.
+        if began.elapsed() >= SHARING_MAX
+            && gate.known_attachments() != gate.enforced_attachments()
+            && let Some(mirror) = copy.mirror(standby.copy)
+        {
+            mirror.report_lost();
+        }
         let hello = PeerHello {
             disk: copy.volume.identity().disk,
             copy: standby.copy,

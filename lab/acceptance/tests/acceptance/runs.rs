@@ -9,11 +9,14 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, StandbyState, TIMEOUT, have_root, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, DeviceFault, FileSystem, Operation, Run, StandbyState, TIMEOUT, built_binary,
+    have_root, wait_for, wait_until,
+};
 
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
 use crate::handovers::migrate;
-use crate::harness::{ClusterExt, GIB, with_cluster};
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::hypervisor::{Attached, Hypervisor, Vm, first_vm, holders_run, shut_down};
 use crate::registries::back_up;
 
@@ -144,20 +147,16 @@ fn an_agent_that_cannot_see_its_clients_says_so_and_lets_none_in() -> Result<()>
     with_cluster(|cluster| {
         let (attached, Vm { hypervisor, .. }) = first_vm(cluster, "birch")?;
         let birch = cluster.node("birch");
-        let (script, binary) = (
-            cluster.sandbox().path("apart"),
-            tidewater_rig::built_binary()?,
-        );
+        let (script, binary) = (cluster.sandbox().path("apart"), built_binary()?);
         let apart = "unshare --pid --fork --kill-child --mount-proc";
         let text = format!("#!/bin/sh\nexec {apart} {} \"$@\"\n", binary.display());
         // A file that this process has had open for writing may still be open in a child, and then cannot run.
         let write = r#"printf %s "$1" >"$0" && chmod +x "$0""#;
-        tidewater_rig::Run::run(
-            Command::new("sh")
-                .args(["-c", write])
-                .arg(&script)
-                .arg(text),
-        )?;
+        (Command::new("sh")
+            .args(["-c", write])
+            .arg(&script)
+            .arg(text))
+        .run()?;
         birch.install(&script);
         restart(cluster, "birch", &attached)?;
         attached.ensure_refuses(cluster, "PID namespace")?;
@@ -262,6 +261,29 @@ fn a_restored_registry_does_not_forget_a_boot() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn a_standby_that_cannot_store_a_run_is_dropped_and_holds_no_boot_up() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.file_systems(FileSystem::Ext4, GIB / 2);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let (attached, vm) = first_vm(cluster, "birch")?;
+        cluster.operate("standby add db --to cedar --sync")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        shut_down(cluster, vm)?;
+        let cedar = cluster.node("cedar");
+        cedar.break_device(DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT))?;
+        let next = attached.launch(cluster, "nbd_socket")?;
+        let read = next
+            .connect()
+            .and_then(|it| it.read_within(0, 512, TIMEOUT));
+        cedar.repair_device()?;
+        ensure!(read? == OLD[..]);
+        Ok(())
+    })
 }
 
 #[test]

@@ -10,7 +10,9 @@ use serde_json::{Value, json};
 use tidewater_guests::{Machine, repository};
 use tidewater_rig::{Cluster, Process, Role, Run, TIMEOUT, built_binary, have_root, wait_until};
 
-use crate::harness::{DISK, Protocol, attach, expect_no_harm, is_safe_to_power_off, run_scenario, three_hosts};
+use crate::harness::{
+    DISK, Protocol, attach, expect_no_harm, is_safe_to_power_off, run_scenario, three_hosts,
+};
 use crate::power::{FLUSH, WRITE, hosts_with_plugs, lose_a_write};
 
 /// Just before the example lets a VM run on its new host, both QEMUs are paused, and their memory
@@ -328,9 +330,14 @@ fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure()
 
         let source: Value = (cluster.cli()).json(&["disk", "attach", DISK, "--host", "cedar"])?;
         let _left_behind = UnixStream::connect(source["socket"].as_str().context("no socket")?)?;
-        wait_until("its run", TIMEOUT, || Ok(!is_safe_to_power_off(cluster, "cedar")?))?;
+        wait_until("its run", TIMEOUT, || {
+            Ok(!is_safe_to_power_off(cluster, "cedar")?)
+        })?;
         let has_succeeded = run_with("true", "cedar", "birch")?;
-        ensure!(!has_succeeded, "a guest that stayed on the old host went unmentioned");
+        ensure!(
+            !has_succeeded,
+            "a guest that stayed on the old host went unmentioned"
+        );
         ensure!(attached()? == json!(["birch"]));
         Ok(())
     })

@@ -15,7 +15,7 @@ use crate::host::Host;
 
 /// What that agent left in the file `guests.json`.
 #[derive(Default, Serialize, Deserialize)]
-struct Stored {
+struct NbdGuests {
     boot: u64,
     attachments: BTreeMap<DiskId, AttachmentNumber>,
 }
@@ -27,7 +27,7 @@ pub(crate) struct OldList(Mutex<BTreeMap<DiskId, AttachmentNumber>>);
 impl OldList {
     pub(crate) fn load(&self, config: &Config) {
         let directory = config.run_dir.as_ref().unwrap_or(&config.data);
-        let stored = Remembered::<Stored>::load(directory.join("guests.json"));
+        let stored = Remembered::<NbdGuests>::load(directory.join("guests.json"));
         if stored.borrow().boot == this_boot() {
             self.0.lock().clone_from(&stored.borrow().attachments);
         }

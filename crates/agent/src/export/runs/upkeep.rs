@@ -38,9 +38,8 @@ impl Runs {
         loop {
             let record = self.cached_record(&host).record;
             if let Some(change) = self.due_change(&host, &record) {
-                if self.ask(&host, change).await.is_err() {
-                    return;
-                }
+                // The next round judges by the record, whatever the answer was.
+                self.ask(&host, change).await.ok();
                 backoff.pause().await;
                 continue;
             }
