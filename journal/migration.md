@@ -59,3 +59,7 @@ attachment's number, and the guest may have been fenced meanwhile.
 
 libblkio also needs `CONFIGURE_MEM_SLOTS`. Once that is offered, QEMU changes a running guest's memory map by removing regions and adding
 them in separate messages. A removed region therefore stays usable for ten seconds, for addresses that no newer region has.
+
+## The word behind the ring is given back too (2027-01-08, in force)
+
+That word is not the device's without `VIRTIO_RING_F_EVENT_IDX`. [The mark has moved into the free entries](bugs/word-behind-the-ring.md).

@@ -1,13 +1,23 @@
 # An old acknowledgement passes for a dead guest's answer to a keepalive
 
-Date: 2027-01-06. Finding: review 433. Status: open. Found by the fixer of review 103, by reading, and reproduced in session 3.
+Date: 2027-01-06. Finding: review 433. Status: fixed on 2027-01-08. Found by the fixer of review 103, by reading, and reproduced in session 3.
 
 ## How it shows
 
 A forwarded write is sent again so often that NBD has no way left to probe its guest, and the agent turns to [a TCP keepalive](history-1-dead-guests-write-lands-late.md). The guest has died, and its successor has flushed
 that block. The network then delivers a late duplicate of one of the dead guest's acknowledgements, and the write lands.
 
-## Why it is open
+## Fix
+
+The keepalive is gone, so only the acknowledgement of a new byte proves that a client is alive. A relayed write whose client cannot be sent one within 5 s is not sent again, and that client is disconnected. A write that only waits
+for a newer connection on the same agent goes on waiting, because the reply to an earlier write will probe its client.
+
+The price is the one below: a live client of a plain export on TCP is disconnected if the link to the owner breaks about four times during one write. We pay it, because the other choice loses flushed data.
+
+`only_the_acknowledgement_of_a_new_byte_confirms_a_peer` in `crates/transport` replaces `with_no_bytes_to_send_only_a_live_peer_is_confirmed`, and asserts the opposite of its first half. In the agent,
+`a_client_that_has_been_sent_nothing_is_not_taken_for_dead` replaces `a_client_that_keeps_sending_is_not_taken_for_dead`, and its client no longer needs to send.
+
+## Why it stayed open
 
 The answer to a keepalive repeats the last acknowledgement, so a live guest that waits for its write sends the agent's socket nothing else. Asking for several answers only needs more duplicates.
 The one safe rule is to disconnect every guest whose probes have run out. That fails live guests whenever the link between two agents breaks a few times, which is far more common, and is promised to cost only a pause.

@@ -274,8 +274,14 @@ fn a_standby_that_cannot_store_a_run_is_dropped_and_holds_no_boot_up() -> Result
         cluster.operate("standby add db --to cedar --sync")?;
         (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
         shut_down(cluster, vm)?;
+        // This returns once the standby has stored the end of that run.
+        Attached::new(cluster, "--host birch")?;
         let cedar = cluster.node("cedar");
-        cedar.break_device(DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT))?;
+        // Its stream notices nothing.
+        let mut files = cedar.data_files()?;
+        files.retain(|file| file.ends_with("attachments"));
+        ensure!(!files.is_empty(), "the standby has stored no attachments");
+        cedar.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
         let next = attached.launch(cluster, "nbd_socket")?;
         let read = next
             .connect()
