@@ -2,7 +2,7 @@
 three times while that write is on its way. The guest then vanishes, its successor on ash writes and flushes, and birch sends the write a fourth time.
 NBD has run out of ways to probe the guest by then. With `control`, the connection breaks only once.
 
-With `five`, it breaks five times, which is sure to leave only the keepalive. With `echo` as well, the network delivers a late duplicate
+With `four` or `five`, it breaks up to that often, which is sure to use up the probes. The agent may then disconnect the guest instead. With `echo` as well, the network delivers a late duplicate
 of the guest's last empty segment, which passes for the answer to a keepalive. One duplicate is
 enough if it comes in the right second. The story repeats it so as not to miss that second."""
 import os, sys, threading
@@ -17,7 +17,7 @@ def carry(source, sink):
         while data := source.recv(1 << 20):
             if b'late' * 16 in data and not flowing.is_set():
                 breaks.append(1)
-                if len(breaks) == (1 if 'control' in sys.argv else 5 if 'five' in sys.argv else 3): is_last.set(); flowing.wait()
+                if len(breaks) == (1 if 'control' in sys.argv else 5 if 'five' in sys.argv else 4 if 'four' in sys.argv else 3): is_last.set(); flowing.wait()
                 break
             sink.sendall(data)
     except OSError: pass
@@ -52,7 +52,7 @@ if 'echo' in sys.argv: threading.Thread(target=overhear, daemon=True).start()
 start_all(); tw('disk create db --size 16M --host ash')
 PROGRAM = 'import nbd, sys; h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.pwrite(b"1" * 4096, 4096); h.pwrite(b"late" * 128, 0)'
 guest.running['guest'] = sp.Popen(['nsenter', '--net=/run/netns/guest', sys.executable, '-c', PROGRAM, f'nbd://{birch.ip}:7600/follow/db'])
-assert is_last.wait(30)
+assert until(lambda: is_last.is_set() or len(breaks) >= 3 and guest.running['guest'].poll() is not None, 30); print('breaks:', len(breaks))
 sh('ip link set vguest down'); guest.kill()
 successor = ash.connect('follow/db'); assert finish(successor, send(successor, NEW, 0), 30); successor.flush()
 flowing.set()

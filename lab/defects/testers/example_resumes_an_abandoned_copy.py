@@ -1,12 +1,13 @@
-"""examples/qemu-vm loses its ssh just before it resumes a migrated VM, which is thus paused on both hosts. The operator resumes it on its
+"""examples/qemu-vm reaches no controller for the handover of a migrated VM, which is thus paused on both hosts. The operator resumes it on its
 old host, and later shuts it down there. The next evacuation resumes the copy on the new host, whose memory is older than the disk.
 
     control   the VM is not shut down"""
 from clients_rig import *
 sp.check_call('scripts/fetch-guest'); TOOLS, LIB = os.path.abspath('.cache/guest'), 'lib/x86_64-linux-gnu'
 begin('ash', 'birch'); tw('disk create db --size 16M --host ash --vm web')
-os.mkdir(f'{ROOT}/bin'); os.symlink(BIN, f'{ROOT}/bin/tidewater')
-open(f'{ROOT}/bin/on', 'w').write('#!/bin/sh\ncase "$BREAK $2" in 1*\\"cont\\"*) exit 255; esac\nexec sh -c "$2"\n'); os.chmod(f'{ROOT}/bin/on', 0o755)
+os.mkdir(f'{ROOT}/bin')
+open(f'{ROOT}/bin/tidewater', 'w').write(f'#!/bin/sh\n[ "$BREAK $2" != "1 handover" ] || exit 3\nexec {BIN} "$@"\n'); os.chmod(f'{ROOT}/bin/tidewater', 0o755)
+open(f'{ROOT}/bin/on', 'w').write('#!/bin/sh\nexec sh -c "$2"\n'); os.chmod(f'{ROOT}/bin/on', 0o755)
 ENV.update(PATH=f'{ROOT}/bin:{ENV["PATH"]}', VM_DIR=ROOT, VM_SSH='on')
 open(f'{ROOT}/web.cmd', 'w').write(f'''env LD_LIBRARY_PATH={TOOLS}/usr/{LIB}:{TOOLS}/{LIB} QEMU_MODULE_DIR={TOOLS}/usr/{LIB}/qemu {TOOLS}/usr/bin/qemu-system-x86_64
     -L {TOOLS}/usr/share/qemu -L {TOOLS}/usr/share/seabios -nodefaults -display none -m 16 -object memory-backend-memfd,id=ram,size=16M,share=on -machine memory-backend=ram''')

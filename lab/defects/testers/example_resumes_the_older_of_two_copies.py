@@ -1,4 +1,4 @@
-"""examples/qemu-vm loses its ssh just before it resumes a migrated VM on birch. The operator resumes the VM on its old host, where it runs on. A
+"""examples/qemu-vm reaches no controller for the handover of a migrated VM on birch. The operator resumes the VM on its old host, where it runs on. A
 migration to cedar then fails in the same way. The next attempt goes to birch again. It takes the first copy for current because the source is
 stopped by a migration, resumes that copy, whose memory is older than the disk, and ends the source.
 
@@ -6,8 +6,9 @@ stopped by a migration, resumes that copy, whose memory is older than the disk, 
 from clients_rig import *
 sp.check_call('scripts/fetch-guest'); TOOLS, LIB = os.path.abspath('.cache/guest'), 'lib/x86_64-linux-gnu'
 begin('ash', 'birch', 'cedar'); tw('disk create db --size 16M --host ash --vm web')
-os.mkdir(f'{ROOT}/bin'); os.symlink(BIN, f'{ROOT}/bin/tidewater')
-open(f'{ROOT}/bin/on', 'w').write('#!/bin/sh\ncase "$BREAK $2" in 1*\\"cont\\"*) exit 255; esac\nexec sh -c "$2"\n'); os.chmod(f'{ROOT}/bin/on', 0o755)
+os.mkdir(f'{ROOT}/bin')
+open(f'{ROOT}/bin/tidewater', 'w').write(f'#!/bin/sh\n[ "$BREAK $2" != "1 handover" ] || exit 3\nexec {BIN} "$@"\n'); os.chmod(f'{ROOT}/bin/tidewater', 0o755)
+open(f'{ROOT}/bin/on', 'w').write('#!/bin/sh\nexec sh -c "$2"\n'); os.chmod(f'{ROOT}/bin/on', 0o755)
 ENV.update(PATH=f'{ROOT}/bin:{ENV["PATH"]}', VM_DIR=ROOT, VM_SSH='on')
 open(f'{ROOT}/web.cmd', 'w').write(f'''env LD_LIBRARY_PATH={TOOLS}/usr/{LIB}:{TOOLS}/{LIB} QEMU_MODULE_DIR={TOOLS}/usr/{LIB}/qemu {TOOLS}/usr/bin/qemu-system-x86_64
     -L {TOOLS}/usr/share/qemu -L {TOOLS}/usr/share/seabios -nodefaults -display none -m 16 -object memory-backend-memfd,id=ram,size=16M,share=on -machine memory-backend=ram''')

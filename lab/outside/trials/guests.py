@@ -115,7 +115,8 @@ def source_is_busy_at_the_handover(disk):
 
 def handover_of_a_vm_is_interrupted(vm):
     host = other(); target = other(host); disks = [f'{vm}-{part}' for part in ('root', 'data', 'logs')]
-    for disk in disks: tw(f'disk create {disk} --size {SIZE} --host {other()} --vm {vm}'); tw(f'disk attach {disk} --host {host}')
+    for disk in disks: tw(f'disk create {disk} --size {SIZE} --host {other()} --vm {vm}')
+    links = [connect(tw(f'disk attach {disk} --host {host}'), draw.random() < 0.5) for disk in disks]; assert all(map(can_write, links))
     def holders(): return {show(disk)['holder']['host'] for disk in disks}
     for disk in disks[1:]: tw(f'disk attach {disk} --host {target} --successor')
     judge(130, command(f'disk handover --vm {vm} --to {target}').code == 1 and holders() == {host}, 'a VM was handed over although one disk had no successor')
@@ -124,7 +125,8 @@ def handover_of_a_vm_is_interrupted(vm):
     code = command(f'disk handover --vm {vm} --to {target}', 3).code; killer.join(); ctl.start(); hosts_up(*agents.values())
     def settled(): return found if len(found := holders()) == 1 else None
     judge((84, 130), (found := eventually(settled, 2)) in {0: [{target}], 1: [{host}]}.get(code, [{host}, {target}]), f'the handover exited {code}, and the holders are {found}')
-    for disk in disks: end(disk)
+    judge((59, 130), {can_write(link) for link in links} == {found == {host}}, f'the old guest is not served as the holders {found} say')
+    for disk, link in zip(disks, links): link.close(); end(disk)
 
 def second_boot(disk):
     guest, host, _ = boot(disk, draw.random() < 0.5)
