@@ -765,6 +765,12 @@ pub struct Verified {
     pub held: Option<Cut>,
 }
 
+impl Verified {
+    /// A [`HostTask::Verify`] fails with these words if the owner has bad sectors, and all else is equal.
+    /// Agents of every version say that.
+    pub const ONLY_UNREADABLE: &str = "no other block differs";
+}
+
 /// The export of one disk's backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupExport {

@@ -1,4 +1,4 @@
-//! Compares an owner with each of its replicas, for `tidewater disk verify` and for scrubbing.
+//! Compares an owner with each of its replicas, for `tidewater disk verify`, for scrubbing, and before a promotion.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -32,8 +32,9 @@ pub(crate) enum VerifyError {
     )]
     Unsettled(HostName),
     #[error(
-        "the owner's drive cannot read {0} bytes of it, which were not compared; no other block \
-         differs. `tidewater alerts` says what to do"
+        "the owner's drive cannot read {0} bytes of it, which were not compared; {rest}. \
+         `tidewater alerts` says what to do",
+        rest = Verified::ONLY_UNREADABLE
     )]
     Unreadable(u64),
     #[error("it has no standby, or it is being moved")]

@@ -74,7 +74,7 @@ pub struct Move {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum MoveState {
-    /// The move waits to be admitted by its evacuation.
+    /// The move waits to be admitted by its evacuation, or for the comparison of the standby that it goes to.
     Queued,
     /// The source is sending the disk's existing data.
     Copying,

@@ -70,7 +70,8 @@ pub(crate) fn silent_seconds(
     record: &DiskRecord,
     job: &ownership::Move,
 ) -> Seconds {
-    let Some(progress) = cluster.fleet.progress.get(&job.id).filter(|_| job.admitted) else {
+    let needs_peer = job.admitted || record.is_promotion(job);
+    let Some(progress) = cluster.fleet.progress.get(&job.id).filter(|_| needs_peer) else {
         return 0.0;
     };
     let now = cluster.now;

@@ -6,6 +6,7 @@
 //! fails with a conflict.
 
 mod checks;
+pub(crate) mod comparison;
 mod cordons;
 pub(crate) mod failover;
 mod forecast;

@@ -199,7 +199,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         to: job.to.host.clone(),
         planned: job.evacuation.is_some() && take_over(cluster, record, job).is_none(),
         stage: match assess::move_state(cluster, record, job) {
-            MoveState::Queued => MoveStage::Queued,
+            MoveState::Queued if !record.is_promotion(job) => MoveStage::Queued,
             MoveState::Ready | MoveState::Switching => MoveStage::Ready,
             _ => MoveStage::Copying,
         },

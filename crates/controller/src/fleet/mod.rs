@@ -24,7 +24,8 @@ pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPositio
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
-    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
+    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
+    Verified,
 };
 use tidewater_api::libvirt::{Task, TaskId};
 use tidewater_api::{Alert, AlertKind, MoveState, suspension};
@@ -507,6 +508,13 @@ impl Fleet {
                     && record.epoch == report.epoch
                     && record.role(report.copy) == Some(Role::Standby)
             });
+            if is_from_owner {
+                self.note_contact_with_standby(
+                    &catalog.disks[&report.disk],
+                    report,
+                    status.received,
+                );
+            }
             if !is_from_owner || report.seeded != Some(true) {
                 continue;
             }
@@ -527,6 +535,24 @@ impl Fleet {
             if let Some(lag_seconds) = report.lag_seconds {
                 lag.observe(measured, lag_seconds, position);
             }
+        }
+    }
+
+    /// A queued promotion has no report of its own, so its contact is that of the standby's stream.
+    fn note_contact_with_standby(
+        &mut self,
+        record: &DiskRecord,
+        report: &StandbyReport,
+        at: Seconds,
+    ) {
+        if let Some(job) = record
+            .queued_promotion()
+            .filter(|job| job.to.copy == report.copy)
+            && (report.caught_up
+                || (report.error.is_none() && !self.is_known_down(&job.to.host, at)))
+            && let Some(progress) = self.progress.get_mut(&job.id)
+        {
+            progress.contact = at;
         }
     }
 

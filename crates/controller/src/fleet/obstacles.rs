@@ -15,6 +15,8 @@ const AVOIDED_SECONDS: Seconds = 600.0;
 pub(crate) struct Obstacles {
     /// Why each disk or its standby cannot move, and since when it has had some obstacle in every round.
     pub blocked: HashMap<DiskId, (String, Seconds)>,
+    /// Why each disk's queued promotion has not been admitted, if the comparison with its standby has failed.
+    pub failed_comparisons: HashMap<DiskId, String>,
     /// Each disk's replacement, if it is out of service, and since when.
     failing: HashMap<DiskId, (CopyLocation, Seconds)>,
     /// The hosts on which each disk's replacements were given up while they were failing, and when.

@@ -98,7 +98,8 @@ async fn move_with_dirty_map(controller: &Controller, id: MoveId) -> Reply<Move>
     shown.await
 }
 
-/// Starts a move at once, ahead of any evacuation's. It replaces a move that is only prepared.
+/// Starts a move at once, ahead of any evacuation's. It replaces a move that is only prepared. A move to the
+/// standby's host is queued until that standby has been compared with the disk.
 #[utoipa::path(post, path = "/v1/moves", tag = "moves", responses((status = OK, body = Move)))]
 async fn start_move(
     State(controller): Shared,
@@ -122,6 +123,7 @@ async fn start_move(
         let prepared = record.moving.as_ref().filter(|job| job.to.host == to);
         let job = ownership::Move {
             to: prepared.map_or(&fresh.to, |job| &job.to).clone(),
+            admitted: !record.is_promotion(&fresh),
             held: request.hold,
             limit_bytes_per_second: request.limit_bytes_per_second,
             give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use tidewater_ownership::{DiskId, HostName};
+use tidewater_ownership::{DiskId, HostName, Refusal};
 
 use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
@@ -443,10 +443,16 @@ impl Round {
     }
 
     fn choose_or_wait(&mut self, group: &Group) -> Option<HostName> {
-        let choice = self.choose(group);
-        choice
-            .map_err(|why| self.wait(group, &Wait::NoDestination(why.to_string())))
-            .ok()
+        let is_spoilt = |disk: &&Disk| disk.standby_differs && disk.standby == disk.home;
+        let spoilt = self
+            .members(group)
+            .find(is_spoilt)
+            .and_then(|it| it.home.clone());
+        let choice = match spoilt {
+            Some(home) => Err(Refusal::Differs(home).to_string()),
+            None => self.choose(group).map_err(|why| why.to_string()),
+        };
+        (choice.map_err(|why| self.wait(group, &Wait::NoDestination(why)))).ok()
     }
 
     pub(super) fn redirect(&mut self, group: &Group, to: &HostName) {

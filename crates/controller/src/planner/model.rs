@@ -167,7 +167,7 @@ pub struct Job {
 pub enum MoveStage {
     /// The move has a destination and a rank, but sends nothing until it is admitted.
     Queued,
-    /// The move was admitted, and is sending data.
+    /// The move is sending data, or is a promotion whose standby is being compared.
     Copying,
     /// The destination has caught up.
     Ready,

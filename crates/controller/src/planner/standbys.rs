@@ -73,7 +73,7 @@ impl Round {
             .for_each(|disk| backlogs.count(&self.sites, disk, adjust));
     }
 
-    fn members(&self, group: &Group) -> impl Iterator<Item = &Disk> {
+    pub(super) fn members(&self, group: &Group) -> impl Iterator<Item = &Disk> {
         group.iter().map(|index| &self.disks[*index])
     }
 

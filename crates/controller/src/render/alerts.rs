@@ -213,7 +213,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     firing.about_certificate(None, own_expiry);
     for (record, job) in cluster.moves_under_way() {
         if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS
-            && assess::move_state(cluster, record, job) == MoveState::Copying
+            && assess::move_state(cluster, record, job) <= MoveState::Copying
         {
             let id = job.id;
             let to = &job.to.host;

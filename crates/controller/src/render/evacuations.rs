@@ -260,7 +260,7 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
         Some(_) if disk.is_promoted() => (
             disk.bytes_to_reach(&to),
             Some(format!(
-                "its standby on {to} takes over, and then seeds a new one"
+                "its standby on {to} is compared with it, takes over, and then seeds a new one"
             )),
         ),
         Some(_) => {

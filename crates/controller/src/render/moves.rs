@@ -6,7 +6,9 @@ use tidewater_ownership::DiskRecord;
 
 use crate::assess;
 use crate::cluster::Cluster;
+use crate::decide::comparison;
 use crate::fleet::Seconds;
+use crate::planner::Wait;
 use crate::store::MoveEntry;
 
 /// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
@@ -96,6 +98,8 @@ fn why_waiting(
             "no contact with {} for {silent_seconds:.0} s",
             job.to.host
         ))
+    } else if record.queued_promotion().is_some() {
+        Some(why_promotion_waits(cluster, record, job))
     } else if job.background && assess::is_copied(cluster, record, job) {
         let waiting = cluster.fleet.waiting.get(&record.id).cloned();
         waiting.or_else(|| Some("copied, and kept near until its evacuation starts".to_owned()))
@@ -116,5 +120,18 @@ fn why_waiting(
         let held = (job.held && state == MoveState::Ready)
             .then(|| format!("held until `tidewater move complete {}`", job.id));
         cluster.fleet.waiting.get(&record.id).cloned().or(held)
+    }
+}
+
+/// Why a promotion is still queued.
+fn why_promotion_waits(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> String {
+    if let Err(difference) = record.expect_equal_after_handoff(&job.to) {
+        difference.to_string()
+    } else if comparison::awaiting(cluster, record).is_none() {
+        Wait::Paused.to_string()
+    } else {
+        let failure = cluster.fleet.obstacles.failed_comparisons.get(&record.id);
+        let comparing = || format!("its standby on {} is being compared with it", job.to.host);
+        failure.cloned().unwrap_or_else(comparing)
     }
 }

@@ -2,13 +2,15 @@
 //!
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
 //! (`ingest`) and stands for election (`election`). The leader also settles disks (`roll_calls`),
-//! plans and reconciles (`planning`, `reconcile`), fails hosts over (`failovers`), replaces lost
+//! plans and reconciles (`planning`, `reconcile`), has standbys compared before their promotions
+//! (`comparing`), fails hosts over (`failovers`), replaces lost
 //! standbys (`mending`), scrubs (`scrubbing`), raises alerts (`alerting`) and collects garbage (`gc`).
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
 
 mod alerting;
+mod comparing;
 mod election;
 mod events;
 mod failovers;
@@ -40,6 +42,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         tokio::join!(
             roll_calls::run(controller),
             planning::run(controller),
+            comparing::run(controller),
             failovers::run(controller),
             mending::run(controller),
             scrubbing::run(controller),

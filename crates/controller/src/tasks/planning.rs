@@ -129,6 +129,7 @@ fn note_obstacles(controller: &Controller, mut blocked: HashMap<DiskId, String>)
     });
     let fleet = &mut controller.state.write().fleet;
     let now = fleet.now();
+    blocked.extend(fleet.obstacles.failed_comparisons.clone());
     fleet.obstacles.note(now, blocked, replacements);
 }
 
@@ -277,7 +278,17 @@ fn carry_out(
         [evacuation, its_return].map(|entry| entry.filter(|it| it.version <= as_of));
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
+    let mut destination = record.moving.as_ref().map(|job| &job.to.host);
     for step in &decision.steps {
+        if let Step::Start { to, .. } | Step::Redirect(to) = step {
+            destination = Some(to);
+        }
+        // A promotion needs no link, and is admitted by the comparison of its standby.
+        if *step == Step::Admit
+            && destination == record.standby.as_ref().map(|it| &it.location.host)
+        {
+            continue;
+        }
         let id = evacuation.and(job_id).ok_or_else(outdated);
         changes.push(match step {
             Step::Start { to, rank, held } => {

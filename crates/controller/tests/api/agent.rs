@@ -344,7 +344,7 @@ impl State {
                 let job = record
                     .moving
                     .as_ref()
-                    .filter(|job| job.to.copy == copy && !job.held);
+                    .filter(|job| job.to.copy == copy && job.admitted && !job.held);
                 let sync = record.standby.as_ref().filter(|it| it.mode == Mode::Sync);
                 let unlisted = sync.and_then(|standby| match standby.in_sync_from {
                     None => Some(&standby.location),
@@ -395,6 +395,25 @@ impl State {
             );
         }
         swaps
+    }
+
+    /// A verification finds every standby equal.
+    fn result_of(&self, task: &HostTask) -> Verified {
+        let records = self.orders.records.iter();
+        let verified =
+            records.filter(|it| matches!(task, HostTask::Verify(disk) if *disk == it.id));
+        let compared = verified
+            .flat_map(DiskRecord::standby_locations)
+            .map(|at| Comparison {
+                host: at.host.clone(),
+                copy: at.copy,
+                bytes_compared: ALLOCATED_BYTES,
+                bytes_different: 0,
+            });
+        Verified {
+            compared: compared.collect(),
+            ..Verified::default()
+        }
     }
 
     fn report(
@@ -485,7 +504,7 @@ impl State {
                 .orders
                 .host_tasks
                 .iter()
-                .map(|(id, _)| (*id, Ok(Verified::default())))
+                .map(|(id, task)| (*id, Ok(self.result_of(task))))
                 .collect(),
         };
         self.script.iter().for_each(|script| script(&mut report));

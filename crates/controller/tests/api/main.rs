@@ -25,6 +25,7 @@ mod batches;
 mod browser;
 mod claims;
 mod cluster;
+mod comparisons;
 mod dashboard;
 mod dashboard_changes;
 mod disks;

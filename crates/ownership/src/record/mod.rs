@@ -469,6 +469,11 @@ impl DiskRecord {
             .is_some_and(|standby| standby.location == job.to)
     }
 
+    /// Returns the disk's move, if that is a promotion which waits for the standby to be compared with the owner.
+    pub fn queued_promotion(&self) -> Option<&Move> {
+        (self.moving.as_ref()).filter(|job| !job.admitted && self.is_promotion(job))
+    }
+
     /// Returns whether the standby `copy` is to take over a former owner's image, and so needs no
     /// seeding. The record says so only until that former owner has been released.
     pub fn inherits_point(&self, copy: CopyId) -> bool {

@@ -16,7 +16,8 @@ pub struct Move {
     /// The id that the old owner's data gets if it becomes the standby, as it does after a
     /// promotion.
     pub successor: CopyId,
-    /// Whether the controller has let the move start. Until then the move is queued.
+    /// Whether the controller has let the move start. Until then the move is queued. A promotion that
+    /// may not fail over is admitted only once the standby has been compared with the owner.
     pub admitted: bool,
     /// Whether the move must stop short of its handoff. `--hold` sets this, and releasing the hold
     /// clears it for good.

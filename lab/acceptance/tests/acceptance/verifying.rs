@@ -577,3 +577,16 @@ fn a_late_try_of_a_repair_leaves_a_later_difference_alone() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn an_evacuation_does_not_hand_a_disk_to_a_damaged_standby() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        cluster.operate("evacuate --host ash --wait")?;
+        assert_eq!(cluster.cli().disk("db")?.owner, "cedar");
+        assert_eq!(damaged_byte(cluster, "db", "cedar")?, 0);
+        await_alert(cluster, "copy_differs", "disk verify db --repair").map(drop)
+    })
+}
