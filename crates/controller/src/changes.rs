@@ -82,6 +82,15 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     }
 }
 
+/// The change that withdraws the disk's move, so that `job` can start. The caller must know that the move gives
+/// way. A background move needs none, because `job` replaces it and may take over its copy.
+pub(crate) fn make_way_for(record: &DiskRecord, job: &Move) -> Option<Change> {
+    Some(Change::Withdraw {
+        id: record.foreground_move()?.id,
+        reason: format!("move {} took its place", job.id),
+    })
+}
+
 /// Adds `changes` to `update`, and returns the record that they make. A move that they end is
 /// stored with the statistics that this leader has received, and with `reason` if it is aborted.
 pub(crate) fn apply_to_record(

@@ -177,7 +177,7 @@ pub enum Change {
     Delete,
     /// Turns a background move into an ordinary one, which is still held.
     Activate(MoveId),
-    /// Ends a background move that is in the way of something else. The disk stays with its owner.
+    /// Ends a move that gives way to something else. The disk stays with its owner.
     Withdraw {
         /// The move to end.
         id: MoveId,

@@ -600,15 +600,27 @@ fn a_background_move_gives_way_to_another_which_may_take_over_its_copy() {
 }
 
 #[test]
-fn a_move_is_no_obstacle_only_until_it_is_activated() {
+fn a_move_that_is_withdrawn_can_no_longer_commit() {
     let withdraw = Change::Withdraw {
         id: FIRST,
         reason: String::new(),
     };
+    let applied = after(&[start_move(FIRST, BIRCH)])
+        .apply(&withdraw, 0)
+        .unwrap();
+    assert!(matches!(applied.ended, Some((_, Outcome::Withdrawn(_)))));
+    assert_eq!(
+        refusal(&applied.record, &commit(BIRCH, 1)),
+        Refusal::MoveEnded(FIRST)
+    );
+}
+
+#[test]
+fn a_move_is_no_obstacle_only_until_it_is_activated() {
     let grow = Change::Grow {
         size_bytes: 2 * SIZE_BYTES,
     };
-    for change in [withdraw, grow, start_move(SECOND, CEDAR)] {
+    for change in [grow, start_move(SECOND, CEDAR)] {
         assert!(after(&[prepare_move()]).apply(&change, 0).is_ok());
         let activated = after(&[prepare_move(), Change::Activate(FIRST)]);
         assert_eq!(refusal(&activated, &change), Refusal::Moving(FIRST));

@@ -33,8 +33,11 @@ pub struct Evacuation {
     /// The hosts that are to be emptied or, by a return, filled again.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
-    /// The latest move of each disk. It is empty in a list of evacuations.
+    /// The latest move that it has made of each disk. It is empty in a list of evacuations.
     pub moves: Vec<Move>,
+    /// The moves of other orders that it waits for. It is empty in a list of evacuations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_moves: Vec<Move>,
     /// How many disks have yet to leave, even if the evacuation was cancelled or has failed.
     pub disks_left: u64,
     /// How many standbys have yet to leave.

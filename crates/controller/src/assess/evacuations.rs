@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::MoveState;
-use tidewater_ownership::{DiskId, DiskRecord};
+use tidewater_ownership::{DiskId, DiskRecord, Move};
 
 use super::moves::is_copied;
 use super::returns::remaining_to_return;
@@ -49,7 +49,7 @@ pub(crate) fn remaining_work<'a>(
         {
             // A preparation can do nothing about a disk or a standby before it has arrived.
             let is_coming = !evacuation.is_preparing
-                && (record.moving.as_ref()).is_some_and(|job| job.to.host == *host);
+                && (record.moving.as_ref()).is_some_and(|job| job.admitted && job.to.host == *host);
             if record.owner.host == *host || is_coming {
                 remaining.disks.insert(record.id, record);
             }
@@ -63,8 +63,8 @@ pub(crate) fn remaining_work<'a>(
     remaining
 }
 
-/// Whether the evacuation's latest move of this disk was aborted. The evacuation takes that as an
-/// operator's wish to leave the disk where it is.
+/// Whether an operator has aborted the evacuation's latest move of this disk, so that the disk is to stay
+/// where it is. A move that merely gives way is withdrawn instead.
 pub(crate) fn is_spared(cluster: &Cluster, evacuation: &str, disk: DiskId) -> bool {
     let latest = cluster
         .catalog
@@ -76,14 +76,22 @@ pub(crate) fn is_spared(cluster: &Cluster, evacuation: &str, disk: DiskId) -> bo
     ending.is_some_and(|ending| ending.state == MoveState::Aborted && !ending.is_withdrawn)
 }
 
+/// The disk's move, if `evacuation` has made it. No other move counts as that evacuation's progress.
+pub(crate) fn own_move<'a>(
+    evacuation: &EvacuationEntry,
+    record: &'a DiskRecord,
+) -> Option<&'a Move> {
+    (record.moving.as_ref()).filter(|job| job.evacuation.as_ref() == Some(&evacuation.id))
+}
+
 /// Whether everything that a preparation can copy ahead has been copied once. That leaves out a disk
-/// that an operator has spared or is moving, and a standby whose disk must move first.
+/// that an operator has spared or has let go, and a standby whose disk must move first.
 pub(crate) fn is_prepared(
     cluster: &Cluster,
     evacuation: &EvacuationEntry,
     remaining: &RemainingWork,
 ) -> bool {
-    let is_disk_ready = |record: &&Versioned<DiskRecord>| match &record.moving {
+    let is_disk_ready = |record: &&Versioned<DiskRecord>| match own_move(evacuation, record) {
         Some(job) => !job.background || is_copied(cluster, record, job),
         None => is_spared(cluster, &evacuation.id, record.id),
     };

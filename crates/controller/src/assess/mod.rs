@@ -7,6 +7,7 @@
 mod drives;
 mod evacuations;
 mod moves;
+mod orders;
 mod power_off;
 mod protection;
 mod returns;
@@ -18,12 +19,13 @@ pub(crate) use drives::{
     has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
     may_be_on_missing_drive, missing_drives, reported_drives,
 };
-pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
+pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, own_move, remaining_work};
 pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
     is_waiting_for_room, move_state, move_stats, out_of_touch_seconds, silent_seconds,
     source_problem,
 };
+pub(crate) use orders::{claim, gives_way, machine_claim, move_in_the_way, stake};
 pub(crate) use power_off::{
     Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
 };
@@ -32,7 +34,8 @@ pub(crate) use protection::{
     may_hold_last_common_point, may_replace_standby, standbys_host, standbys_on, unit,
 };
 pub(crate) use returns::{
-    destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled, start_time,
+    destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled,
+    start_time, undoes_since,
 };
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{

@@ -106,13 +106,34 @@ pub(crate) fn may_be_filled<'a>(
     move |host| hosts.contains_key(host) && !emptied.contains(host)
 }
 
+/// When the evacuation began that `entry` undoes, if that is a return.
+pub(crate) fn undoes_since(cluster: &Cluster, entry: &EvacuationEntry) -> Option<Timestamp> {
+    Some((cluster.catalog.evacuations.get(entry.returns.as_ref()?)?).started_at)
+}
+
+/// The disks that the return of an earlier evacuation has brought back since the return `entry` was ordered.
+/// They are where they began, so `entry` leaves them there.
+pub(super) fn overtaken(cluster: &Cluster, entry: &EvacuationEntry) -> HashSet<DiskId> {
+    let since = undoes_since(cluster, entry);
+    let earlier = cluster.catalog.evacuations.values().filter(|other| {
+        other.ended_at.is_none_or(|at| at > entry.started_at)
+            && undoes_since(cluster, other).is_some_and(|at| Some(at) < since)
+    });
+    (earlier.flat_map(|other| completed_moves(cluster, &other.id)))
+        .filter(|(_, moved)| (moved.ending.as_ref()).is_some_and(|it| it.at > entry.started_at))
+        .map(|(disk, _)| disk)
+        .collect()
+}
+
 /// The hosts to which a return still has to bring each disk and each standby. No entry is empty.
 pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
     let is_wanted = may_be_filled(cluster, entry);
     // A disk that has come back once is its operator's to move again.
     let arrived: BTreeMap<_, _> = completed_moves(cluster, &entry.id).collect();
+    let overtaken = overtaken(cluster, entry);
     let still_away = |(disk, home): (&DiskId, &Home)| {
-        let record = cluster.catalog.disks.get(disk).filter(|it| !it.deleted)?;
+        let record = cluster.catalog.disks.get(disk);
+        let record = record.filter(|it| !it.deleted && !overtaken.contains(disk))?;
         let has_arrived = |host: &HostName| {
             record.owner.host == *host
                 || arrived.get(disk).is_some_and(|it| it.job.to.host == *host)

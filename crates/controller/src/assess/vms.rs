@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tidewater_ownership::{DiskRecord, HostName};
 
 use super::evacuations::is_spared;
-use super::returns::may_be_filled;
+use super::returns::{may_be_filled, overtaken};
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, NamedMachine, VmEntry};
 
@@ -117,7 +117,9 @@ pub(crate) fn machines_left<'a>(
     let mut left = BTreeMap::new();
     if evacuation.is_return() {
         let may_be_filled = may_be_filled(cluster, evacuation);
-        for (vm, home) in &evacuation.machine_homes {
+        let overtaken = overtaken(cluster, evacuation);
+        let is_wanted = |vm| !(cluster.catalog.of_vm(vm)).any(|it| overtaken.contains(&it.id));
+        for (vm, home) in (evacuation.machine_homes.iter()).filter(|(vm, _)| is_wanted(vm)) {
             // A machine that has come back once is its operator's to move again.
             left.extend(machines.named(vm).filter(|(_, entry)| {
                 let has_arrived = entry.moved_by.as_ref() == Some(&evacuation.id);

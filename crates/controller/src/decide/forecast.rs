@@ -22,6 +22,7 @@ impl Forecast {
             sites,
             disks,
             machines,
+            ..
         } = input;
         let mut plan = planner::plan(sites.clone(), disks);
         // The planner places a standby only after its disk has moved, and needs a further host then.

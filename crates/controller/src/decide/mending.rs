@@ -10,10 +10,11 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_api::EvacuationState;
 use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName, UNIT_DISKS_MAX};
 
 use super::protection::active_replacement;
-use super::{planner_disk, revise, revise_within};
+use super::{planner_disk, revise_within};
 use crate::assess::{self, is_out_of_service};
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
@@ -158,28 +159,45 @@ pub(crate) fn mend(
     updates.map_err(|why| why.to_string())
 }
 
-/// The update that gives up the disk's replacement, if its old standby has come back and may stay.
-pub(crate) fn drop_overtaken_replacement(
-    cluster: &Cluster,
-    record: &Versioned<DiskRecord>,
-) -> Option<RegistryUpdate> {
-    let standby = record.standby.as_ref()?;
-    let (old, new) = (&standby.location, standby.replacement.as_ref()?);
+/// Whether the standby has a replacement that nothing wants any more, because its order was cancelled or the old
+/// standby has come back.
+pub(crate) fn is_replacement_needless(cluster: &Cluster, record: &DiskRecord) -> bool {
     let catalog = cluster.catalog;
-    let may_stay = !standby.ordered_replacement
-        && catalog.hosts.get(&old.host).is_some_and(|it| !it.cordoned)
-        && catalog.evacuation_of(&old.host).is_none()
-        && !(catalog.active_evacuations())
-            .any(|it| unit(cluster, record).any(|member| it.homes.contains_key(&member.id)));
-    // The standbys of a unit stay together, so they all follow once one has been replaced.
-    let is_back = |member: &DiskRecord| {
-        (member.standby.as_ref().map(|standby| &standby.location))
-            .is_none_or(|at| at.host != new.host && !is_out_of_service(cluster, member, at))
+    let Some((standby, new)) =
+        (record.standby.as_ref()).and_then(|it| Some((it, it.replacement.as_ref()?)))
+    else {
+        return false;
     };
-    let is_overtaken = may_stay
-        && assess::is_caught_up(cluster, record, old)
-        && unit(cluster, record).all(is_back);
-    is_overtaken.then(|| revise(cluster, record, &[Change::RehomeStandby(None)]).ok())?
+    let old = &standby.location;
+    if standby.ordered_replacement || catalog.evacuation_of(&old.host).is_some() {
+        return false;
+    } else if standby.background_replacement {
+        return true;
+    }
+    let (mut is_returning, mut was_cancelled) = (false, false);
+    for entry in catalog.evacuations.values().filter(|it| it.vm.is_none()) {
+        let mut homes = unit(cluster, record).filter_map(|it| entry.homes.get(&it.id));
+        if entry.state == EvacuationState::Cancelled {
+            was_cancelled |= homes.next().is_some();
+        } else if entry.is_return() && !entry.state.is_final() {
+            is_returning |=
+                homes.any(|to| to.owner.iter().chain(&to.standby).any(|it| *it == new.host));
+        }
+    }
+    let standbys =
+        || unit(cluster, record).filter_map(|it| Some((it, &it.standby.as_ref()?.location)));
+    // The standbys of a unit stay together, so they all follow once one has been replaced.
+    let is_overtaken = assess::is_caught_up(cluster, record, old)
+        && standbys().all(|(it, at)| at.host != new.host && !is_out_of_service(cluster, it, at));
+    // Only mending goes on after a cancellation, and it has no use for a replacement unless a standby is away.
+    let is_in_service = |(member, at): (&DiskRecord, &CopyLocation)| {
+        let is_heard =
+            cluster.is_up(&at.host) && assess::standby_report(cluster, member, at).is_some();
+        at.host == old.host && is_heard && !is_out_of_service(cluster, member, at)
+    };
+    let may_be_mended = cluster.replace_standby_after.is_some() && !standbys().all(is_in_service);
+    let is_called_off = was_cancelled && !may_be_mended && cluster.is_serving(record);
+    !is_returning && catalog.hosts.contains_key(&old.host) && (is_overtaken || is_called_off)
 }
 
 /// The disks whose standbys must share a host with that of `record`, including that disk itself.
@@ -189,7 +207,7 @@ fn unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> impl Iterator<Item 
 }
 
 /// Whether the disk's standby must leave `host`, because it or another of its unit is out of service there.
-pub(crate) fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     unit(cluster, record).any(|member| {
         let standby = member.standby.as_ref().map(|standby| &standby.location);
         standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, member, at))

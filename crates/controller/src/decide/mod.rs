@@ -16,6 +16,7 @@ pub(crate) mod machines;
 pub(crate) mod mending;
 mod move_stats;
 mod new_disks;
+mod orders;
 mod planner_input;
 mod preparation;
 mod promotion;
@@ -45,10 +46,10 @@ pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use planner_input::{
     PlannerInput, bare_sites, placements, planner_disk, planner_input, sites,
 };
-pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
+pub(crate) use preparation::{order_evacuation, take_over};
 pub(crate) use promotion::{
     OWNER_TIMEOUT, PROMOTED_INSTEAD, PromotionObstacle, check_failover, check_promotion,
-    start_promotion,
+    start_promotion, withdraw_for_failover,
 };
 pub(crate) use protection::{
     await_removed_standby, dismiss_standby, follow_unit, lone_standby_advice, protect, prune_unit,
@@ -56,7 +57,7 @@ pub(crate) use protection::{
 };
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use returns::{
-    existing_return, order_return, reserve_return, reserved_return, returning_disks, uncordons,
+    existing_return, order_return, reserve_return, reserved_return, uncordons,
 };
 pub(crate) use revise::{revise, revise_within};
 pub(crate) use upgrades::{admit_agent, expect_version, finish_upgrade};

@@ -1,18 +1,18 @@
 //! Translates the cluster into the plain data that the [`planner`](crate::planner) works on. The
 //! planner calls a host a *site*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
+use tidewater_api::MoveState;
 use tidewater_api::drives::Placement;
-use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
+use tidewater_ownership::{CopyId, DiskId, DiskRecord, HostName, Role};
 
 use super::machines;
-use super::preparation::take_over;
-use super::returns::add_returns;
+use super::orders::add_orders;
 use crate::assess;
 use crate::cluster::Cluster;
-use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Order, Site, Sites};
+use crate::fleet::Steering;
+use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Site, Sites};
 use crate::store::EvacuationEntry;
 
 /// The planner's view of `hosts`, including the bytes that moves and seeding standbys have yet to
@@ -197,9 +197,10 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let obstacles = &cluster.fleet.obstacles;
     let job = record.moving.as_ref().map(|job| Job {
         to: job.to.host.clone(),
-        planned: job.evacuation.is_some() && take_over(cluster, record, job).is_none(),
+        planned: false,
         stage: match assess::move_state(cluster, record, job) {
-            MoveState::Queued if !record.is_promotion(job) => MoveStage::Queued,
+            MoveState::Queued if record.is_promotion(job) => MoveStage::Comparing,
+            MoveState::Queued => MoveStage::Queued,
             MoveState::Ready | MoveState::Switching => MoveStage::Ready,
             _ => MoveStage::Copying,
         },
@@ -299,6 +300,7 @@ pub(crate) struct PlannerInput {
     pub sites: Sites,
     pub disks: Vec<Disk>,
     pub machines: machines::MachineInput,
+    pub orders: HashMap<DiskId, Steering>,
 }
 
 /// All that the planner needs for the evacuations under way, and for `proposed` as well. The caller
@@ -316,50 +318,13 @@ pub(crate) fn planner_input(
         .moves_under_way()
         .map(|(record, _)| (record.id, planner_disk(cluster, record)));
     let mut disks: BTreeMap<_, _> = moving.collect();
-    for evacuation in cluster
-        .catalog
-        .active_evacuations()
-        .filter(|evacuation| !evacuation.is_return())
-        .map(|evacuation| &evacuation.value)
-        .chain(proposed)
-    {
-        let paused = evacuation.state == EvacuationState::Paused;
-        let order = Order {
-            paused,
-            hold: evacuation.hold,
-            all_at_once: evacuation.all_at_once,
-            is_preparing: evacuation.is_preparing,
-            use_standbys: !evacuation.is_preparing,
-            ignores_cordon: false,
-        };
-        let remaining = assess::remaining_work(cluster, evacuation);
-        for (id, record) in remaining.disks {
-            if evacuation.hosts.contains(&record.owner.host)
-                && record.epoch > Epoch::UNINITIALIZED
-                && !assess::is_spared(cluster, &evacuation.id, id)
-            {
-                disks
-                    .entry(id)
-                    .or_insert_with(|| planner_disk(cluster, record))
-                    .order = Some(order);
-            }
-        }
-        for (id, record) in remaining.standbys.into_iter().filter(|_| !paused) {
-            disks
-                .entry(id)
-                .or_insert_with(|| planner_disk(cluster, record))
-                .standby_must_leave = true;
-        }
-    }
-    // A return that is waiting for its host is no reason to refuse a new evacuation.
-    if proposed.is_none() {
-        add_returns(cluster, &mut disks);
-    }
+    let orders = add_orders(cluster, proposed, &mut sites, &mut disks);
     let machines = machines::add_machines(cluster, proposed, &mut disks);
     PlannerInput {
         sites,
         disks: disks.into_values().collect(),
         machines,
+        orders,
     }
 }
 

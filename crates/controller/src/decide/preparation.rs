@@ -65,14 +65,6 @@ pub(crate) fn take_over(cluster: &Cluster, record: &DiskRecord, job: &Move) -> O
     })
 }
 
-/// The change that drops a replacement which was prepared for a standby that no longer has to leave.
-pub(crate) fn drop_needless_replacement(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    record.background_replacement()?;
-    let host = &record.standby.as_ref()?.location.host;
-    let is_needless = cluster.catalog.evacuation_of(host).is_none();
-    is_needless.then_some(Change::RehomeStandby(None))
-}
-
 /// The changes that free the space of a background move which `before` has and `after` has not. An
 /// ordinary move's copies stay for a while, because the move may soon be tried again.
 pub(super) fn discard_prepared_copies(

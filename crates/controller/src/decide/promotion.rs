@@ -96,17 +96,18 @@ pub(crate) fn check_failover<'a>(
     Ok(location)
 }
 
-/// Returns the changes that start the promotion of `standby` and abort any other move of the disk, and
-/// the promotion's id. There are no changes if a promotion is under way already.
+/// Returns the changes that start the promotion of `standby`, and the promotion's id. There are no changes
+/// if a promotion is under way already. Any other move of the disk is ended with `end`.
 pub(crate) fn start_promotion(
     record: &DiskRecord,
     standby: &CopyLocation,
     held: bool,
+    end: fn(MoveId) -> Change,
 ) -> (Vec<Change>, MoveId) {
     if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
         return (Vec::new(), job.id);
     }
-    let in_the_way = record.foreground_move().map(|job| Change::Abort(job.id));
+    let in_the_way = record.foreground_move().map(|job| end(job.id));
     let job = Move {
         may_fail_over: true,
         held,
@@ -116,6 +117,13 @@ pub(crate) fn start_promotion(
     let id = job.id;
     let changes = in_the_way.into_iter().chain([Change::StartMove(job)]);
     (changes.collect(), id)
+}
+
+/// Ends a move that a failover displaces. That is no operator's wish for the disk to stay, so the move's order
+/// queues it again afterwards.
+pub(crate) fn withdraw_for_failover(id: MoveId) -> Change {
+    let reason = PROMOTED_INSTEAD.to_owned();
+    Change::Withdraw { id, reason }
 }
 
 /// Returns the standby, unless something rules out its promotion with or without the owner.

@@ -106,6 +106,8 @@ pub(crate) struct Fleet {
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
     pub obstacles: obstacles::Obstacles,
+    /// The orders that acted on each disk in the last round of planning.
+    pub steering: HashMap<DiskId, Steering>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
@@ -145,6 +147,15 @@ pub(crate) struct MoveProgress {
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
     pub announced: Option<MoveState>,
+}
+
+/// The ids of the orders that act on one disk. Any other that wants the disk must wait.
+#[derive(Debug)]
+pub(crate) struct Steering {
+    /// The order that may make or steer the disk's move.
+    pub mover: Option<String>,
+    /// The return that is bringing back the disk's standby, or waits for those of the disk's VM.
+    pub returning: Option<String>,
 }
 
 /// What the leader remembers about a disk whose standby is lost or out of service.
@@ -225,6 +236,7 @@ impl Fleet {
             grants: HashMap::new(),
             waiting: HashMap::new(),
             obstacles: Default::default(),
+            steering: HashMap::new(),
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),

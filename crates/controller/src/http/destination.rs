@@ -38,7 +38,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
 }
 
 /// Checks that `to` can take a copy of the disk or, without `to`, has the planner choose a host. A
-/// background move of the disk is no obstacle, since it gives way.
+/// move of the disk that gives way is no obstacle.
 pub(super) fn choose(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -47,8 +47,13 @@ pub(super) fn choose(
 ) -> ApiResult<HostName> {
     let name = &record.name;
     let mut disk = decide::planner_disk(cluster, record);
+    let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
-        let sites = decide::sites(cluster, cluster.catalog.hosts.keys());
+        let mut sites = decide::sites(cluster, cluster.catalog.hosts.keys());
+        if is_replaced {
+            sites.release(&disk);
+            disk.job = None;
+        }
         let mut place = planner::place(&sites, &disk, purpose);
         if place.is_err() && disk.job.take_if(|job| job.background).is_some() {
             place = planner::place(&sites, &disk, purpose);
@@ -63,8 +68,8 @@ pub(super) fn choose(
     decide::expect_usable(cluster, to)?;
     let site = decide::sites(cluster, [to].into_iter()).hosts.remove(to);
     let site = site.unwrap_or_default();
-    let is_prepared = |job: &planner::Job| job.background && job.to == *to;
-    if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(is_prepared) {
+    let has_promise = |job: &planner::Job| (job.background || is_replaced) && job.to == *to;
+    if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(has_promise) {
         return Ok(to.clone());
     }
     let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());

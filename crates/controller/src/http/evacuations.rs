@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
-use tidewater_ownership::{Change, DiskRecord, Standby};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -15,7 +14,6 @@ use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
-use crate::decide::mending::must_leave;
 use crate::failure::{ApiError, ApiResult};
 use crate::render;
 use crate::store::EvacuationEntry;
@@ -43,6 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
             .filter(|entry| entry.vm.is_none() || !entry.state.is_final())
             .map(|entry| Evacuation {
                 moves: Vec::new(),
+                other_moves: Vec::new(),
                 unsafe_hosts: Vec::new(),
                 ..render::evacuation(cluster, entry)
             })
@@ -333,7 +332,7 @@ async fn resume_evacuation(
     plan_and_show(&controller, &id).await
 }
 
-/// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned, if it
+/// Aborts its moves, and leaves its standbys where they are unless they are out of service. Its hosts stay cordoned, if it
 /// was started. Copies that were only prepared are deleted.
 #[utoipa::path(post, path = "/v1/evacuations/{id}/cancel", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
@@ -342,33 +341,7 @@ async fn cancel_evacuation(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
-    let was_emptying = controller.read(|cluster| {
-        let entry = cluster.evacuation_entry(&id);
-        entry.is_ok_and(|it| !it.state.is_final() && !it.is_preparing)
-    });
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
-    let edits = controller.read(|cluster| {
-        let standbys = assess::remaining_work(cluster, cluster.evacuation_entry(&id)?)
-            .standbys
-            .into_values();
-        // The request may be a repeat, and a later evacuation or `vm protect` may want the standby to leave.
-        // So may the controller itself, if the standby is out of service.
-        let may_stay = |record: &DiskRecord, standby: &Standby| {
-            standby.replacement.is_some()
-                && (was_emptying || !must_leave(cluster, record, &standby.location.host))
-                && !standby.ordered_replacement
-                && cluster
-                    .catalog
-                    .evacuation_of(&standby.location.host)
-                    .is_none()
-        };
-        let staying = standbys
-            .filter(|record| (record.standby.as_ref()).is_some_and(|it| may_stay(record, it)));
-        let edits = staying
-            .flat_map(|record| decide::revise(cluster, record, &[Change::RehomeStandby(None)]));
-        ApiResult::Ok(edits.collect())
-    });
-    controller.commit_all(edits?, &caller.name).await?;
     plan_and_show(&controller, &id).await
 }
 

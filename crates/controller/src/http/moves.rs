@@ -8,8 +8,8 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::changes::GIVE_UP_SECONDS;
-use crate::changes::new_move;
+use crate::assess;
+use crate::changes::{GIVE_UP_SECONDS, make_way_for, new_move};
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
@@ -98,8 +98,8 @@ async fn move_with_dirty_map(controller: &Controller, id: MoveId) -> Reply<Move>
     shown.await
 }
 
-/// Starts a move at once, ahead of any evacuation's. It replaces a move that is only prepared. A move to the
-/// standby's host is queued until that standby has been compared with the disk.
+/// Starts a move at once, ahead of any evacuation's. It replaces one of theirs that is queued or only prepared.
+/// A move to the standby's host is queued until that standby has been compared with the disk.
 #[utoipa::path(post, path = "/v1/moves", tag = "moves", responses((status = OK, body = Move)))]
 async fn start_move(
     State(controller): Shared,
@@ -111,7 +111,7 @@ async fn start_move(
     destination::await_sizes(&controller, disk, request.to.as_ref()).await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(disk)?;
-        if let Some(job) = record.foreground_move() {
+        if let Some(job) = assess::move_in_the_way(cluster, record) {
             return Err(ApiError::conflict(format!(
                 "cannot move {disk}: {}",
                 Refusal::Moving(job.id)
@@ -120,7 +120,7 @@ async fn start_move(
         let to = destination::choose(cluster, record, request.to.as_ref(), Purpose::Move)?;
         let fresh = new_move(record, &to);
         // What a background move has copied to that host is not sent again.
-        let prepared = record.moving.as_ref().filter(|job| job.to.host == to);
+        let prepared = (record.moving.as_ref()).filter(|job| job.background && job.to.host == to);
         let job = ownership::Move {
             to: prepared.map_or(&fresh.to, |job| &job.to).clone(),
             admitted: !record.is_promotion(&fresh),
@@ -130,10 +130,9 @@ async fn start_move(
             ..fresh
         };
         let id = job.id;
-        Ok((
-            decide::revise(cluster, record, &[Change::StartMove(job)])?,
-            id,
-        ))
+        let mut changes = Vec::from_iter(make_way_for(record, &job));
+        changes.push(Change::StartMove(job));
+        Ok((decide::revise(cluster, record, &changes)?, id))
     });
     move_with_dirty_map(&controller, decision.await?).await
 }

@@ -222,7 +222,7 @@ fn promotion(
         };
         ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
-    let (changes, id) = decide::start_promotion(record, standby, false);
+    let (changes, id) = decide::start_promotion(record, standby, false, Change::Abort);
     if changes.is_empty() {
         return Ok((cluster.new_update(), id));
     }

@@ -483,13 +483,9 @@ impl Round {
         if let Step::Start { to, .. } | Step::Redirect(to) = &step {
             self.draw_siblings(index, to);
         }
-        self.reserve(index, u64::saturating_sub);
         let disk = &mut self.disks[index];
+        self.sites.release(disk);
         self.sites.withdraw_memory(disk);
-        let former = (disk.job.as_ref()).and_then(|job| self.sites.hosts.get_mut(&job.to));
-        if let Some(drives) = former.and_then(|site| site.drives.as_mut()) {
-            drives.needs.remove(&disk.id);
-        }
         let is_preparing = disk.order.is_some_and(|order| order.is_preparing);
         let queued = |disk: &Disk, to: &HostName, rank, held, background| Job {
             to: to.clone(),

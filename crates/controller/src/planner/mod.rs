@@ -14,6 +14,7 @@ mod machines;
 mod mending;
 mod model;
 mod placement;
+mod precedence;
 mod preparation;
 mod standbys;
 mod transfers;
@@ -26,4 +27,5 @@ pub use machines::{Departure, Machine, MachineWait, Memory, Transit, plan_migrat
 pub use mending::StandbyPlacer;
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
 pub use placement::{NoPlace, Purpose, place, place_new, place_standbys, place_vm};
+pub use precedence::{Claim, OrderKind, Stake, steering};
 pub use transfers::bytes_left;

@@ -99,7 +99,7 @@ pub struct Disk {
     pub abandoned: Vec<HostName>,
     /// The host to which other disks of the same VM have gone.
     pub siblings: Option<HostName>,
-    /// The options of the evacuation that takes the disk off its owner's host, if there is one.
+    /// The options of the order that takes the disk off its owner's host, if there is one.
     pub order: Option<Order>,
     /// Whether an evacuation wants its standby elsewhere, or is preparing for that.
     pub standby_must_leave: bool,
@@ -136,7 +136,7 @@ pub struct Order {
 pub struct Job {
     /// The destination host.
     pub to: HostName,
-    /// Whether the planner steers the move. An operator's own move only takes up capacity.
+    /// Whether the disk's [`Order`] made the move, and so steers it. Any other move only takes up capacity.
     pub planned: bool,
     /// How far the move has got.
     pub stage: MoveStage,
@@ -167,7 +167,9 @@ pub struct Job {
 pub enum MoveStage {
     /// The move has a destination and a rank, but sends nothing until it is admitted.
     Queued,
-    /// The move is sending data, or is a promotion whose standby is being compared.
+    /// The move is a promotion. It needs no link, and is admitted once its standby has been compared.
+    Comparing,
+    /// The move was admitted, and is sending data.
     Copying,
     /// The destination has caught up.
     Ready,
@@ -217,7 +219,7 @@ pub enum Step {
     RehomeStandby(HostName),
     /// Turns a background move into an ordinary one, which is still held.
     Activate,
-    /// Ends a background move, for this reason.
+    /// Ends a move that is queued or only prepared, for this reason.
     Withdraw(String),
     /// Starts to seed a replacement for the standby on this host, in the background.
     PrepareReplacement(HostName),
@@ -331,6 +333,16 @@ impl Sites {
     /// Whether an evacuation is being prepared for `host`.
     pub fn is_preparing(&self, host: &HostName) -> bool {
         (self.hosts.get(host)).is_some_and(|site| site.preparation.is_some())
+    }
+
+    /// Frees the space that is promised to the move of `disk`.
+    pub fn release(&mut self, disk: &Disk) {
+        if let Some(site) = (disk.job.as_ref()).and_then(|job| self.hosts.get_mut(&job.to)) {
+            site.incoming_bytes = site.incoming_bytes.saturating_sub(disk.bytes_incoming());
+            if let Some(drives) = &mut site.drives {
+                drives.needs.remove(&disk.id);
+            }
+        }
     }
 
     /// The rack whose cap applies between two hosts, and that cap.

@@ -8,7 +8,7 @@
 
 use super::admission::is_nearly_done;
 use super::evacuation::{Group, Round};
-use super::model::Step;
+use super::model::{Job, MoveStage, Step};
 
 impl Round {
     /// Whether the group's evacuation has been started, and some of its moves are still background moves.
@@ -66,7 +66,7 @@ impl Round {
         }
     }
 
-    /// Withdraws each prepared move that keeps its disk's standby from returning.
+    /// Withdraws each queued or prepared move that keeps its disk's standby from returning.
     pub(super) fn make_way_for_returning_standbys(&mut self) {
         for index in 0..self.disks.len() {
             let disk = &self.disks[index];
@@ -80,8 +80,12 @@ impl Round {
     }
 
     fn withdraw(&mut self, group: &Group, reason: &str) {
+        let gives_way = |job: &Job| {
+            let is_queued = matches!(job.stage, MoveStage::Queued | MoveStage::Comparing);
+            job.background || (job.planned && is_queued)
+        };
         for &index in group {
-            if (self.disks[index].job.as_ref()).is_some_and(|job| job.background) {
+            if self.disks[index].job.as_ref().is_some_and(gives_way) {
                 self.apply(index, Step::Withdraw(reason.to_owned()));
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{self as ownership, DiskRecord, HostName};
 
 use super::hosts::unsafe_reasons;
 use super::moves::show_move;
@@ -43,7 +43,10 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         true => assess::machines_left(cluster, entry),
         false => Vec::new(),
     };
-    let moves = moves_of(cluster, entry, &remaining);
+    let moves = moves_of(cluster, entry);
+    let others = (remaining.disks.values().filter(|_| is_active))
+        .filter_map(|record| other_move(cluster, entry, record));
+    let other_moves = others.filter_map(|job| cluster.catalog.moves.get(&job.id));
     let as_ordered = |record: &Versioned<DiskRecord>| planner::Disk {
         order: (remaining.disks.contains_key(&record.id)).then(planner::Order::default),
         standby_must_leave: remaining.standbys.contains_key(&record.id),
@@ -86,11 +89,12 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         bytes_remaining: planner::bytes_left(&sites, &disks),
         seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
         blocked: if is_active {
-            blocked(cluster, &entry.id, &remaining)
+            blocked(cluster, entry, &remaining)
         } else {
             Vec::new()
         },
         moves,
+        other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),
         started_at: entry.started_at,
         ended_at: entry.ended_at,
@@ -144,23 +148,40 @@ pub(crate) fn dry_run(
     });
     plan.disks
         .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
-    let mut queued = Vec::new();
+    let (mut moves, mut other_moves) = (Vec::new(), Vec::new());
     for disk in &mut plan.disks {
-        let record = remaining
-            .disks
-            .get(&disk.id)
-            .filter(|record| record.moving.is_none());
-        queued.extend(record.and_then(|record| dry_run_move(cluster, record, disk)));
+        let (Some(record), Some(job)) = (remaining.disks.get(&disk.id), &disk.job) else {
+            continue;
+        };
+        // A move of the same hosts' evacuation or preparation would go on.
+        let goes_on = |it: &&ownership::Move| {
+            !job.planned || disk.home.is_some() || (it.to.host == job.to && !it.is_return)
+        };
+        match record.moving.as_ref().filter(goes_on) {
+            Some(begun) => {
+                let shown = cluster
+                    .catalog
+                    .moves
+                    .get(&begun.id)
+                    .map(|it| show_move(cluster, it));
+                match job.planned && disk.home.is_none() {
+                    true => moves.extend(shown),
+                    false => other_moves.extend(shown),
+                }
+            }
+            None if disk.home.is_none() => moves.extend(dry_run_move(cluster, record, disk)),
+            None => {}
+        }
     }
-    let mut planned = Evacuation {
+    Evacuation {
         state: EvacuationState::Planned,
+        moves,
+        other_moves,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
         blocked,
         ..evacuation(cluster, entry)
-    };
-    planned.moves.extend(queued);
-    planned
+    }
 }
 
 /// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
@@ -191,7 +212,7 @@ pub(crate) fn unplaced(
 }
 
 /// The disks and standbys that an evacuation would accept, but could not move until their owners serve
-/// again, or until their VMs' disks and standbys have each been brought together.
+/// again, until another order's hold has ended, or until their VMs' disks and standbys have each been brought together.
 pub(crate) fn stranded(
     cluster: &Cluster,
     entry: &EvacuationEntry,
@@ -242,9 +263,20 @@ pub(crate) fn stranded(
     };
     let stranded = remaining.records().filter_map(|record| {
         let problem = assess::source_problem(cluster, record).map(|it| it.to_string());
+        let is_in_the_way = |job: &&ownership::Move| {
+            let of_host = cluster.catalog.evacuation_of(&record.owner.host);
+            let is_other =
+                job.evacuation.is_none() || job.evacuation.as_ref() != of_host.map(|it| &it.id);
+            is_other
+                && remaining.disks.contains_key(&record.id)
+                && awaits_operator(cluster, job)
+                && !assess::gives_way(cluster, record, job, assess::claim(cluster, entry, None))
+        };
+        let hold = record.moving.as_ref().filter(is_in_the_way);
+        let hold = hold.map(|job| wait_for_move(cluster, job));
         Some(Blocked {
             disk: record.name.clone(),
-            reason: problem.or_else(|| needs_reunion(record))?,
+            reason: problem.or(hold).or_else(|| needs_reunion(record))?,
         })
     });
     stranded.collect()
@@ -285,21 +317,9 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
     })
 }
 
-/// The evacuation's moves, in the order of their rank. Until it ends, they include the moves that
-/// operators have started themselves for its disks.
-fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Move> {
-    let mut moves: BTreeMap<_, _> = latest_moves(cluster, &entry.id)
-        .map(|latest| (latest.disk, latest))
-        .collect();
-    if !entry.state.is_final() {
-        let jobs = remaining
-            .disks
-            .values()
-            .filter_map(|record| record.moving.as_ref());
-        let under_way = jobs.filter_map(|job| cluster.catalog.moves.get(&job.id));
-        moves.extend(under_way.map(|current| (current.disk, current)));
-    }
-    let mut moves: Vec<_> = moves.into_values().collect();
+/// The evacuation's own moves, in the order of their rank.
+fn moves_of(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Move> {
+    let mut moves = Vec::from_iter(latest_moves(cluster, &entry.id));
     moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
     moves
         .into_iter()
@@ -307,21 +327,71 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWor
         .collect()
 }
 
-/// The disks that should leave and have no move, or that have met an obstacle, each with the reason.
-fn blocked(cluster: &Cluster, evacuation: &str, remaining: &RemainingWork) -> Vec<Blocked> {
-    let blocked = remaining.records().filter_map(|record| {
+/// Whether the last round of planning has let `entry` act on the disk.
+fn has_turn(cluster: &Cluster, entry: &EvacuationEntry, record: &DiskRecord) -> bool {
+    let steering = cluster.fleet.steering.get(&record.id);
+    steering.is_some_and(|it| {
+        it.mover
+            .iter()
+            .chain(&it.returning)
+            .any(|id| *id == entry.id)
+    })
+}
+
+/// The disk's move, if another order has made it and `entry` must wait for it.
+fn other_move<'a>(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    record: &'a DiskRecord,
+) -> Option<&'a ownership::Move> {
+    let is_free = assess::own_move(entry, record).is_some() || has_turn(cluster, entry, record);
+    record.moving.as_ref().filter(|_| !is_free)
+}
+
+/// Names the move of another order, and says what ends the wait for it.
+fn wait_for_move(cluster: &Cluster, job: &ownership::Move) -> String {
+    let (id, to) = (job.id, &job.to.host);
+    let order = (job.evacuation.as_ref()).map(|order| format!(" of evacuation {order}"));
+    let order = order.unwrap_or_default();
+    match awaits_operator(cluster, job) {
+        true => format!(
+            "move {id}{order} to {to} is held. Run `tidewater move complete {id}` or `tidewater move abort {id}`"
+        ),
+        false => format!("it waits for move {id}{order} to {to}"),
+    }
+}
+
+/// Whether only an operator releases the hold of `job`.
+fn awaits_operator(cluster: &Cluster, job: &ownership::Move) -> bool {
+    let holds = |id| (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.hold);
+    job.held && !job.background && !job.may_fail_over && job.evacuation.as_ref().is_none_or(holds)
+}
+
+/// The disks that should leave and have no move of `entry`, or that have met an obstacle, each with the reason.
+fn blocked(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Blocked> {
+    let reason = |record: &DiskRecord| {
         let obstacle = cluster.fleet.obstacles.blocked.get(&record.id);
-        let obstacle = obstacle.map(|(reason, _)| reason);
-        let reason = if record.moving.is_some() {
-            obstacle?
-        } else if assess::is_spared(cluster, evacuation, record.id) {
-            "its move was aborted"
+        let obstacle = obstacle.map(|(reason, _)| reason.clone());
+        let must_move = remaining.disks.contains_key(&record.id);
+        let steering = cluster.fleet.steering.get(&record.id);
+        let rival = steering.and_then(|it| it.returning.as_ref().or(it.mover.as_ref()));
+        if let Some(job) = other_move(cluster, entry, record).filter(|_| must_move) {
+            Some(wait_for_move(cluster, job))
+        } else if record.moving.is_some() {
+            obstacle
+        } else if assess::is_spared(cluster, &entry.id, record.id) {
+            Some("its move was aborted".to_owned())
+        } else if let Some(rival) = rival.filter(|_| must_move && !has_turn(cluster, entry, record))
+        {
+            Some(format!("evacuation {rival} comes first"))
         } else {
-            cluster.fleet.waiting.get(&record.id).or(obstacle)?
-        };
+            cluster.fleet.waiting.get(&record.id).cloned().or(obstacle)
+        }
+    };
+    let blocked = remaining.records().filter_map(|record| {
         Some(Blocked {
             disk: record.name.clone(),
-            reason: reason.to_owned(),
+            reason: reason(record)?,
         })
     });
     blocked.collect()

@@ -51,11 +51,7 @@ pub(crate) fn store_settlement(
             update.delete::<MoveEntry>(&job.id)
         } else {
             let cause = "a roll call has replaced its source or its destination".to_owned();
-            let outcome = match job.background {
-                true => Outcome::Withdrawn(cause),
-                false => Outcome::Aborted(Some(cause)),
-            };
-            let ended = (job.clone(), outcome);
+            let ended = (job.clone(), Outcome::Withdrawn(cause));
             update.end_move(
                 cluster.catalog,
                 read,

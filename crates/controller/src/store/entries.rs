@@ -204,7 +204,7 @@ pub(crate) struct Ending {
     /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
-    /// Whether the move was a background move that gave way to something else.
+    /// Whether the move gave way to something else, and was not aborted for its disk to stay.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_withdrawn: bool,
     pub at: Timestamp,

@@ -29,22 +29,16 @@ pub(super) async fn run(controller: &Controller) {
 
 async fn mend_once(controller: &Controller, delay: Seconds) -> ApiResult<()> {
     let due = note_unprotected(controller, delay);
-    let rehoming = controller.read(|it| Vec::from_iter(it.catalog.index.rehoming.iter().copied()));
-    let mut updates = Vec::new();
-    controller.read_in_slices(&rehoming, |cluster, disks| {
-        let records = cluster.catalog.records(disks);
-        updates.extend(records.filter_map(|it| mending::drop_overtaken_replacement(cluster, it)));
-    });
     let groups = controller.read(|cluster| mending::admit(cluster, &due));
     if groups.is_empty() {
-        return controller.commit_all(updates, "mending").await;
+        return Ok(());
     }
 
     // An evacuation must not be promised the same space meanwhile.
     let _guard = controller.planning.lock().await;
     let sites = controller.read(|cluster| decide::sites(cluster, cluster.catalog.hosts.keys()));
     let mut placer = StandbyPlacer::new(sites);
-    let mut obstacles = Vec::new();
+    let (mut updates, mut obstacles) = (Vec::new(), Vec::new());
     for group in &groups {
         let outcome = controller.read(|cluster| mending::mend(cluster, &mut placer, group));
         obstacles.extend(

@@ -12,14 +12,14 @@ use tokio::time::{Instant, sleep};
 
 use super::{events, reconcile};
 use crate::assess;
-use crate::changes::{destination_on, new_copy_on, new_move};
+use crate::changes::{destination_on, make_way_for, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::decide::machines::{MachineInput, start_migration};
 use crate::decide::{self, Forecast, PlannerInput};
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::FRESH_SECONDS;
-use crate::planner::{self, Decision, Disk, Machine, Plan, Sites, Step};
+use crate::fleet::{FRESH_SECONDS, Steering};
+use crate::planner::{self, Decision, Machine, Plan, Sites, Step};
 use crate::store::{EvacuationEntry, RegistryUpdate};
 
 /// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
@@ -67,6 +67,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let mut waiting = HashMap::new();
     let mut waiting_machines = HashMap::new();
     let mut blocked = HashMap::new();
+    let mut steering = HashMap::new();
     if let Some((as_of, input)) = planner_input_if_due(controller) {
         // The planner runs outside the lock, because a guest's handoff may be waiting for the lock.
         let mut plan = planner::plan(input.sites, input.disks);
@@ -80,14 +81,14 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         );
         let obstacles = plan.waiting.iter().filter(|(_, wait)| wait.is_obstacle());
         blocked.extend(obstacles.map(|(disk, wait)| (*disk, wait.to_string())));
-        let returns = controller.read(|cluster| returns_of(cluster, &plan.disks));
+        steering = input.orders;
         for together in &plan.decisions {
             let update = controller.read(|cluster| {
                 together
                     .iter()
                     .try_fold(cluster.new_update(), |update, decision| {
-                        let returning = returns.get(&decision.disk);
-                        carry_out(cluster, as_of, update, decision, returning)
+                        let steering = steering.get(&decision.disk);
+                        carry_out(cluster, as_of, update, decision, steering)
                     })
             });
             match update {
@@ -106,8 +107,9 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         let fleet = &mut controller.state.write().fleet;
         std::mem::swap(&mut fleet.waiting, &mut waiting);
         std::mem::swap(&mut fleet.waiting_machines, &mut waiting_machines);
+        std::mem::swap(&mut fleet.steering, &mut steering);
     }
-    drop((waiting, waiting_machines));
+    drop((waiting, waiting_machines, steering));
     controller.commit_all(updates, "controller").await
 }
 
@@ -208,34 +210,14 @@ fn read_with_sites<T>(controller: &Controller, look: impl FnOnce(&Cluster, Sites
     })
 }
 
-/// A return that wants to change one disk.
-struct Returning {
-    id: String,
-    /// False while it is bringing back only the disk's standby. The disk may then have a move of a
-    /// preparation.
-    moves_disk: bool,
-}
-
-/// The return that each of the `planned` disks is part of, for those that are part of one.
-fn returns_of(cluster: &Cluster, planned: &[Disk]) -> HashMap<DiskId, Returning> {
-    let returning = decide::returning_disks(cluster);
-    let of_disk = |disk: &Disk| {
-        let id = returning.get(&disk.id)?.0.id.clone();
-        let moves_disk = disk.home.is_some();
-        Some((disk.id, Returning { id, moves_disk }))
-    };
-    planned.iter().filter_map(of_disk).collect()
-}
-
-/// Adds one of the planner's decisions to `update`. It fails if the disk or its evacuation has
-/// changed since the revision `as_of`, which the plan was made from. The disk's move belongs to its
-/// return if that is bringing the disk itself back, and otherwise to the evacuation of the owner's host.
+/// Adds one of the planner's decisions to `update`. It fails if the disk or one of its orders has
+/// changed since the revision `as_of`, which the plan was made from.
 fn carry_out(
     cluster: &Cluster,
     as_of: Revision,
     update: RegistryUpdate,
     decision: &Decision,
-    returning: Option<&Returning>,
+    steering: Option<&Steering>,
 ) -> ApiResult<RegistryUpdate> {
     let outdated = || ApiError::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
@@ -260,24 +242,30 @@ fn carry_out(
             _ => false,
         })
     };
+    let is_returning = (steering
+        .iter()
+        .flat_map(|it| it.mover.iter().chain(&it.returning)))
+    .any(|id| (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.is_return()));
     let mut retired = record.retired.iter();
     let compared =
         retired.find(|it| is_destination(&it.location.host) && is_comparing(&it.location));
-    if let Some(retired) = compared.filter(|_| returning.is_some() && record.moving.is_none()) {
+    if let Some(retired) = compared.filter(|_| is_returning && record.moving.is_none()) {
         return Err(ApiError::conflict(format!(
             "{} is checking whether the imported file has changed",
             retired.location.host
         )));
     }
-    let its_return = returning.and_then(|it| cluster.catalog.evacuations.get(&it.id));
-    let evacuation = match returning.is_some_and(|it| it.moves_disk) {
-        true => its_return,
-        false => cluster.catalog.evacuation_of(&record.owner.host),
+    let entry = |id: Option<&String>| {
+        let entry = id.map(|id| cluster.catalog.evacuations.get(id));
+        let current =
+            entry.map(|entry| entry.filter(|it| it.version <= as_of).ok_or_else(outdated));
+        current.transpose()
     };
-    let [evacuation, its_return] =
-        [evacuation, its_return].map(|entry| entry.filter(|it| it.version <= as_of));
+    let evacuation = entry(steering.and_then(|it| it.mover.as_ref()))?;
+    let its_return = entry(steering.and_then(|it| it.returning.as_ref()))?;
+    let is_own = |job: &&Move| job.evacuation.as_ref() == evacuation.map(|it| &it.id);
     let mut changes = Vec::new();
-    let mut job_id = record.moving.as_ref().map(|job| job.id);
+    let mut job_id = record.moving.as_ref().filter(is_own).map(|job| job.id);
     let mut destination = record.moving.as_ref().map(|job| &job.to.host);
     for step in &decision.steps {
         if let Step::Start { to, .. } | Step::Redirect(to) = step {
@@ -290,7 +278,7 @@ fn carry_out(
             continue;
         }
         let id = evacuation.and(job_id).ok_or_else(outdated);
-        changes.push(match step {
+        let change = match step {
             Step::Start { to, rank, held } => {
                 let evacuation = evacuation.ok_or_else(outdated)?;
                 let job = Move {
@@ -304,6 +292,7 @@ fn carry_out(
                     ..new_move(record, to)
                 };
                 job_id = Some(job.id);
+                changes.extend(make_way_for(record, &job));
                 Change::StartMove(job)
             }
             Step::Redirect(to) => Change::Redirect {
@@ -321,7 +310,8 @@ fn carry_out(
             Step::DropReplacement => Change::RehomeStandby(None),
             Step::ReleaseHold => Change::ReleaseHold(id?),
             Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_copy_on(to))),
-        });
+        };
+        changes.push(change);
     }
     // This condition ensures that nothing is started or admitted after an operator has been told
     // that the evacuation is paused or cancelled.

@@ -79,9 +79,15 @@ pub(super) fn reconcile(
         }
     }
     for record in catalog.records(&catalog.index.rehoming) {
-        let change = decide::drop_needless_replacement(cluster, record)
-            .or_else(|| decide::dismiss_standby(cluster, record));
-        let changes = change.map(|change| vec![change]);
+        if decide::mending::is_replacement_needless(cluster, record) {
+            updates.extend(decide::revise(
+                cluster,
+                record,
+                &[Change::RehomeStandby(None)],
+            ));
+            continue;
+        }
+        let changes = decide::dismiss_standby(cluster, record).map(|change| vec![change]);
         if let Some(changes) = changes.or_else(|| decide::reseed_differing_replacement(record)) {
             updates.extend(decide::revise(cluster, record, &changes));
         }
@@ -185,10 +191,7 @@ fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<Strin
     let is_unwanted =
         cluster.catalog.emptying(to).is_some() || !cluster.catalog.hosts.contains_key(to);
     // A return may end by itself once its host is unwanted, and has then not been cancelled.
-    if job.is_return
-        && is_unwanted
-        && (has_ended || cluster.catalog.emptying(&record.owner.host).is_none())
-    {
+    if job.is_return && is_unwanted {
         return Some(format!("{to} is no longer to be filled"));
     } else if has_ended {
         return Some("its evacuation was cancelled".to_owned());
@@ -326,7 +329,8 @@ fn conclusion(
     let id = evacuation.id.as_str();
     let remaining = assess::remaining_work(cluster, evacuation);
     let stays = |record: &&Versioned<DiskRecord>| {
-        record.moving.is_none() && assess::is_spared(cluster, id, record.id)
+        assess::move_in_the_way(cluster, record).is_none()
+            && assess::is_spared(cluster, id, record.id)
     };
     // A record that was rolled back may not show that its disk is on one of these hosts. And a host
     // that is powered off before its retired copies are synced makes a return slow. Guests that

@@ -38,6 +38,7 @@ mod monitoring;
 mod moves;
 mod namesakes;
 mod power_off;
+mod precedence;
 mod protected_vms;
 mod races;
 mod reminders;

@@ -4,6 +4,7 @@ mod drives;
 mod evacuations;
 mod fluid;
 mod machines;
+mod precedence;
 mod preparations;
 mod rounds;
 mod standbys;

@@ -65,7 +65,7 @@ pub enum Outcome {
     Aborted(Option<String>),
     /// The move could not be completed, for this reason.
     Failed(String),
-    /// A background move gave way to something else, for this reason. Unlike an abort, that does not
+    /// The move gave way to something else, for this reason. Unlike an abort, that does not
     /// mean that the disk should stay where it is.
     Withdrawn(String),
 }

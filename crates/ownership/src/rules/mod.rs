@@ -107,7 +107,9 @@ impl DiskRecord {
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
             Change::ReleaseHold(id) => self.release_hold(*id)?,
             Change::Activate(id) => self.move_mut(*id)?.background = false,
-            Change::Withdraw { id, reason } => ended = Some(self.withdraw(*id, reason, now)?),
+            Change::Withdraw { id, reason } => {
+                ended = Some(self.end_move(*id, Outcome::Withdrawn(reason.clone()), now)?)
+            }
             Change::SetLimit {
                 id,
                 bytes_per_second,

@@ -34,16 +34,6 @@ impl DiskRecord {
         Ok(replaced)
     }
 
-    pub(super) fn withdraw(
-        &mut self,
-        id: MoveId,
-        reason: &str,
-        now: UnixSeconds,
-    ) -> Result<(Move, Outcome), Refusal> {
-        self.expect_no_foreground_move()?;
-        self.end_move(id, Outcome::Withdrawn(reason.to_owned()), now)
-    }
-
     pub(super) fn admit(&mut self, id: MoveId) -> Result<(), Refusal> {
         let job = self.move_mut(id)?;
         job.admitted = true;

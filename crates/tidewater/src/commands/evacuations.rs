@@ -202,7 +202,7 @@ pub(super) async fn follow(
         waiting.patience.silence_timeout,
         |evacuation| {
             if let Some(hook) = &mut hook {
-                hook.run_for_ready(&evacuation.moves);
+                hook.run_for_ready(evacuation);
             }
         },
     )

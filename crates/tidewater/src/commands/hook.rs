@@ -8,7 +8,7 @@ use std::io;
 use std::process::Stdio;
 use std::time::Duration;
 
-use tidewater_api::{Client, ClientError, Move, MoveState};
+use tidewater_api::{Client, ClientError, Evacuation, Move, MoveState};
 use tidewater_ownership::MoveId;
 use tokio::process::Command;
 
@@ -35,11 +35,12 @@ impl Hook {
     }
 
     /// Starts the command in the background for each VM whose unfinished moves are all ready.
-    pub(super) fn run_for_ready(&mut self, moves: &[Move]) {
+    pub(super) fn run_for_ready(&mut self, evacuation: &Evacuation) {
         // A disk with no label counts as a VM of its own name. The key's second part keeps it apart
         // from a label that has the same name.
         let mut by_vm = BTreeMap::<_, Vec<Move>>::new();
-        for job in moves.iter().filter(|job| !job.state.is_final()) {
+        let moves = evacuation.moves.iter().chain(&evacuation.other_moves);
+        for job in moves.filter(|job| !job.state.is_final()) {
             let name = job.vm.as_deref().unwrap_or(job.disk.as_str());
             by_vm
                 .entry((name, job.vm.is_some()))
@@ -49,8 +50,9 @@ impl Hook {
         for ((vm, _), moves) in by_vm {
             let due = |job: &Move| {
                 let is_held = job.state == MoveState::Ready && job.held && !job.background;
-                // The list also has the moves of operators and failovers, whose holds are theirs to end.
-                is_held && job.evacuation.is_some() && !self.started.contains(&job.id)
+                // Another order's hold is that order's to end, and the rest of its VM waits for that.
+                let is_own = job.evacuation.as_ref() == Some(&evacuation.id);
+                is_held && is_own && !self.started.contains(&job.id)
             };
             if moves.iter().all(due) {
                 self.started.extend(moves.iter().map(|job| job.id));

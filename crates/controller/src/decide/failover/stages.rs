@@ -6,7 +6,7 @@ use tidewater_ownership::{Change, DiskRecord, HostName, Move};
 use super::Group;
 use crate::assess;
 use crate::cluster::Cluster;
-use crate::decide::{PROMOTED_INSTEAD, check_failover, revise_within, start_promotion};
+use crate::decide::{check_failover, revise_within, start_promotion, withdraw_for_failover};
 use crate::failure::ApiResult;
 use crate::store::{FailoverGroup, FailoverStage, RegistryUpdate};
 
@@ -40,12 +40,11 @@ pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<
             (record.standby.as_ref()).filter(|_| record.owner.host == *group.host)
         {
             let id;
-            (changes, id) = start_promotion(record, &standby.location, held);
+            (changes, id) = start_promotion(record, &standby.location, held, withdraw_for_failover);
             begun.promotions.insert(record.id, id);
         }
         changes.extend(fence(record, group.host).filter(|_| !held));
-        let reason = Some(PROMOTED_INSTEAD);
-        update = update.and_then(|update| revise_within(cluster, update, record, &changes, reason));
+        update = update.and_then(|update| revise_within(cluster, update, record, &changes, None));
     }
     if let Err(why) = &update {
         begun.stage = FailoverStage::Failed(why.to_string());

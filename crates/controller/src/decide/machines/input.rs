@@ -8,7 +8,7 @@ use tidewater_ownership::{DiskId, HostName};
 
 use crate::assess;
 use crate::cluster::Cluster;
-use crate::planner::{Disk, Machine, Memory, Order, Transit};
+use crate::planner::{Disk, Machine, Memory, Order, Transit, steering};
 use crate::store::{EvacuationEntry, VmEntry};
 
 /// A failed migration is tried again after this long. The delay doubles with each further failure, up to
@@ -51,14 +51,17 @@ pub(in crate::decide) fn add_machines(
 ) -> MachineInput {
     let active = cluster.catalog.active_evacuations().map(|it| &it.value);
     let mut evacuations = Vec::from_iter(active.chain(proposed));
-    // If several want one machine, the last counts: emptying a host comes before the move of that VM,
-    // that before a return, and that before a preparation.
-    evacuations.sort_by_key(|it| (!it.is_preparing, !it.is_return(), it.vm.is_some()));
-    let mut wanted = BTreeMap::new();
+    evacuations.sort_by_key(|it| assess::undoes_since(cluster, it));
+    let mut wishes = BTreeMap::<_, Vec<_>>::new();
     for evacuation in evacuations {
-        let left = assess::machines_left(cluster, evacuation).into_iter();
-        wanted.extend(left.map(|(vm, entry)| (vm, (entry, evacuation))));
+        for (vm, entry) in assess::machines_left(cluster, evacuation) {
+            wishes.entry(vm).or_default().push((entry, evacuation));
+        }
     }
+    let wanted = wishes.into_iter().filter_map(|(vm, all)| {
+        let chosen = steering(all, |(_, order)| assess::machine_claim(cluster, order, vm))?;
+        Some((vm, chosen))
+    });
     let mut input = MachineInput::default();
     for (vm, (entry, evacuation)) in wanted {
         let mut machine = machine(cluster, vm, entry, evacuation);

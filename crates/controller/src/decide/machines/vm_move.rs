@@ -118,7 +118,7 @@ pub(crate) fn order_vm_move(
     for record in cluster.catalog.of_vm(vm) {
         expect_settled(cluster, record)?;
         let is_replaced = |id: &String| earlier.is_some_and(|earlier| earlier.id == *id);
-        let job = record.foreground_move();
+        let job = assess::move_in_the_way(cluster, record);
         if let Some(job) = job.filter(|job| !job.evacuation.as_ref().is_some_and(is_replaced)) {
             return Err(refuse(format!(
                 "{}: {}",
@@ -128,11 +128,6 @@ pub(crate) fn order_vm_move(
         }
         // Of two requests that come at once, only one may be stored.
         update = update.replace(&record.id, Some(record), &record.value);
-    }
-    let hosts = cluster.catalog.of_vm(vm).map(|record| &record.owner.host);
-    let mut hosts = hosts.chain(machine.map(|machine| &machine.host));
-    if let Some(evacuation) = hosts.find_map(|host| cluster.catalog.emptying(host)) {
-        return Err(refuse(format!("evacuation {} is moving it", evacuation.id)));
     }
     let entry = EvacuationEntry {
         give_up_seconds: give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
