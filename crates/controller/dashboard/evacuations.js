@@ -31,7 +31,9 @@ function card(evacuation) {
   const purpose = evacuation.vm ? `${evacuation.vm} to ` : evacuation.returns && "back to ";
   const title = el("strong", { title: id }, purpose, separated(hosts.slice(0, HOSTS_NAMED).map(hostLink)), unnamed > 0 && ` and ${number(unnamed)} more`);
   const vms = evacuation.vms_left?.length ? `${count(evacuation.vms_left.length, "VM")}, ` : "";
-  const left = `${vms}${count(evacuation.disks_left, "disk")}, ${count(evacuation.standbys_left, "standby")} and ${size(evacuation.bytes_remaining)} to go`;
+  const left = `${vms}${count(evacuation.disks_left, "disk")}, ${count(evacuation.standbys_left, "standby")} and ${evacuation.is_unheard ? "at most " : ""}${size(evacuation.bytes_remaining)} to go`;
+  const seeded = evacuation.bytes_seeded ? `, ${size(evacuation.bytes_seeded)} in new standbys` : "";
+  const done = evacuation.bytes_sent + (evacuation.bytes_seeded ?? 0);
   const estimate = evacuation.seconds_left === null ? "time left unknown" : `about ${duration(evacuation.seconds_left)} ${evacuation.is_preparing ? "if started now" : "left"}`;
   const moreBlocked = evacuation.blocked.length - BLOCKED_SHOWN;
   const control = (label) => button(label, label.toLowerCase(), id, title.textContent);
@@ -41,11 +43,11 @@ function card(evacuation) {
       "div.line",
       title,
       badge(state, TONES[state]),
-      el("span.muted", `started ${moment(evacuation.started_at)} · ${size(evacuation.bytes_sent)} sent`, !ended_at && ` · ${left}`),
+      el("span.muted", `started ${moment(evacuation.started_at)} · ${evacuation.is_unheard ? "at least " : ""}${size(evacuation.bytes_sent)} sent${seeded}`, !ended_at && ` · ${left}`),
       el("strong.end", ended_at ? `took ${duration(secondsBetween(evacuation.started_at, ended_at))}` : estimate),
       !ended_at && [evacuation.is_preparing && control("Start"), control(state === "paused" ? "Resume" : "Pause"), control("Cancel")],
     ),
-    !ended_at && bar(evacuation.bytes_sent / (evacuation.bytes_sent + evacuation.bytes_remaining), TONES[state]),
+    !ended_at && bar(done / (done + evacuation.bytes_remaining), TONES[state]),
     evacuation.error && el("p.bad", prose(evacuation.error)),
     evacuation.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
     moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${id}\` lists.`)),

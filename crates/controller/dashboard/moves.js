@@ -17,6 +17,9 @@ let histories = new Map();
 let featured = "";
 
 const detailed = () => picked("move") || featured;
+/** The figures are only bounds while the move's source has not reported. */
+const sent = (move) => `${move.is_unheard ? "at least " : ""}${size(move.bytes_sent)}`;
+const left = (move) => `${move.is_unheard && !move.ended_at ? "at most " : ""}${size(move.bytes_remaining)}`;
 const stateOf = (move) => badge(move.state, TONES[move.state] ?? "accent");
 
 function record(moves) {
@@ -61,7 +64,7 @@ function row(move) {
     el("td.name.muted", `${move.from} → ${move.to}`),
     el("td.reason", { title: why }, stateOf(move), el(move.error ? "span.bad" : "span.muted", why.replaceAll("`", ""))),
     el("td", move.state !== "queued" && sparkline(histories.get(move.id).slice(-SPARK_SAMPLES))),
-    el("td.number", size(move.bytes_remaining)),
+    el("td.number", left(move)),
   );
 }
 
@@ -87,8 +90,8 @@ export async function refreshMove() {
     why && el(move.error ? "p.bad" : "p.warn", prose(why)),
     el(
       "dl",
-      fact("Sent", size(move.bytes_sent)),
-      fact("To send", size(move.bytes_remaining)),
+      fact("Sent", sent(move)),
+      fact("To send", left(move)),
       fact("Passes", number(move.passes)),
       move.state === "completed"
         ? fact("Guest paused", `${move.pause_ms.toFixed(1)} ms`)

@@ -89,6 +89,9 @@ impl Version {
     /// The first version that stores which request each result belongs to.
     pub const REQUEST_DIGESTS: Self = Self(10);
 
+    /// The first version that stores how much an evacuation has given to new standbys.
+    pub const SEEDED_BYTES: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

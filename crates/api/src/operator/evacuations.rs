@@ -42,12 +42,20 @@ pub struct Evacuation {
     pub disks_left: u64,
     /// How many standbys have yet to leave.
     pub standbys_left: u64,
-    /// How much its moves have sent.
+    /// How much its moves have sent, including those that have failed or given way.
     pub bytes_sent: u64,
-    /// How much is left to send, for its moves and for the standbys that replace those on its hosts.
+    /// How much data its new standbys have been given. Less may have been sent, because of compression or an old
+    /// copy. It is not known if the evacuation ended before the cluster had version 10.
+    #[serde(default)]
+    pub bytes_seeded: Option<u64>,
+    /// How much is left to send at most, for its moves and for the standbys that replace those on its hosts.
     pub bytes_remaining: u64,
+    /// Whether some source has not reported to the leader, so that more may have been sent and less may be left.
+    #[serde(default)]
+    pub is_unheard: bool,
     /// An estimate of the time left. Before the evacuation is started, this is how long it would take
-    /// if it were started now. There is none until the links' rates are known.
+    /// if it were started now. There is none until the links' rates are known, and none while the evacuation is
+    /// paused or something is blocked or out of contact. The migrations of VMs are not included.
     pub seconds_left: Option<f64>,
     /// What has no move or replacement under way, and why.
     pub blocked: Vec<Blocked>,

@@ -26,9 +26,9 @@ pub struct Move {
     pub passes: u64,
     /// All that the move has sent, across restarts. It trails a little while the move is under way.
     pub bytes_sent: u64,
-    /// How much is left to send.
+    /// How much is left to send, at most. Blocks that the destination has in an old copy are not sent.
     pub bytes_remaining: u64,
-    /// Whether the figures may be too low, because the source has not reported to the leader.
+    /// Whether the source has not reported to the leader, so that more may have been sent and less may be left.
     #[serde(default)]
     pub is_unheard: bool,
     /// How long the guest waited for the handoff. It is 0 until the handoff.
@@ -48,7 +48,7 @@ pub struct Move {
     pub dirty_bytes_per_second: u64,
     /// The share of the last second in which the guest was under backpressure, from 0 to 1.
     pub throttled: f64,
-    /// An estimate of the time left at the present rates, if the move would converge at those.
+    /// An estimate of the time left. There is one only while the move is measured to come closer to its end.
     pub seconds_left: Option<f64>,
     /// What it is waiting for.
     pub waiting: Option<String>,

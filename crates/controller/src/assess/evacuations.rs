@@ -1,14 +1,14 @@
 //! What an evacuation has left to do. It is worked out from the disk records each time, and not
 //! stored, so it includes disks that arrive after the evacuation began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::MoveState;
 use tidewater_ownership::{DiskId, DiskRecord, Move};
 
 use super::moves::is_copied;
 use super::returns::remaining_to_return;
-use super::standbys::is_seeded;
+use super::standbys::{bytes_lacking, is_seeded};
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Versioned};
 
@@ -104,4 +104,41 @@ pub(crate) fn is_prepared(
     hosts.all(|host| !cluster.has_unsettled_disks(host))
         && remaining.disks.values().all(is_disk_ready)
         && remaining.standbys.values().all(is_standby_ready)
+}
+
+/// How much data the evacuation's new standbys have been given. It is not known while some disk's owner has not
+/// reported.
+pub(crate) fn bytes_seeded(cluster: &Cluster, entry: &EvacuationEntry) -> Option<u64> {
+    if entry.state.is_final() {
+        return entry.bytes_seeded;
+    }
+    let mut listed = BTreeSet::from_iter(entry.homes.keys().copied());
+    let leaving = remaining_work(cluster, entry).standbys;
+    listed.extend(leaving.keys());
+    let seeded = |record: &Versioned<DiskRecord>| {
+        let Some(standby) = &record.standby else {
+            return Some(0);
+        };
+        let home = entry.homes.get(&record.id).cloned().unwrap_or_default();
+        let host = &standby.location.host;
+        let is_replaced = home.standby.is_some_and(|first| match entry.is_return() {
+            // A standby that has gone ahead of its disk is on the disk's home.
+            true => {
+                first == *host || (first == record.owner.host && home.owner.as_ref() == Some(host))
+            }
+            false => {
+                let had_to_leave = entry.hosts.contains(&first) || first == record.owner.host;
+                had_to_leave && !entry.hosts.contains(host)
+            }
+        });
+        let seeding = (standby.replacement.as_ref()).filter(|_| leaving.contains_key(&record.id));
+        if !is_replaced && seeding.is_none() {
+            return Some(0);
+        }
+        let whole = cluster.copy_report(&record.owner)?.allocated_bytes;
+        let lacking = seeding.map_or(0, |at| bytes_lacking(cluster, record, at).unwrap_or(whole));
+        Some(whole.saturating_sub(lacking))
+    };
+    (cluster.catalog.records(&listed))
+        .try_fold(0, |sum: u64, it| Some(sum.saturating_add(seeded(it)?)))
 }

@@ -19,11 +19,13 @@ pub(crate) use drives::{
     has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
     may_be_on_missing_drive, missing_drives, reported_drives,
 };
-pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, own_move, remaining_work};
+pub(crate) use evacuations::{
+    RemainingWork, bytes_seeded, is_prepared, is_spared, own_move, remaining_work,
+};
 pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
-    is_waiting_for_room, move_state, move_stats, out_of_touch_seconds, silent_seconds,
-    source_problem,
+    is_waiting_for_room, measured_bytes_per_second, move_state, move_stats, out_of_touch_seconds,
+    pace, silent_seconds, source_problem,
 };
 pub(crate) use orders::{claim, gives_way, machine_claim, move_in_the_way, stake};
 pub(crate) use power_off::{

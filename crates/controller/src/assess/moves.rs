@@ -164,6 +164,32 @@ pub(crate) fn bytes_remaining(
         .unwrap_or_else(|| cluster.allocated_bytes(&record.owner))
 }
 
+/// How fast what the move has left is falling, if it is measured to.
+pub(crate) fn pace(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> Option<f64> {
+    let is_heard = silent_seconds(cluster, record, job) < FRESH_SECONDS;
+    cluster.move_report(record, job).filter(|_| is_heard)?;
+    cluster.fleet.progress.get(&job.id)?.pace.bytes_per_second
+}
+
+/// How fast the owner is measured to copy the disk, for its move and for its standby's replacement together.
+/// A copy that does not advance says nothing about the link, and counts as zero.
+pub(crate) fn measured_bytes_per_second(cluster: &Cluster, record: &DiskRecord) -> f64 {
+    let moving = record.moving.as_ref().and_then(|job| {
+        let on_wire = cluster.move_report(record, job)?.copy_bytes_per_second;
+        Some(pace(cluster, record, job)?.max(on_wire as f64))
+    });
+    let seeding = record.standby_locations().nth(1).and_then(|at| {
+        let on_wire = super::standby_report(cluster, record, at)?.bytes_per_second;
+        let pace = cluster
+            .fleet
+            .seeding_paces
+            .get(&at.copy)?
+            .bytes_per_second?;
+        Some(pace.max(on_wire as f64))
+    });
+    moving.into_iter().chain(seeding).sum()
+}
+
 /// What keeps the disk from moving to any destination, if its owner is lost or is waiting.
 pub(crate) fn source_problem(cluster: &Cluster, record: &DiskRecord) -> Option<Wait> {
     let host = || record.owner.host.clone();

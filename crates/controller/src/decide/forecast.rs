@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_ownership::DiskId;
+
 use super::PlannerInput;
-use crate::planner::{self, MachineWait, Plan, Sites, StandbyPlacer, Wait};
+use crate::planner::{self, Disk, MachineWait, Plan, Sites, StandbyPlacer, Wait};
 
 /// The planner's first round for a proposed evacuation, together with those that are under way.
 pub(crate) struct Forecast {
     /// The sites as they were before the round.
     pub sites: Sites,
     pub plan: Plan,
+    /// The disks that would be handed to their standbys, and whose next standbys no host could take.
+    pub homeless_successors: BTreeMap<DiskId, Wait>,
     /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
     pub homeless_machines: Vec<String>,
 }
@@ -43,6 +47,22 @@ impl Forecast {
             }
         }
         plan.waiting = Vec::from_iter(waiting);
+        let promoted =
+            (plan.disks.iter()).filter(|it| it.leaves_standby_behind() && !it.standby_must_leave);
+        let homeless_successors = promoted.filter_map(|disk| {
+            let afterwards = Disk {
+                owner: disk.standby.clone()?,
+                standby: Some(disk.owner.clone()),
+                order: None,
+                job: None,
+                ..disk.clone()
+            };
+            let why = placer
+                .place(&[afterwards], &Vec::from_iter(&disk.replacement))
+                .err()?;
+            Some((disk.id, Wait::NoStandbyHost(why.to_string())))
+        });
+        let homeless_successors = homeless_successors.collect();
         let departures = planner::plan_migrations(
             &mut plan.sites,
             &plan.disks,
@@ -59,6 +79,7 @@ impl Forecast {
         Self {
             sites,
             plan,
+            homeless_successors,
             homeless_machines,
         }
     }

@@ -8,6 +8,7 @@
 mod checks;
 pub(crate) mod comparison;
 mod cordons;
+mod ending;
 pub(crate) mod failover;
 mod forecast;
 mod grants;
@@ -33,6 +34,7 @@ pub(crate) use checks::{
     expect_settled, expect_up, expect_usable, expect_vm,
 };
 pub(crate) use cordons::{cordoned, note_guests};
+pub(crate) use ending::ended;
 pub(crate) use forecast::Forecast;
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{

@@ -238,6 +238,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
         writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
         flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),
+        measured_bytes_per_second: assess::measured_bytes_per_second(cluster, record),
         standby: standby.map(|standby| standby.location.host.clone()),
         standby_differs: standby.is_some_and(|standby| {
             record

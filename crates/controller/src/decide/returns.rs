@@ -109,6 +109,7 @@ pub(crate) fn order_return(
         homes: assess::homes_to_restore(cluster, evacuation),
         returns: Some(evacuation.id.clone()),
         returned_by: None,
+        bytes_seeded: None,
         ..evacuation.value.clone()
     };
     (cluster.new_update())

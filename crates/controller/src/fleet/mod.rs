@@ -10,6 +10,7 @@ mod host_status;
 mod lag;
 mod libvirt;
 mod obstacles;
+mod pace;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -22,6 +23,7 @@ pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
+use pace::Pace;
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
@@ -86,6 +88,8 @@ pub(crate) struct Fleet {
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
+    /// How fast each replacement for a standby is being seeded.
+    pub seeding_paces: HashMap<CopyId, Pace>,
     /// The standbys that have no recovery point yet, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
     /// The highest durable position at which this controller knows each copy to have been.
@@ -143,6 +147,7 @@ pub(crate) struct MoveProgress {
     /// that were sent are no measure of progress, because mirrored writes and retries count too.
     pub least_remaining_bytes: u64,
     pub advanced: Seconds,
+    pub pace: Pace,
     /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
@@ -227,6 +232,7 @@ impl Fleet {
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
+            seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
             libvirt: HashMap::new(),
@@ -527,6 +533,10 @@ impl Fleet {
                     status.received,
                 );
             }
+            if is_from_owner && catalog.index.rehoming.contains(&report.disk) {
+                let pace = self.seeding_paces.entry(report.copy).or_default();
+                pace.observe(status.received, report.bytes_remaining);
+            }
             if !is_from_owner || report.seeded != Some(true) {
                 continue;
             }
@@ -629,6 +639,7 @@ impl Fleet {
                 progress.answered = Some(status.received);
             }
             progress.is_heard = true;
+            (progress.pace).observe(status.received, report.bytes_remaining);
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
                 .since
@@ -665,6 +676,7 @@ impl Fleet {
                     since: now,
                     contact: now,
                     advanced: now,
+                    pace: Pace::default(),
                     ..*progress
                 };
             }
@@ -693,6 +705,7 @@ impl Fleet {
             if role != Some(Role::Standby) {
                 self.lags.remove(&location.copy);
                 self.seeding.remove(&location.copy);
+                self.seeding_paces.remove(&location.copy);
             }
             if role.is_none() {
                 self.high_water_marks.remove(&location.copy);
@@ -727,6 +740,7 @@ impl MoveProgress {
             received_bytes: 0,
             least_remaining_bytes: u64::MAX,
             advanced: now,
+            pace: Pace::default(),
             ended: None,
             announced: None,
         }

@@ -83,12 +83,9 @@ async fn evacuate(
     if request.dry_run {
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;
-        return controller.read(|cluster| {
-            let stranded = render::stranded(cluster, &entry, &forecast);
-            let mut plan = render::dry_run(cluster, &entry, forecast);
-            plan.blocked.extend(stranded);
-            Ok(Json(plan))
-        });
+        return Ok(Json(
+            controller.read(|cluster| render::dry_run(cluster, &entry, forecast)),
+        ));
     }
     let id = order(&controller, &caller, &request).await?;
     plan_and_show(&controller, &id).await
@@ -213,6 +210,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         vm: None,
         returns: None,
         returned_by: None,
+        bytes_seeded: None,
     };
     if !entry.is_preparing {
         entry.homes = assess::homes(cluster, &entry);
@@ -357,13 +355,12 @@ async fn set_state(
         if entry.state.is_final() && entry.state != state {
             return Err(has_ended(entry));
         }
-        let ended_at = entry
-            .ended_at
-            .or(state.is_final().then(|| assess::end_time(cluster, entry)));
-        let changed = EvacuationEntry {
-            state,
-            ended_at,
-            ..entry.value.clone()
+        let changed = match state.is_final() && entry.state != state {
+            true => decide::ended(cluster, entry, state),
+            false => EvacuationEntry {
+                state,
+                ..entry.value.clone()
+            },
         };
         let edit = cluster.new_update().replace(id, Some(entry), &changed);
         Ok((edit.note(format!("evacuation {id} is {state}")), ()))

@@ -10,7 +10,7 @@ use super::transfers::{Transfer, transfers};
 const WRITE_SHARE_MAX: f64 = 0.9;
 
 /// The seconds that the busiest host or rack uplink needs to move `disks` and to replace their
-/// standbys. Returns `None` if a sender's rate is neither configured nor measured.
+/// standbys, or that a move's limit allows. Returns `None` if a sender's rate is neither configured nor measured.
 ///
 /// Suppose that a guest writes uniformly at the rate `w`, and that the link's rate is `b`. Once the
 /// share `x` of the disk is copied, the writes take `w x` of the link. Integrating over `x`, the
@@ -18,8 +18,7 @@ const WRITE_SHARE_MAX: f64 = 0.9;
 pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
     let mut measured = BTreeMap::new();
     for disk in disks {
-        let rate = disk.job.as_ref().map_or(0, |job| job.bytes_per_second);
-        *measured.entry(&disk.owner).or_insert(0.0) += rate as f64;
+        *measured.entry(&disk.owner).or_insert(0.0) += disk.measured_bytes_per_second;
     }
     let mut by_source = BTreeMap::new();
     let mut by_rack = BTreeMap::new();
@@ -28,11 +27,8 @@ pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
     for disk in in_order {
         for Transfer { from, cap, bytes } in transfers(sites, disk) {
             let site = sites.hosts.get(from)?;
-            let moves = measured.get(from).copied().filter(|rate| *rate > 0.0);
-            let seeding = (disk.replacement.as_ref()).map(|_| site.other_traffic as f64);
             let link = (site.uplink.map(|uplink| uplink as f64))
-                .or(moves)
-                .or(seeding)
+                .or(measured.get(from).copied())
                 .filter(|link| *link > 0.0)?;
             let share = (disk.write_bytes_per_second as f64 / link).clamp(1e-9, WRITE_SHARE_MAX);
             let waited_seconds = by_source.get(from).copied().unwrap_or(0.0);
@@ -44,9 +40,14 @@ pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
             }
         }
     }
+    let limited = disks.iter().filter_map(|disk| {
+        let job = disk.job.as_ref()?;
+        Some(job.bytes_remaining as f64 / job.limit_bytes_per_second?.max(1) as f64)
+    });
     Some(
         by_source
             .into_values()
+            .chain(limited)
             .chain(by_rack.into_values())
             .fold(0.0, f64::max),
     )

@@ -78,6 +78,8 @@ pub struct Disk {
     pub writes_per_second: u64,
     /// How many flushes the guest makes each second.
     pub flushes_per_second: u64,
+    /// How fast the owner is measured to copy the disk. It is zero unless a copy is advancing.
+    pub measured_bytes_per_second: f64,
     /// The host of the disk's standby.
     pub standby: Option<HostName>,
     /// Whether a verification has found the standby to differ, so that it must not become the owner.
@@ -404,6 +406,11 @@ impl Disk {
     /// Whether the disk's move goes to its standby, which is on the owner's host afterwards.
     pub fn is_promoted(&self) -> bool {
         (self.job.as_ref()).is_some_and(|job| self.standby.as_ref() == Some(&job.to))
+    }
+
+    /// Whether an evacuation promotes the disk, and so must then replace the standby that it leaves behind.
+    pub fn leaves_standby_behind(&self) -> bool {
+        self.order.is_some() && self.home.is_none() && self.is_promoted()
     }
 
     /// How much a move to `host` would have to send.

@@ -39,7 +39,7 @@ pub(super) fn transfers<'a>(
         cap: to.and_then(|to| sites.cap_between(&disk.owner, to)),
         bytes: disk.bytes_remaining(),
     });
-    let is_replaced = disk.standby_must_leave || (disk.order.is_some() && disk.is_promoted());
+    let is_replaced = disk.standby_must_leave || disk.leaves_standby_behind();
     let seeding = is_replaced.then(|| {
         let bytes = disk.replacement_lacks.unwrap_or(disk.allocated_bytes);
         Transfer::seeding(sites, to.unwrap_or(&disk.owner), bytes)

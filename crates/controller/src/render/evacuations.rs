@@ -1,10 +1,11 @@
 //! Evacuations and their dry runs, as operators see them.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
-use tidewater_ownership::{self as ownership, DiskRecord, HostName};
+use tidewater_ownership::{self as ownership, DiskRecord};
 
+use super::figures;
 use super::hosts::unsafe_reasons;
 use super::moves::show_move;
 use crate::assess::RemainingWork;
@@ -47,15 +48,12 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
     let others = (remaining.disks.values().filter(|_| is_active))
         .filter_map(|record| other_move(cluster, entry, record));
     let other_moves = others.filter_map(|job| cluster.catalog.moves.get(&job.id));
-    let as_ordered = |record: &Versioned<DiskRecord>| planner::Disk {
-        order: (remaining.disks.contains_key(&record.id)).then(planner::Order::default),
-        standby_must_leave: remaining.standbys.contains_key(&record.id),
-        ..decide::planner_disk(cluster, record)
+    let (sites, disks) = figures::work_left(cluster, entry, &remaining);
+    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, entry);
+    let blocked = match is_active {
+        true => blocked(cluster, entry, &remaining),
+        false => Vec::new(),
     };
-    let disks: Vec<_> = remaining.records().map(as_ordered).collect();
-    let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
-    let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
-    let sites = decide::bare_sites(cluster, sources.into_iter().chain(destinations));
     let state = match entry.announced_state() {
         EvacuationState::Preparing if assess::is_prepared(cluster, entry, &remaining) => {
             EvacuationState::Prepared
@@ -82,17 +80,14 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         },
         disks_left: remaining.disks.len() as u64,
         standbys_left: remaining.standbys.len() as u64,
-        bytes_sent: moves
-            .iter()
-            .map(|shown| shown.bytes_sent)
-            .fold(0, u64::saturating_add),
+        bytes_sent,
+        bytes_seeded: assess::bytes_seeded(cluster, entry),
         bytes_remaining: planner::bytes_left(&sites, &disks),
-        seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
-        blocked: if is_active {
-            blocked(cluster, entry, &remaining)
-        } else {
-            Vec::new()
-        },
+        is_unheard: is_unheard
+            || (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none()),
+        seconds_left: figures::seconds_left(cluster, entry, &sites, &disks)
+            .filter(|_| blocked.is_empty()),
+        blocked,
         moves,
         other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),
@@ -138,7 +133,8 @@ pub(crate) fn dry_run(
     entry: &EvacuationEntry,
     forecast: Forecast,
 ) -> Evacuation {
-    let blocked = unplaced(cluster, entry, &forecast);
+    let mut blocked = unplaced(cluster, entry, &forecast);
+    blocked.extend(stranded(cluster, entry, &forecast));
     let Forecast {
         sites, mut plan, ..
     } = forecast;
@@ -148,6 +144,7 @@ pub(crate) fn dry_run(
     });
     plan.disks
         .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+    figures::assume_unreported_full(cluster, &mut plan.disks);
     let (mut moves, mut other_moves) = (Vec::new(), Vec::new());
     for disk in &mut plan.disks {
         let (Some(record), Some(job)) = (remaining.disks.get(&disk.id), &disk.job) else {
@@ -178,7 +175,8 @@ pub(crate) fn dry_run(
         moves,
         other_moves,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
-        seconds_left: planner::seconds_left(&sites, &plan.disks),
+        seconds_left: figures::seconds_left(cluster, entry, &sites, &plan.disks)
+            .filter(|_| blocked.is_empty()),
         blocked,
         ..evacuation(cluster, entry)
     }
@@ -212,12 +210,9 @@ pub(crate) fn unplaced(
 }
 
 /// The disks and standbys that an evacuation would accept, but could not move until their owners serve
-/// again, until another order's hold has ended, or until their VMs' disks and standbys have each been brought together.
-pub(crate) fn stranded(
-    cluster: &Cluster,
-    entry: &EvacuationEntry,
-    forecast: &Forecast,
-) -> Vec<Blocked> {
+/// again, until another order's hold has ended, until a host has room for the standby that a promotion
+/// leaves behind, or until their VMs' disks and standbys have each been brought together.
+fn stranded(cluster: &Cluster, entry: &EvacuationEntry, forecast: &Forecast) -> Vec<Blocked> {
     let remaining = assess::remaining_work(cluster, entry);
     let mut replacements = BTreeMap::new();
     for decision in forecast.plan.decisions.iter().flatten() {
@@ -273,10 +268,14 @@ pub(crate) fn stranded(
                 && !assess::gives_way(cluster, record, job, assess::claim(cluster, entry, None))
         };
         let hold = record.moving.as_ref().filter(is_in_the_way);
+        let homeless = forecast
+            .homeless_successors
+            .get(&record.id)
+            .map(Wait::to_string);
         let hold = hold.map(|job| wait_for_move(cluster, job));
         Some(Blocked {
             disk: record.name.clone(),
-            reason: problem.or(hold).or_else(|| needs_reunion(record))?,
+            reason: (problem.or(hold).or(homeless)).or_else(|| needs_reunion(record))?,
         })
     });
     stranded.collect()

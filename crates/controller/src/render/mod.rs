@@ -9,6 +9,7 @@ mod disks;
 mod drives;
 mod evacuations;
 mod failovers;
+mod figures;
 mod guest_alerts;
 mod hosts;
 mod libvirt_orders;
@@ -21,7 +22,7 @@ mod waiting;
 
 pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
-pub(crate) use evacuations::{dry_run, evacuation, stranded, unplaced};
+pub(crate) use evacuations::{dry_run, evacuation, unplaced};
 pub(crate) use failovers::failover;
 pub(crate) use hosts::{host, racks, status, unsafe_reasons};
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};

@@ -52,12 +52,13 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
     };
     shown.state = assess::move_state(cluster, record, job);
     shown.bytes_remaining = assess::bytes_remaining(cluster, record, job);
+    if cluster.copy_report(&record.owner).is_none() {
+        (shown.bytes_remaining, shown.is_unheard) = (record.size_bytes, true);
+    }
     shown.waiting = why_waiting(cluster, record, job, shown.state);
     if let Some(report) = cluster.move_report(record, job) {
-        let gain = report
-            .copy_bytes_per_second
-            .saturating_sub(report.dirty_bytes_per_second);
-        shown.seconds_left = (gain > 0).then(|| report.bytes_remaining as f64 / gain as f64);
+        let pace = assess::pace(cluster, record, job);
+        shown.seconds_left = pace.map(|pace| report.bytes_remaining as f64 / pace);
         shown.copy_bytes_per_second = report.copy_bytes_per_second;
         shown.dirty_bytes_per_second = report.dirty_bytes_per_second;
         shown.throttled = report.throttled;

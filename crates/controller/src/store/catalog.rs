@@ -92,6 +92,8 @@ pub(crate) struct Index {
     pub arrivals: BTreeSet<(u64, HostName)>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
+    /// For each evacuation, all its moves.
+    pub moves_of: HashMap<String, BTreeSet<MoveId>>,
     /// For each evacuation, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
 }
@@ -293,6 +295,11 @@ impl Catalog {
                 if moves.is_empty() {
                     self.index.evacuated.remove(evacuation);
                 }
+                let all = self.index.moves_of.entry(evacuation.clone()).or_default();
+                all.remove(&id);
+                if all.is_empty() {
+                    self.index.moves_of.remove(evacuation);
+                }
             }
         }
         let after = after?;
@@ -302,6 +309,7 @@ impl Catalog {
             let of_evacuation = self.index.evacuated.entry(evacuation.clone()).or_default();
             let latest = of_evacuation.entry(after.disk).or_insert(place);
             *latest = place.max(*latest);
+            (self.index.moves_of.entry(evacuation.clone()).or_default()).insert(id);
         }
         let ended_now = after.ending.is_some() && before.is_none_or(|entry| entry.ending.is_none());
         self.moves.insert(id, after);

@@ -242,6 +242,9 @@ pub(crate) struct EvacuationEntry {
     /// The latest return of this evacuation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returned_by: Option<String>,
+    /// Once the evacuation has ended, how much data its new standbys had been given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes_seeded: Option<u64>,
 }
 
 /// The hosts on which one disk belongs. A part that no evacuation has moved may be left out.

@@ -365,12 +365,9 @@ fn conclusion(
     } else {
         EvacuationState::Completed
     };
-    let ended_at = Some(assess::end_time(cluster, evacuation));
     let ended = EvacuationEntry {
-        state,
         error,
-        ended_at,
-        ..evacuation.value.clone()
+        ..decide::ended(cluster, evacuation, state)
     };
     let update = cluster.new_update().replace(id, Some(evacuation), &ended);
     Some(update.note(format!("evacuation {id} is {state}")))

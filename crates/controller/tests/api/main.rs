@@ -32,6 +32,7 @@ mod disks;
 mod etcd;
 mod evacuations;
 mod failover;
+mod figures;
 mod hostile;
 mod lost_owners;
 mod monitoring;

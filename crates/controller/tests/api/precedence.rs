@@ -132,18 +132,15 @@ async fn a_failover_withdraws_an_evacuations_move_and_spares_no_disk(cluster: Cl
     cluster.protect("db", Some("birch"), true).await;
     cluster.decline_handoffs(true);
     let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
-    let failing_over = cluster.client.fail_over(&name("ash"));
-    let calling_off = async {
-        let promotion = until(async || {
-            cluster
-                .record("db")
-                .await
-                .moving
-                .filter(|it| it.may_fail_over)
-        });
-        cluster.client.abort_move(promotion.await.id).await.unwrap();
-    };
-    let (_called_off, ()) = tokio::join!(failing_over, calling_off);
+    cluster.client.start_failover(&name("ash")).await.unwrap();
+    let promotion = until(async || {
+        cluster
+            .record("db")
+            .await
+            .moving
+            .filter(|it| it.may_fail_over)
+    });
+    cluster.client.abort_move(promotion.await.id).await.unwrap();
     cluster.decline_handoffs(false);
     until_completed(&cluster, &id).await;
 }

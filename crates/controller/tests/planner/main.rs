@@ -54,6 +54,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,
+        measured_bytes_per_second: 0.0,
         standby: None,
         standby_lacks: None,
         replacement: None,

@@ -15,5 +15,5 @@ mod vms;
 
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::{table, wrap};
-pub(crate) use moves::{evacuation_left, move_note};
+pub(crate) use moves::{evacuation_left, move_note, show_left};
 pub(crate) use vms::{adoption_state, vm_note, vm_state};

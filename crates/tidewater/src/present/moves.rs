@@ -14,8 +14,11 @@ impl Row for Move {
     const WHEN_NONE: &str = "No moves.";
 
     fn cells(&self) -> Vec<String> {
-        let sent = show_sent(self);
-        let left = show_size(self.bytes_remaining);
+        let sent = show_sent(self.bytes_sent, self.is_unheard);
+        let left = show_left(
+            self.bytes_remaining,
+            self.is_unheard && !self.state.is_final(),
+        );
         cells![
             self.id,
             self.disk,
@@ -39,8 +42,11 @@ impl ForPeople for Move {
                 Some(format!("{}, from {} to {}", self.disk, self.from, self.to)),
             ),
             ("State", Some(self.state.to_string())),
-            ("Sent", Some(show_sent(self))),
-            ("Left", running.then(|| show_size(self.bytes_remaining))),
+            ("Sent", Some(show_sent(self.bytes_sent, self.is_unheard))),
+            (
+                "Left",
+                running.then(|| show_left(self.bytes_remaining, self.is_unheard)),
+            ),
             ("Passes", Some(self.passes.to_string())),
             ("Limit", self.limit_bytes_per_second.map(show_rate)),
             ("Took", took(self.started_at, self.ended_at)),
@@ -103,6 +109,8 @@ impl Row for Evacuation {
 impl ForPeople for Evacuation {
     fn for_people(&self) -> String {
         let real = self.state != EvacuationState::Planned;
+        let seeded =
+            Some(self.bytes_seeded).filter(|it| real && self.vm.is_none() && *it != Some(0));
         let mut parts = vec![fields([
             (
                 "Evacuation",
@@ -122,7 +130,14 @@ impl ForPeople for Evacuation {
                 Some(joined(&self.hosts)),
             ),
             ("State", real.then(|| self.state.to_string())),
-            ("Sent", real.then(|| show_size(self.bytes_sent))),
+            (
+                "Sent",
+                real.then(|| show_sent(self.bytes_sent, self.is_unheard)),
+            ),
+            (
+                "New standbys",
+                seeded.map(|it| it.map_or("unknown".to_owned(), show_size)),
+            ),
             ("Left", evacuation_left(self)),
             (
                 "Took",
@@ -182,7 +197,10 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     if evacuation.standbys_left > 0 {
         text += &format!(", {}", counted(evacuation.standbys_left, "standby"));
     }
-    text += &format!(", {}", show_size(evacuation.bytes_remaining));
+    text += &format!(
+        ", {}",
+        show_left(evacuation.bytes_remaining, evacuation.is_unheard)
+    );
     let when = if evacuation.is_preparing {
         " if started now"
     } else {
@@ -196,10 +214,15 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     (evacuation.state != EvacuationState::Completed).then_some(text)
 }
 
-/// Renders the bytes that a move has sent. If its source has not reported, the figure is only a
-/// lower bound.
-fn show_sent(job: &Move) -> String {
-    match (job.is_unheard, job.bytes_sent) {
+/// Renders the bytes that are left. If a source has not reported, the figure is only an upper bound.
+pub(crate) fn show_left(bytes: u64, is_unheard: bool) -> String {
+    let bound = if is_unheard { "at most " } else { "" };
+    format!("{bound}{}", show_size(bytes))
+}
+
+/// Renders the bytes that have been sent. If a source has not reported, the figure is only a lower bound.
+fn show_sent(bytes: u64, is_unheard: bool) -> String {
+    match (is_unheard, bytes) {
         (false, bytes) => show_size(bytes),
         (true, 0) => "unknown".to_owned(),
         (true, bytes) => format!("at least {}", show_size(bytes)),

@@ -181,7 +181,7 @@ impl Job for Evacuation {
         let whole = Line {
             subject: "evacuation".to_owned(),
             phase: self.state.to_string(),
-            sent_bytes: self.bytes_sent,
+            sent_bytes: self.bytes_sent + self.bytes_seeded.unwrap_or(0),
             remaining_bytes: self.bytes_remaining,
             detail,
         };

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 
 use console::truncate_str;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
-use tidewater_api::units::show_size;
 use tidewater_api::{Move, MoveState};
 
 use crate::output::remark;
-use crate::present::move_note;
+use crate::present::{move_note, show_left};
 
 /// Without a terminal, how often a line is repeated for a job whose phase has not changed.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,7 +28,7 @@ pub(crate) struct Line {
 impl From<&Move> for Line {
     fn from(job: &Move) -> Self {
         let copying = matches!(job.state, MoveState::Copying | MoveState::Mirroring);
-        let left = format!("{} left, ", show_size(job.bytes_remaining));
+        let left = format!("{} left, ", show_left(job.bytes_remaining, job.is_unheard));
         Self {
             subject: format!("{} -> {}", job.disk, job.to),
             phase: job.state.to_string(),

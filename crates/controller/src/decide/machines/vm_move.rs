@@ -197,6 +197,7 @@ fn move_of_disks(cluster: &Cluster, vm: &str, to: &HostName) -> EvacuationEntry 
         vm: Some((vm.to_owned(), to.clone())),
         returns: None,
         returned_by: None,
+        bytes_seeded: None,
     }
 }
 
