@@ -25,7 +25,7 @@ Only the last was built.
 
 ## Fix
 
-Only `decide/comparison.rs` admits a promotion, whoever has ordered it. The planner treats a queued promotion as under way, because it needs no link. My first plan left it among the
+`decide/comparison.rs` admits a promotion, whoever has ordered it. The planner treats a queued promotion as under way, because it needs no link. My first plan left it among the
 queued moves, whose destinations are chosen anew in each round, so a comparison that was nearly done could have been given up for a copy.
 
 A difference is stored as `disk verify` stores it, which fails the move and raises `copy_differs`. Nobody knows which copy is right, so both stay. An evacuation then copies the owner to another host.
@@ -33,6 +33,9 @@ A return is blocked, and `vm move` and `move start` fail. A held `move start` st
 
 A comparison that fails is tried again, and the disk is listed as blocked meanwhile. A queued promotion counts the silence of the standby's stream, so `--give-up`, `move_stuck` and the choice of another host work as before.
 If the owner has bad sectors and all else is equal, the promotion goes ahead, because the standby has the only copy of those blocks.
+
+At first a return that had sent its standby ahead compared it again, and so read the disk twice. `a_protected_disk_and_its_standby_end_where_they_began` caught that: 411,890 bytes were sent where it allows 391,376.
+The leader now remembers which return a standby was seeded for, and admits that return's promotion at once. A new leader has forgotten, and compares.
 
 ## Where else old bytes become the disk
 
@@ -56,7 +59,7 @@ These are three runs of `disk verify`, which is the same task, on the release bu
 
 So a promotion waits about a second for each GB, or 35 minutes for a full disk of 2 TiB, and both drives read the whole disk. An owner compares up to 16 disks at once, so its drive is the limit for a whole host.
 The link carries only hashes. On a link of 25 Gb/s one disk alone would be copied sooner than it is compared. The planner does not weigh that, because it knows no drive's rate, and checksums are to end the comparison.
-A return that sends a standby ahead reads the disk twice. A leader of version 9 does not admit an operator's queued promotion, which then waits for a newer leader.
+A leader of version 9 does not admit an operator's queued promotion, which then waits for a newer leader.
 
 ## Test
 

@@ -8,11 +8,11 @@
 
 use tidewater_api::EvacuationState;
 use tidewater_api::agent::Verified;
-use tidewater_ownership::{Change, Difference, DiskRecord, Move};
+use tidewater_ownership::{Change, Difference, DiskRecord, HostName, Move};
 
 use super::revise_within;
 use crate::cluster::Cluster;
-use crate::store::{RegistryUpdate, Versioned};
+use crate::store::{EvacuationEntry, RegistryUpdate, Versioned};
 
 /// What a comparison has shown about the standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,24 @@ pub(crate) enum Finding {
     /// It equals every block that the owner can read.
     Sound,
     Different,
+}
+
+/// Whether a move of `order` to `to` must wait for a comparison. One to the standby must, unless that order has had
+/// the standby seeded. Every block was then copied or compared by hash, as for any other destination.
+pub(crate) fn is_needed(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    to: &HostName,
+    order: Option<&Versioned<EvacuationEntry>>,
+) -> bool {
+    let standby = record
+        .standby_locations()
+        .next()
+        .filter(|at| at.host == *to);
+    standby.is_some_and(|at| {
+        let seeded_for = cluster.fleet.seeded_for.get(&at.copy);
+        order.is_none_or(|order| seeded_for != Some(&order.id))
+    })
 }
 
 /// The disk's queued promotion, unless its order is paused or its standby is known to differ.

@@ -88,6 +88,8 @@ pub(crate) struct Fleet {
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
+    /// The id of the return for which this leader has seen each standby being seeded.
+    pub seeded_for: HashMap<CopyId, String>,
     /// How fast each replacement for a standby is being seeded.
     pub seeding_paces: HashMap<CopyId, Pace>,
     /// The standbys that have no recovery point yet, and their disks.
@@ -232,6 +234,7 @@ impl Fleet {
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
+            seeded_for: HashMap::new(),
             seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
@@ -705,6 +708,7 @@ impl Fleet {
             if role != Some(Role::Standby) {
                 self.lags.remove(&location.copy);
                 self.seeding.remove(&location.copy);
+                self.seeded_for.remove(&location.copy);
                 self.seeding_paces.remove(&location.copy);
             }
             if role.is_none() {

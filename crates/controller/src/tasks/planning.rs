@@ -16,7 +16,7 @@ use crate::changes::{destination_on, make_way_for, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::decide::machines::{MachineInput, start_migration};
-use crate::decide::{self, Forecast, PlannerInput};
+use crate::decide::{self, Forecast, PlannerInput, comparison};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{FRESH_SECONDS, Steering};
 use crate::planner::{self, Decision, Machine, Plan, Sites, Step};
@@ -102,6 +102,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         }
     }
     note_obstacles(controller, blocked);
+    note_returning_standbys(controller, &steering);
     // The former reasons are freed outside the lock.
     {
         let fleet = &mut controller.state.write().fleet;
@@ -133,6 +134,20 @@ fn note_obstacles(controller: &Controller, mut blocked: HashMap<DiskId, String>)
     let now = fleet.now();
     blocked.extend(fleet.obstacles.failed_comparisons.clone());
     fleet.obstacles.note(now, blocked, replacements);
+}
+
+/// Remembers for which return each replacement is being seeded. See [`comparison::is_needed`].
+fn note_returning_standbys(controller: &Controller, steering: &HashMap<DiskId, Steering>) {
+    if steering.values().all(|it| it.returning.is_none()) {
+        return;
+    }
+    let state = &mut *controller.state.write();
+    for record in state.catalog.records(&state.catalog.index.rehoming) {
+        let its_return = steering.get(&record.id).and_then(|it| it.returning.clone());
+        let replacement = record.standby_locations().nth(1).map(|at| at.copy);
+        let seeding = replacement.filter(|_| record.background_replacement().is_none());
+        state.fleet.seeded_for.extend(seeding.zip(its_return));
+    }
 }
 
 /// Plans the migrations that follow from `plan`. Returns the updates that order them, and why each other
@@ -273,7 +288,7 @@ fn carry_out(
         }
         // A promotion needs no link, and is admitted by the comparison of its standby.
         if *step == Step::Admit
-            && destination == record.standby.as_ref().map(|it| &it.location.host)
+            && destination.is_some_and(|to| comparison::is_needed(cluster, record, to, evacuation))
         {
             continue;
         }

@@ -48,9 +48,13 @@ async fn an_evacuation_copies_a_disk_whose_standby_differs(cluster: Cluster) {
 
 async fn no_other_order_hands_a_disk_to_a_standby_that_differs(cluster: Cluster) {
     let client = &cluster.client;
-    protected(&cluster, "returned").await;
+    cluster.create("returned", "ash").await;
+    for host in ["aspen", "beech"] {
+        client.cordon_host(&name(host)).await.unwrap();
+    }
     let id = client.evacuate(&of("ash")).await.unwrap().id;
     evacuation_until(&cluster, &id, |it| it.state.is_final()).await;
+    cluster.protect("returned", Some("ash"), true).await;
     spoil_standbys_of(&cluster, "birch");
     let request = ReturnEvacuation { hold: false };
     let id = client.return_evacuation(&id, &request).await.unwrap().id;
