@@ -10,6 +10,7 @@ mod host_status;
 mod lag;
 mod libvirt;
 mod obstacles;
+mod pace;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -22,9 +23,11 @@ pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
+use pace::Pace;
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
-    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
+    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
+    Verified,
 };
 use tidewater_api::libvirt::{Task, TaskId};
 use tidewater_api::{Alert, AlertKind, MoveState, suspension};
@@ -85,6 +88,10 @@ pub(crate) struct Fleet {
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
+    /// The id of the return for which this leader has seen each standby being seeded.
+    pub seeded_for: HashMap<CopyId, String>,
+    /// How fast each replacement for a standby is being seeded.
+    pub seeding_paces: HashMap<CopyId, Pace>,
     /// The standbys that have no recovery point yet, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
     /// The highest durable position at which this controller knows each copy to have been.
@@ -105,6 +112,8 @@ pub(crate) struct Fleet {
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
     pub obstacles: obstacles::Obstacles,
+    /// The orders that acted on each disk in the last round of planning.
+    pub steering: HashMap<DiskId, Steering>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
@@ -140,10 +149,20 @@ pub(crate) struct MoveProgress {
     /// that were sent are no measure of progress, because mirrored writes and retries count too.
     pub least_remaining_bytes: u64,
     pub advanced: Seconds,
+    pub pace: Pace,
     /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
     pub announced: Option<MoveState>,
+}
+
+/// The ids of the orders that act on one disk. Any other that wants the disk must wait.
+#[derive(Debug)]
+pub(crate) struct Steering {
+    /// The order that may make or steer the disk's move.
+    pub mover: Option<String>,
+    /// The return that is bringing back the disk's standby, or waits for those of the disk's VM.
+    pub returning: Option<String>,
 }
 
 /// What the leader remembers about a disk whose standby is lost or out of service.
@@ -215,6 +234,8 @@ impl Fleet {
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
+            seeded_for: HashMap::new(),
+            seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
             libvirt: HashMap::new(),
@@ -224,6 +245,7 @@ impl Fleet {
             grants: HashMap::new(),
             waiting: HashMap::new(),
             obstacles: Default::default(),
+            steering: HashMap::new(),
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
@@ -507,6 +529,17 @@ impl Fleet {
                     && record.epoch == report.epoch
                     && record.role(report.copy) == Some(Role::Standby)
             });
+            if is_from_owner {
+                self.note_contact_with_standby(
+                    &catalog.disks[&report.disk],
+                    report,
+                    status.received,
+                );
+            }
+            if is_from_owner && catalog.index.rehoming.contains(&report.disk) {
+                let pace = self.seeding_paces.entry(report.copy).or_default();
+                pace.observe(status.received, report.bytes_remaining);
+            }
             if !is_from_owner || report.seeded != Some(true) {
                 continue;
             }
@@ -527,6 +560,24 @@ impl Fleet {
             if let Some(lag_seconds) = report.lag_seconds {
                 lag.observe(measured, lag_seconds, position);
             }
+        }
+    }
+
+    /// A queued promotion has no report of its own, so its contact is that of the standby's stream.
+    fn note_contact_with_standby(
+        &mut self,
+        record: &DiskRecord,
+        report: &StandbyReport,
+        at: Seconds,
+    ) {
+        if let Some(job) = record
+            .queued_promotion()
+            .filter(|job| job.to.copy == report.copy)
+            && (report.caught_up
+                || (report.error.is_none() && !self.is_known_down(&job.to.host, at)))
+            && let Some(progress) = self.progress.get_mut(&job.id)
+        {
+            progress.contact = at;
         }
     }
 
@@ -591,6 +642,7 @@ impl Fleet {
                 progress.answered = Some(status.received);
             }
             progress.is_heard = true;
+            (progress.pace).observe(status.received, report.bytes_remaining);
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
                 .since
@@ -627,6 +679,7 @@ impl Fleet {
                     since: now,
                     contact: now,
                     advanced: now,
+                    pace: Pace::default(),
                     ..*progress
                 };
             }
@@ -655,6 +708,8 @@ impl Fleet {
             if role != Some(Role::Standby) {
                 self.lags.remove(&location.copy);
                 self.seeding.remove(&location.copy);
+                self.seeded_for.remove(&location.copy);
+                self.seeding_paces.remove(&location.copy);
             }
             if role.is_none() {
                 self.high_water_marks.remove(&location.copy);
@@ -689,6 +744,7 @@ impl MoveProgress {
             received_bytes: 0,
             least_remaining_bytes: u64::MAX,
             advanced: now,
+            pace: Pace::default(),
             ended: None,
             announced: None,
         }

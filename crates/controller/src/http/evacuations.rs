@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
-use tidewater_ownership::{Change, DiskRecord, Standby};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -15,7 +14,6 @@ use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
-use crate::decide::mending::must_leave;
 use crate::failure::{ApiError, ApiResult};
 use crate::render;
 use crate::store::EvacuationEntry;
@@ -43,6 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
             .filter(|entry| entry.vm.is_none() || !entry.state.is_final())
             .map(|entry| Evacuation {
                 moves: Vec::new(),
+                other_moves: Vec::new(),
                 unsafe_hosts: Vec::new(),
                 ..render::evacuation(cluster, entry)
             })
@@ -84,12 +83,9 @@ async fn evacuate(
     if request.dry_run {
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;
-        return controller.read(|cluster| {
-            let stranded = render::stranded(cluster, &entry, &forecast);
-            let mut plan = render::dry_run(cluster, &entry, forecast);
-            plan.blocked.extend(stranded);
-            Ok(Json(plan))
-        });
+        return Ok(Json(
+            controller.read(|cluster| render::dry_run(cluster, &entry, forecast)),
+        ));
     }
     let id = order(&controller, &caller, &request).await?;
     plan_and_show(&controller, &id).await
@@ -214,6 +210,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         vm: None,
         returns: None,
         returned_by: None,
+        bytes_seeded: None,
     };
     if !entry.is_preparing {
         entry.homes = assess::homes(cluster, &entry);
@@ -333,7 +330,7 @@ async fn resume_evacuation(
     plan_and_show(&controller, &id).await
 }
 
-/// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned, if it
+/// Aborts its moves, and leaves its standbys where they are unless they are out of service. Its hosts stay cordoned, if it
 /// was started. Copies that were only prepared are deleted.
 #[utoipa::path(post, path = "/v1/evacuations/{id}/cancel", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
@@ -342,33 +339,7 @@ async fn cancel_evacuation(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
-    let was_emptying = controller.read(|cluster| {
-        let entry = cluster.evacuation_entry(&id);
-        entry.is_ok_and(|it| !it.state.is_final() && !it.is_preparing)
-    });
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
-    let edits = controller.read(|cluster| {
-        let standbys = assess::remaining_work(cluster, cluster.evacuation_entry(&id)?)
-            .standbys
-            .into_values();
-        // The request may be a repeat, and a later evacuation or `vm protect` may want the standby to leave.
-        // So may the controller itself, if the standby is out of service.
-        let may_stay = |record: &DiskRecord, standby: &Standby| {
-            standby.replacement.is_some()
-                && (was_emptying || !must_leave(cluster, record, &standby.location.host))
-                && !standby.ordered_replacement
-                && cluster
-                    .catalog
-                    .evacuation_of(&standby.location.host)
-                    .is_none()
-        };
-        let staying = standbys
-            .filter(|record| (record.standby.as_ref()).is_some_and(|it| may_stay(record, it)));
-        let edits = staying
-            .flat_map(|record| decide::revise(cluster, record, &[Change::RehomeStandby(None)]));
-        ApiResult::Ok(edits.collect())
-    });
-    controller.commit_all(edits?, &caller.name).await?;
     plan_and_show(&controller, &id).await
 }
 
@@ -384,13 +355,12 @@ async fn set_state(
         if entry.state.is_final() && entry.state != state {
             return Err(has_ended(entry));
         }
-        let ended_at = entry
-            .ended_at
-            .or(state.is_final().then(|| assess::end_time(cluster, entry)));
-        let changed = EvacuationEntry {
-            state,
-            ended_at,
-            ..entry.value.clone()
+        let changed = match state.is_final() && entry.state != state {
+            true => decide::ended(cluster, entry, state),
+            false => EvacuationEntry {
+                state,
+                ..entry.value.clone()
+            },
         };
         let edit = cluster.new_update().replace(id, Some(entry), &changed);
         Ok((edit.note(format!("evacuation {id} is {state}")), ()))

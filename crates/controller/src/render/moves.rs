@@ -6,7 +6,9 @@ use tidewater_ownership::DiskRecord;
 
 use crate::assess;
 use crate::cluster::Cluster;
+use crate::decide::comparison;
 use crate::fleet::Seconds;
+use crate::planner::Wait;
 use crate::store::MoveEntry;
 
 /// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
@@ -50,12 +52,13 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
     };
     shown.state = assess::move_state(cluster, record, job);
     shown.bytes_remaining = assess::bytes_remaining(cluster, record, job);
+    if cluster.copy_report(&record.owner).is_none() {
+        (shown.bytes_remaining, shown.is_unheard) = (record.size_bytes, true);
+    }
     shown.waiting = why_waiting(cluster, record, job, shown.state);
     if let Some(report) = cluster.move_report(record, job) {
-        let gain = report
-            .copy_bytes_per_second
-            .saturating_sub(report.dirty_bytes_per_second);
-        shown.seconds_left = (gain > 0).then(|| report.bytes_remaining as f64 / gain as f64);
+        let pace = assess::pace(cluster, record, job);
+        shown.seconds_left = pace.map(|pace| report.bytes_remaining as f64 / pace);
         shown.copy_bytes_per_second = report.copy_bytes_per_second;
         shown.dirty_bytes_per_second = report.dirty_bytes_per_second;
         shown.throttled = report.throttled;
@@ -96,6 +99,8 @@ fn why_waiting(
             "no contact with {} for {silent_seconds:.0} s",
             job.to.host
         ))
+    } else if record.queued_promotion().is_some() {
+        Some(why_promotion_waits(cluster, record, job))
     } else if job.background && assess::is_copied(cluster, record, job) {
         let waiting = cluster.fleet.waiting.get(&record.id).cloned();
         waiting.or_else(|| Some("copied, and kept near until its evacuation starts".to_owned()))
@@ -116,5 +121,18 @@ fn why_waiting(
         let held = (job.held && state == MoveState::Ready)
             .then(|| format!("held until `tidewater move complete {}`", job.id));
         cluster.fleet.waiting.get(&record.id).cloned().or(held)
+    }
+}
+
+/// Why a promotion is still queued.
+fn why_promotion_waits(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> String {
+    if let Err(difference) = record.expect_equal_after_handoff(&job.to) {
+        difference.to_string()
+    } else if comparison::awaiting(cluster, record).is_none() {
+        Wait::Paused.to_string()
+    } else {
+        let failure = cluster.fleet.obstacles.failed_comparisons.get(&record.id);
+        let comparing = || format!("its standby on {} is being compared with it", job.to.host);
+        failure.cloned().unwrap_or_else(comparing)
     }
 }

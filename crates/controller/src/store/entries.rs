@@ -196,7 +196,7 @@ pub(crate) struct Ending {
     /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
-    /// Whether the move was a background move that gave way to something else.
+    /// Whether the move gave way to something else, and was not aborted for its disk to stay.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_withdrawn: bool,
     pub at: Timestamp,
@@ -234,6 +234,9 @@ pub(crate) struct EvacuationEntry {
     /// The latest return of this evacuation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returned_by: Option<String>,
+    /// Once the evacuation has ended, how much data its new standbys had been given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes_seeded: Option<u64>,
 }
 
 /// The hosts on which one disk belongs. A part that no evacuation has moved may be left out.
