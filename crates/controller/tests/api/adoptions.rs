@@ -159,9 +159,7 @@ async fn a_vm_that_is_being_adopted_is_not_let_into_another_host(cluster: Cluste
         disks: vec![name("web-vda")],
         memory_bytes: 1 << 30,
         is_migration: true,
-        is_restore: false,
-        formatted_disk: None,
-        uuid: None,
+        ..Admission::default()
     };
     let admitted = cluster.client.admit_domain(&name("birch"), &request).await;
     assert_refused(admitted, "is being adopted");

@@ -6,8 +6,9 @@
 //! | file | meaning |
 //! | --- | --- |
 //! | `stored`, `live` | the domain's definition, and the XML that it runs with |
+//! | `stamp` | the note that `virsh metadata` has put in the running domain |
 //! | `autostart` | the domain is marked for autostart |
-//! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
+//! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot. An empty `saved` makes `destroy` save it |
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
 //! | `ended` | why the domain's latest hypervisor has ended |
@@ -18,6 +19,8 @@
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
 //! With `crash` they end the source's guest, and libvirt then restarts before it has removed that domain.
+//! With `no-release` the hook is not told that a hypervisor has ended, and with `no-reason` it is not told why.
+//! With `truncated` saved memory fails to load.
 //! While `stall-early` exists they do not reach the destination.
 //! While `down` exists, every new command fails.
 //! While `hang` exists, a host without active domains answers no other host, and notes their calls in `called`.
@@ -82,7 +85,10 @@ fn run(args: &[String]) -> Result<()> {
     let domain = domain.unwrap_or_else(|| Domain::on(host, wanted));
     ensure!(domain.exists(), "failed to get domain '{}'", domain.name);
     match command.as_str() {
-        "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
+        "dumpxml" if has("--inactive") && domain.has("stored") => print!("{}", domain.get("stored")?),
+        "dumpxml" => print!("{}", domain.running().or_else(|_| domain.get("stored"))?),
+        "metadata" if !domain.has("live") => bail!("domain is not running"),
+        "metadata" => domain.put("stamp", &after("--set").context("give --set")?[0])?,
         "domstate" if domain.has("stopped") => println!("paused (migrating)"),
         "resume" => {
             domain.remove("stopped");
@@ -104,6 +110,10 @@ fn run(args: &[String]) -> Result<()> {
         "autostart" if has("--disable") => domain.remove("autostart"),
         "autostart" => domain.put("autostart", "")?,
         "managedsave-remove" => domain.remove("saved"),
+        "destroy" if domain.get("saved").is_ok_and(|xml| xml.is_empty()) => {
+            domain.put("saved", &domain.running()?)?;
+            domain.stop("saved")?;
+        }
         "destroy" => domain.stop("destroyed")?,
         "undefine" if domain.has("snapshot") && !has("--snapshots-metadata") => {
             bail!("cannot delete inactive domain with 1 snapshots")
@@ -113,8 +123,8 @@ fn run(args: &[String]) -> Result<()> {
             let saved = Some(domain.get("saved")?).filter(|xml| !xml.is_empty());
             let xml = saved.map_or_else(|| domain.get("stored"), Ok)?;
             // libvirt 11.3 takes a failure of this hook for a success, and so discards the memory.
-            if let Ok(edited) = domain.run_hook("restore", &xml) {
-                domain.start(if edited.is_empty() { &xml } else { &edited })?;
+            if let Ok(edited) = domain.edit("restore", &xml) {
+                domain.start(&edited)?;
             }
             domain.remove("saved");
         }
@@ -131,15 +141,15 @@ fn run(args: &[String]) -> Result<()> {
                 .then(|| domain.get("stored"))
                 .transpose()?;
             let is_paused = domain.has("live") && (has("--suspend") || domain.has("suspended"));
-            let define = || {
+            let define = |stored: &Option<String>| {
                 if is_paused {
                     copy.put("suspended", "")?;
                 }
                 stored.iter().try_for_each(|xml| copy.put("stored", xml))
             };
             match has("--offline") {
-                true => define()?,
-                false => migrate_live(&domain, &copy, define)?,
+                true => define(&Some(copy.edit("migrate", &domain.get("stored")?)?))?,
+                false => migrate_live(&domain, &copy, || define(&stored))?,
             }
             domain.stop("migrated")?;
             if domain.host.join("crash").exists() {
@@ -203,16 +213,16 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     let job = fs::File::create_new(domain.path("outgoing"));
     job.context("cannot acquire state change lock")?;
     let send = || {
-        let xml = domain.get("live")?;
+        let xml = domain.running()?;
         domain.put("connecting", "")?;
         answer_peer(&copy.host)?;
         domain.remove("connecting");
         while domain.host.join("stall-early").exists() {
             sleep(Duration::from_millis(20));
         }
-        let edited = copy.run_hook("migrate", &xml)?;
+        let edited = copy.edit("migrate", &xml)?;
         copy.put("incoming", "")?;
-        copy.start(if edited.is_empty() { &xml } else { &edited })?;
+        copy.start(&edited)?;
         while domain.host.join("stall").exists() && domain.has("outgoing") {
             sleep(Duration::from_millis(20));
         }
@@ -303,30 +313,61 @@ impl Domain {
         }
     }
 
+    /// The XML of the running domain.
+    fn running(&self) -> Result<String> {
+        let xml = self.get("live")?;
+        let Ok(stamp) = self.get("stamp") else {
+            return Ok(xml);
+        };
+        let stamp = stamp.replacen("<runs>", "<runs xmlns='urn:tidewater:runs'>", 1);
+        let rest = xml.split_once("</metadata>").or(xml.split_once("<domain>"));
+        Ok(format!("<domain><metadata>{stamp}</metadata>{}", rest.context("no domain")?.1))
+    }
+
     fn start(&self, xml: &str) -> Result<()> {
         ensure!(!self.has("live"), "Domain is already active");
-        if let Err(refusal) = self.run_hook("prepare", xml) {
+        let begin = || {
+            self.run_hook("prepare", "-", xml)?;
+            self.log("starting up")?;
+            let is_truncated = self.has("saved") && self.host.join("truncated").exists();
+            ensure!(!is_truncated, "load of migration failed");
+            self.run_hook("started", "-", xml)
+        };
+        if let Err(refusal) = begin() {
             self.log("shutting down, reason=failed")?;
             if self.exists() {
                 self.put("ended", "failed")?;
             }
+            self.release("failed", xml);
             return Err(refusal);
         }
-        self.log("starting up")?;
+        self.remove("stamp");
         self.put("live", xml)
     }
 
     fn stop(&self, reason: &str) -> Result<()> {
-        if self.has("live") {
+        if let Ok(xml) = self.running() {
             self.log(&format!("shutting down, reason={reason}"))?;
             self.put("ended", reason)?;
-            if self.has("saved") {
-                self.put("saved", &self.get("live")?)?;
-            }
+            self.release(reason, &xml);
             self.remove("live");
             self.remove("suspended");
         }
         Ok(())
+    }
+
+    fn release(&self, reason: &str, xml: &str) {
+        let is_on = |switch| self.host.join(switch).exists();
+        if !is_on("crash") && !is_on("no-release") {
+            let reason = if is_on("no-reason") { "-" } else { reason };
+            let _ignored = self.run_hook("release", reason, xml);
+        }
+    }
+
+    /// Returns `xml` as the hook of a migration or a restore wants it.
+    fn edit(&self, operation: &str, xml: &str) -> Result<String> {
+        let edited = self.run_hook(operation, "-", xml)?;
+        Ok(if edited.is_empty() { xml } else { &edited }.to_owned())
     }
 
     fn log(&self, event: &str) -> Result<()> {
@@ -337,10 +378,10 @@ impl Domain {
         Ok(log.write_all(format!("2027-01-05 00:00:00.000+0000: {event}\n").as_bytes())?)
     }
 
-    fn run_hook(&self, operation: &str, xml: &str) -> Result<String> {
+    fn run_hook(&self, operation: &str, extra: &str, xml: &str) -> Result<String> {
         let mut hook = Command::new("sh")
             .arg(self.host.join("hook"))
-            .args([&self.name, operation, "begin", "-"])
+            .args([&self.name, operation, "begin", extra])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())

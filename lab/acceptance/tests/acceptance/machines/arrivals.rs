@@ -1,13 +1,13 @@
 //! Migrations after which two guests of one VM exist, of which only one may write.
 
-use std::thread::JoinHandle;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, TIMEOUT, wait_until};
+use tidewater_rig::{Cluster, Role, TIMEOUT, wait_until};
 
 use super::{Libvirt, text, with_libvirt};
-use crate::harness::{ClusterExt, finish};
+use crate::harness::ClusterExt;
 
 /// Begins to migrate `web` from ash to birch. Returns the old guest's disks once birch has its domain.
 fn begin_migration(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Connection>> {
@@ -31,12 +31,13 @@ fn resume_a_silent_source(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Co
     Ok(old)
 }
 
-/// Waits until `write` has ended, or the owner on ash has asked for its takeover often enough to have got it.
-fn await_refusals(cluster: &Cluster, write: &JoinHandle<Result<()>>) -> Result<()> {
-    wait_until("the owner to have asked often", TIMEOUT, || {
-        let log = std::fs::read_to_string(cluster.sandbox().log_path("ash"))?;
-        Ok(write.is_finished() || log.matches("step: TakeOver").count() >= 9)
-    })
+/// Checks that the guest of `web` on birch gets no answer from any of its disks.
+fn ensure_waiting(libvirt: &Libvirt) -> Result<()> {
+    for disk in libvirt.connect("web", "birch")? {
+        let read = disk.read_within(8192, 512, Duration::from_secs(1));
+        ensure!(read.is_err_and(|it| it.is::<tokio::time::error::Elapsed>()));
+    }
+    Ok(())
 }
 
 #[test]
@@ -44,8 +45,7 @@ fn a_guest_whose_silent_source_has_resumed_never_writes() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
         let old = resume_a_silent_source(cluster, libvirt)?;
-        let (code, _) = finish(cluster.begin("disk attach web --host birch --force")?)?;
-        ensure!(code == Some(1), "the outdated guest was given the disk");
+        ensure_waiting(libvirt)?;
 
         let new = libvirt.connect("web", "birch")?;
         std::thread::scope(|scope| {
@@ -71,7 +71,7 @@ fn a_guest_whose_source_has_resumed_unnoticed_never_writes() -> Result<()> {
         old[0].write(8192, &[2; 512])?;
         let new = libvirt.connect("web", "birch")?;
         let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
-        await_refusals(cluster, &outdated)?;
+        ensure_waiting(libvirt)?;
         let moving = cluster.operate("vm show web")?["moving"].clone();
         cluster.operate(&format!("evacuation cancel {}", text(&moving)))?;
         ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
@@ -90,7 +90,7 @@ fn a_guest_whose_source_has_resumed_and_been_paused_unnoticed_never_writes() -> 
         libvirt.set("ash", "web/suspended", true)?;
         let new = libvirt.connect("web", "birch")?;
         let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
-        await_refusals(cluster, &outdated)?;
+        ensure_waiting(libvirt)?;
         let moving = cluster.operate("vm show web")?["moving"].clone();
         cluster.operate(&format!("evacuation cancel {}", text(&moving)))?;
         ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
@@ -126,7 +126,7 @@ fn a_silent_source_whose_guest_has_ended_is_not_taken_for_a_migration_that_succe
         libvirt.virsh("ash", "destroy --domain web")?;
         let new = libvirt.connect("web", "birch")?;
         let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
-        await_refusals(cluster, &outdated)?;
+        ensure_waiting(libvirt)?;
         libvirt.start_service("ash", "--memory 4G")?;
         ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
         Ok(())
@@ -166,8 +166,7 @@ fn a_source_that_resumed_and_was_undefined_while_its_service_was_down_is_no_succ
         let new = libvirt.connect("web", "birch")?;
         libvirt.virsh("ash", "destroy --domain web")?;
         libvirt.virsh("ash", "undefine --domain web")?;
-        let (code, _) = finish(cluster.begin("disk attach web --host birch --force")?)?;
-        ensure!(code == Some(1), "the outdated guest was given the disk");
+        ensure_waiting(libvirt)?;
         libvirt.start_service("ash", "--memory 4G")?;
         ensure!(new[0].write(8192, &[9; 512]).is_err());
         Ok(())
@@ -178,6 +177,7 @@ fn a_source_that_resumed_and_was_undefined_while_its_service_was_down_is_no_succ
 fn a_migration_that_succeeded_while_its_sources_service_was_down_keeps_its_guest() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "no-release", true)?;
         libvirt.kill_service("ash");
         libvirt.migrate("web", "ash", "birch")?;
         let new = libvirt.connect("web", "birch")?;
@@ -206,7 +206,8 @@ fn a_migrated_guest_is_kept_if_the_sources_libvirt_crashes_after_ending_the_old_
 fn a_migrated_guest_is_kept_if_a_start_is_refused_on_its_source() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
-        // The verdict waits for this service.
+        // The handover waits for this service.
+        libvirt.set("ash", "no-release", true)?;
         libvirt.kill_service("ash");
         let peer = libvirt.path("birch", "");
         let migrate = format!("migrate --domain web --desturi {}", peer.display());
@@ -255,7 +256,24 @@ fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()
 }
 
 #[test]
-fn a_migrated_guest_takes_all_its_disks_with_its_first_write() -> Result<()> {
+fn no_command_but_a_handover_gives_the_disk_to_a_guest_whose_source_may_have_resumed() -> Result<()> {
+    for command in ["attach web --host birch", "detach web --host ash"] {
+        with_libvirt(|cluster, libvirt| {
+            libvirt.boot("web", "ash", &["web"], "ash")?;
+            let _old = resume_a_silent_source(cluster, libvirt)?;
+            let new = libvirt.connect("web", "birch")?;
+            cluster.refusal(&format!("disk {command}"))?;
+            ensure_waiting(libvirt)?;
+            cluster.operate(&format!("disk {command} --force"))?;
+            ensure!(new[0].write(8192, &[9; 512]).is_err());
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_migrated_guest_gets_all_its_disks_once_its_source_has_ended_and_none_before() -> Result<()> {
     for second_owner in ["ash", "cedar"] {
         with_libvirt(|cluster, libvirt| {
             libvirt.boot("web", "ash", &["web-root", "web-logs"], "ash")?;
@@ -263,29 +281,152 @@ fn a_migrated_guest_takes_all_its_disks_with_its_first_write() -> Result<()> {
                 cluster.operate(&format!("move start web-logs --to {second_owner} --wait"))?;
             }
             let old = begin_migration(cluster, libvirt)?;
-            let new = libvirt.connect("web", "birch")?;
-            libvirt.at_the_switch("web", "ash", || new[0].write(8192, &[2; 512]))?;
+            libvirt.set("ash", "web/stopped", true)?;
+            ensure_waiting(libvirt)?;
+            libvirt.write("web", "ash", 2)?;
+            libvirt.set("ash", "stall", false)?;
+
+            libvirt.connect("web", "birch")?[0].read(8192, 512)?;
             let shown = cluster.operate("disk show web-logs")?;
-            ensure!(shown["writer"] == "birch", "{shown}");
-            new[1].write(8192, &[2; 512])?;
-            ensure!(old[1].write(8192, &[9; 512]).is_err());
-            libvirt.set("ash", "stall", false)
+            ensure!(shown["holder"]["host"] == "birch", "{shown}");
+            libvirt.write("web", "birch", 3)?;
+            ensure!(old.iter().all(|disk| disk.write(8192, &[9; 512]).is_err()));
+            Ok(())
         })?;
     }
     Ok(())
 }
 
 #[test]
-fn a_guest_that_has_lost_one_disk_takes_no_other() -> Result<()> {
+fn a_guest_that_has_lost_one_disk_takes_no_other_and_its_vm_boots_anew() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web-root", "web-logs"], "ash")?;
-        let old = begin_migration(cluster, libvirt)?;
-        let new = libvirt.connect("web", "birch")?;
-        new[1].read(8192, 512)?;
-        old[1].write(8192, &[2; 512])?;
-        ensure!(new[0].write(8192, &[9; 512]).is_err());
-        old[0].write(8192, &[2; 512])?;
+        libvirt.set("ash", "stall", true)?;
+        std::thread::scope(|scope| {
+            let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+            let lose = || {
+                libvirt.await_incoming("web")?;
+                let new = libvirt.connect("web", "birch")?;
+                cluster.operate("disk attach web-logs --host ash --force")?;
+                libvirt.write("web", "ash", 2).map(|()| new)
+            };
+            let new = lose();
+            libvirt.set("ash", "stall", false)?;
+            ensure!(migration.join().is_ok_and(|outcome| outcome.is_ok()));
+            ensure!(new?[0].write(8192, &[9; 512]).is_err());
+            Ok(())
+        })?;
+        libvirt.await_only_on("web", "ash", "running")?;
+        libvirt.write("web", "ash", 3)
+    })
+}
+
+#[test]
+fn the_sources_hook_hands_over_with_no_service_even_if_libvirt_gives_it_no_reason() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        for vm in ["new", "old"] {
+            libvirt.boot(vm, "ash", &[vm], "ash")?;
+            libvirt.await_stamp(vm, "ash")?;
+        }
+        for host in ["ash", "birch"] {
+            libvirt.kill_service(host);
+        }
+        libvirt.migrate("new", "ash", "birch")?;
+        libvirt.set("ash", "no-reason", true)?;
+        libvirt.migrate("old", "ash", "birch")?;
+        (["new", "old"].iter()).try_for_each(|vm| libvirt.write(vm, "birch", 2))
+    })
+}
+
+#[test]
+fn a_handover_that_no_controller_has_heard_is_repeated_although_the_log_is_lost() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.await_stamp("web", "ash")?;
+        libvirt.kill_service("ash");
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        libvirt.set("ash", "stall", true)?;
+        std::thread::scope(|scope| {
+            let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+            let new = (libvirt.await_incoming("web")).and_then(|_| libvirt.connect("web", "birch"));
+            controller.kill();
+            libvirt.set("ash", "stall", false)?;
+            ensure!(migration.join().is_ok_and(|outcome| outcome.is_ok()));
+            libvirt.set("ash", "logs/web.log", false)?;
+            controller.start()?;
+            libvirt.start_service("ash", "--memory 4G")?;
+            new?[0].write(8192, &[2; 512])
+        })?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}
+
+#[test]
+fn a_late_repeat_of_an_earlier_handover_gives_the_disk_to_no_later_guest() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let first = cluster.operate("disk show web")?["holder"]["run"].clone();
+        for host in ["birch", "ash"] {
+            cluster.operate(&format!("vm move web --to {host} --wait"))?;
+        }
+        let _old = begin_migration(cluster, libvirt)?;
+        let note = libvirt.path("ash", "state/handovers/web");
+        let handover = serde_json::json!({"vm": "web", "from": {"web": first}, "to": null});
+        std::fs::create_dir_all(libvirt.path("ash", "state/handovers"))?;
+        std::fs::write(&note, handover.to_string())?;
+        wait_until("the answer", TIMEOUT, || Ok(!note.exists()))?;
+        ensure_waiting(libvirt)?;
+        libvirt.write("web", "ash", 2)?;
         libvirt.set("ash", "stall", false)
+    })
+}
+
+#[test]
+fn a_guest_that_has_been_fenced_gets_no_new_attachment_by_migrating() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        for host in ["cedar", "ash"] {
+            cluster.operate(&format!("disk attach web --host {host} --force"))?;
+        }
+        let refusal = libvirt.migrate("web", "ash", "birch").err();
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("is not known to hold web")));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_second_boot_is_refused_where_a_migration_is_arriving() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let _old = begin_migration(cluster, libvirt)?;
+        // Neither a stamp nor the successor's export makes a boot the migration.
+        let mut hook = std::process::Command::new("sh");
+        (hook.arg(libvirt.path("birch", "hook")))
+            .args(["web", "prepare", "begin", "-"])
+            .stdin(std::fs::File::open(libvirt.path("birch", "web/live"))?);
+        let refusal = String::from_utf8(hook.output()?.stderr)?;
+        ensure!(refusal.contains("is already running"), "{refusal}");
+        libvirt.set("ash", "stall", false)?;
+        libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn a_domain_boots_at_once_after_an_offline_migration() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        // No verdict can come before the boot.
+        libvirt.kill_service("birch");
+        let options = "--offline --persistent --undefinesource --desturi";
+        let peer = libvirt.path("birch", "");
+        libvirt.virsh("ash", &format!("migrate --domain web {options} {}", peer.display()))?;
+        let stored = std::fs::read_to_string(libvirt.path("birch", "web/stored"))?;
+        ensure!(!stored.contains("urn:tidewater"), "{stored}");
+        libvirt.virsh("birch", "start --domain web")?;
+        libvirt.write("web", "birch", 2)?;
+        libvirt.start_service("birch", "--memory 4G")?;
+        libvirt.await_only_on("web", "birch", "running")
     })
 }
 
@@ -370,10 +511,11 @@ fn a_guest_that_was_paused_just_before_its_move_stays_paused() -> Result<()> {
 
 #[test]
 fn a_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() -> Result<()> {
-    with_libvirt(|cluster, libvirt| {
+    with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
         std::fs::create_dir_all(libvirt.path("birch", "web"))?;
         libvirt.set("birch", "web/locked", true)?;
+        libvirt.set("ash", "no-release", true)?;
         libvirt.kill_service("ash");
         libvirt.migrate("web", "ash", "birch")?;
         let new = libvirt.connect("web", "birch")?;
@@ -381,7 +523,7 @@ fn a_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() -> Resul
         libvirt.await_shown("web", |shown| {
             text(&shown["machine"]["note"]).contains("it is not known where it runs")
         })?;
-        await_refusals(cluster, &write)?;
+        ensure_waiting(libvirt)?;
 
         libvirt.start_service("ash", "--memory 4G")?;
 
@@ -398,6 +540,7 @@ fn a_moved_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() ->
         libvirt.boot("web", "ash", &["web"], "ash")?;
         drop(begin_migration(cluster, libvirt)?);
         libvirt.set("birch", "web/locked", true)?;
+        libvirt.set("ash", "no-release", true)?;
         libvirt.kill_service("ash");
         libvirt.set("ash", "stall", false)?;
         wait_until("the migration to end", TIMEOUT, || {
@@ -409,7 +552,7 @@ fn a_moved_guest_whose_domain_is_held_writes_once_its_silent_source_is_back() ->
         libvirt.await_shown("web", |shown| {
             text(&shown["machine"]["note"]).contains("it is not known where it runs")
         })?;
-        await_refusals(cluster, &write)?;
+        ensure_waiting(libvirt)?;
 
         libvirt.start_service("ash", "--memory 4G")?;
 
@@ -467,10 +610,10 @@ fn a_restored_guest_stays_paused_after_a_failed_migration_that_nobody_watched() 
         libvirt.await_vm("unseen", "ash", "running")?;
         // The service reports this domain only after the report before has been dealt with.
         libvirt.define("later", "ash", &["later"], "ash")?;
+        libvirt.await_stamp("unseen", "ash")?;
         libvirt.kill_service("ash");
         libvirt.await_shown("seen", |shown| shown["machine"]["state"] == "unknown")?;
-        libvirt.set("ash", "unseen/saved", true)?;
-        libvirt.virsh("ash", "destroy --domain unseen")?;
+        libvirt.save("unseen", "ash")?;
         libvirt.virsh("ash", "start --domain unseen")?;
         libvirt.set("ash", "unseen/stopped", true)?;
         libvirt.set("ash", "fail", true)?;
@@ -497,10 +640,10 @@ fn a_guest_that_was_restored_since_the_latest_report_stays_paused_after_a_failed
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
         libvirt.define("later", "ash", &["later"], "ash")?;
+        libvirt.await_stamp("web", "ash")?;
         // The last report, which has the guest as running, is believed for some seconds more.
         libvirt.kill_service("ash");
-        libvirt.set("ash", "web/saved", true)?;
-        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.save("web", "ash")?;
         libvirt.virsh("ash", "start --domain web")?;
         libvirt.set("ash", "web/stopped", true)?;
         libvirt.set("ash", "fail", true)?;
@@ -521,19 +664,11 @@ fn an_idle_source_without_a_connection_may_write_during_its_migration() -> Resul
         libvirt.define("web", "ash", &["web"], "ash")?;
         libvirt.virsh("ash", "start --domain web")?;
         libvirt.await_vm("web", "ash", "running")?;
-        // This disk is vacant from a later time on. Once its newcomer has read, that of `web` would have too.
-        cluster.operate("disk create clock --size 1M --host ash")?;
-        cluster.operate("disk attach clock --host ash")?;
         libvirt.set("ash", "stall", true)?;
         cluster.operate("vm move web --to birch")?;
         libvirt.await_incoming("web")?;
         let new = libvirt.connect("web", "birch")?;
-        let arrived = cluster.operate("disk attach clock --host birch --migrating")?;
-        let _arrived = Connection::open(&cluster.guest_uri(text(&arrived["nbd_uri"]), "clock")?)?;
-        wait_until("the old host to count as vacant", TIMEOUT, || {
-            let log = std::fs::read_to_string(cluster.sandbox().log_path("controller-0"))?;
-            Ok((log.lines()).any(|it| it.contains("clock") && it.contains("MarkReading")))
-        })?;
+        ensure_waiting(libvirt)?;
         libvirt.write("web", "ash", 1)?;
         libvirt.set("ash", "stall", false)?;
         libvirt.await_only_on("web", "birch", "running")?;

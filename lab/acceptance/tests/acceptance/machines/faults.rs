@@ -31,23 +31,23 @@ fn a_failed_migration_leaves_the_vm_whole_says_why_and_is_tried_again() -> Resul
 }
 
 #[test]
-fn if_the_last_reply_is_lost_the_machine_that_has_the_disks_is_kept() -> Result<()> {
+fn if_the_last_reply_is_lost_the_source_is_kept_even_if_the_new_guest_tries_to_write() -> Result<()> {
     with_libvirt(|_, libvirt| {
-        for (vm, writer) in [("moved", Some("birch")), ("idle", None)] {
+        for (vm, is_busy) in [("busy", true), ("idle", false)] {
             libvirt.boot(vm, "ash", &[vm], "ash")?;
             libvirt.set("ash", "lose-reply", true)?;
             libvirt.set("ash", "stall", true)?;
             std::thread::scope(|scope| {
                 let migration = scope.spawn(|| libvirt.migrate(vm, "ash", "birch"));
-                let write = |host| libvirt.at_the_switch(vm, "ash", || libvirt.write(vm, host, 2));
-                let wrote = (libvirt.await_incoming(vm)).and_then(|_| writer.map_or(Ok(()), write));
+                let new = (libvirt.await_incoming(vm)).and_then(|_| libvirt.connect(vm, "birch"));
+                let write = is_busy.then(|| scope.spawn(|| new?[0].write(8192, &[9; 512])));
                 libvirt.set("ash", "stall", false)?;
                 ensure!(migration.join().is_ok_and(|outcome| outcome.is_err()));
-                wrote
+                ensure!(write.is_none_or(|it| it.join().is_ok_and(|outcome| outcome.is_err())));
+                Ok(())
             })?;
-            let host = writer.unwrap_or("ash");
-            libvirt.await_only_on(vm, host, "running")?;
-            libvirt.write(vm, host, 2 + u8::from(writer.is_some()))?;
+            libvirt.await_only_on(vm, "ash", "running")?;
+            libvirt.write(vm, "ash", 2)?;
         }
         Ok(())
     })
@@ -238,12 +238,6 @@ fn a_guest_that_was_migrated_by_hand_writes_although_its_new_hosts_service_is_do
         libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
         libvirt.kill_service("birch");
         libvirt.migrate("web", "ash", "birch")?;
-        // The migration has been seen to end once the source has been asked for the last time.
-        let log = libvirt.cluster.sandbox().log_path("libvirt-ash");
-        wait_until("the source's last answer", TIMEOUT, || {
-            let log = std::fs::read_to_string(&log)?;
-            Ok(log.matches("a task is done task=AwaitIdle").count() >= 2)
-        })?;
         libvirt.write("web", "birch", 2)?;
         libvirt.await_vm("web", "birch", "unknown").map(drop)
     })

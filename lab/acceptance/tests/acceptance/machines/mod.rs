@@ -188,12 +188,18 @@ impl Libvirt<'_> {
         self.path(host, vm).join(file).exists()
     }
 
-    /// Runs `work` while the migration of `vm` from `host` has stopped its guest, as it does for the switch.
-    fn at_the_switch(&self, vm: &str, host: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let stopped = format!("{vm}/stopped");
-        self.set(host, &stopped, true)?;
-        let outcome = work();
-        self.set(host, &stopped, false).and(outcome)
+    /// Waits until the service has stamped the guest of `vm`, which has been booted on `host` and has connected.
+    fn await_stamp(&self, vm: &str, host: &str) -> Result<()> {
+        wait_until("the stamp", TIMEOUT, || {
+            let run = self.cluster.operate(&format!("disk show {vm}"))?["holder"]["run"].clone();
+            Ok(fs::read_to_string(self.path(host, vm).join("stamp"))?.contains(text(&run)))
+        })
+    }
+
+    /// Saves the memory of `vm`, as `virsh managedsave` does.
+    fn save(&self, vm: &str, host: &str) -> Result<()> {
+        self.set(host, &format!("{vm}/saved"), true)?;
+        self.virsh(host, &format!("destroy --domain {vm}"))
     }
 
     /// Connects to each disk as the domain's hypervisor on `host` would.

@@ -1,5 +1,7 @@
 //! Guests that are resumed from saved memory.
 
+use std::fs;
+
 use anyhow::{Result, ensure};
 use tidewater_rig::{Cluster, TIMEOUT, wait_for};
 
@@ -7,17 +9,18 @@ use super::failovers::{fail_ash, protect};
 use super::{Libvirt, with_libvirt};
 use crate::harness::ClusterExt;
 
+const OUTDATED: &str = "has been used, attached elsewhere or started from an older copy";
+
 /// Boots `web` on ash, with its disk on birch.
 fn boot(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
     libvirt.start_service("ash", "--no-follow")?;
     libvirt.boot("web", "ash", &["web"], "birch")?;
     ensure!(cluster.operate("vm show web")?["disk_hosts"][0] == "birch");
-    Ok(())
+    libvirt.await_stamp("web", "ash")
 }
 
 fn save(libvirt: &Libvirt) -> Result<()> {
-    libvirt.set("ash", "web/saved", true)?;
-    libvirt.virsh("ash", "destroy --domain web")?;
+    libvirt.save("web", "ash")?;
     libvirt.await_vm("web", "ash", "shut_off").map(drop)
 }
 
@@ -32,6 +35,8 @@ fn ensure_outdated(libvirt: &Libvirt, reason: &str) -> Result<()> {
     wait_for("the boot", TIMEOUT, || {
         libvirt.virsh("ash", "start --domain web")
     })?;
+    libvirt.connect("web", "ash")?;
+    libvirt.await_stamp("web", "ash")?;
     save(libvirt)?;
     libvirt.virsh("ash", "start --domain web")
 }
@@ -51,7 +56,7 @@ fn it_is_not_resumed_over_a_disk_that_has_gone_back_in_time() -> Result<()> {
         wait_for("the forced start", TIMEOUT, || {
             cluster.operate("disk force-start web --use birch")
         })?;
-        ensure_outdated(libvirt, "may lack flushed writes")
+        ensure_outdated(libvirt, OUTDATED)
     })
 }
 
@@ -63,7 +68,7 @@ fn it_is_not_resumed_over_a_disk_that_was_attached_elsewhere_meanwhile() -> Resu
         for host in ["cedar", "ash"] {
             cluster.operate(&format!("disk attach web --host {host} --force"))?;
         }
-        ensure_outdated(libvirt, "has not stayed attached")
+        ensure_outdated(libvirt, OUTDATED)
     })
 }
 
@@ -93,7 +98,7 @@ fn it_is_not_resumed_on_a_host_that_is_given_its_vm_back_by_hand() -> Result<()>
         run_elsewhere(cluster, libvirt)?;
         give_back_to_ash(cluster, libvirt)?;
         let refusal = libvirt.refused_start("web", "ash")?;
-        ensure!(refusal.contains("has not stayed attached"), refusal);
+        ensure!(refusal.contains(OUTDATED), refusal);
         Ok(())
     })
 }
@@ -106,7 +111,7 @@ fn it_is_not_resumed_once_the_domain_that_ran_after_it_has_been_undefined() -> R
         libvirt.await_vm("web", "birch", "undefined")?;
         give_back_to_ash(cluster, libvirt)?;
         libvirt.await_vm("web", "ash", "shut_off")?;
-        ensure_outdated(libvirt, "has not stayed attached")
+        ensure_outdated(libvirt, OUTDATED)
     })
 }
 
@@ -116,8 +121,8 @@ fn it_is_resumed_if_it_was_saved_just_after_a_migration() -> Result<()> {
         libvirt.boot("web", "birch", &["web"], "birch")?;
         libvirt.kill_service("ash");
         libvirt.migrate("web", "birch", "ash")?;
-        libvirt.set("ash", "web/saved", true)?;
-        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.connect("web", "ash")?;
+        libvirt.save("web", "ash")?;
         libvirt.start_service("ash", "--no-follow")?;
         libvirt.await_vm("web", "ash", "shut_off")?;
         libvirt.virsh("ash", "start --domain web")?;
@@ -179,6 +184,118 @@ fn it_is_not_resumed_over_a_disk_that_was_attached_elsewhere_before_a_later_boot
         })?;
         libvirt.virsh("ash", "destroy --domain web")?;
         std::fs::rename(file, saved)?;
-        ensure_outdated(libvirt, "has not stayed attached")
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
+
+/// Stops the guest, and has the next start resume `memory`, as `virsh restore` does with a file.
+fn stop_and_offer(libvirt: &Libvirt, memory: &str) -> Result<()> {
+    libvirt.virsh("ash", "destroy --domain web")?;
+    Ok(fs::write(libvirt.path("ash", "web/saved"), memory)?)
+}
+
+fn save_to_file(libvirt: &Libvirt) -> Result<String> {
+    save(libvirt)?;
+    Ok(fs::read_to_string(libvirt.path("ash", "web/saved"))?)
+}
+
+#[test]
+fn it_is_not_resumed_after_a_later_boot_on_the_same_host() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        let memory = save_to_file(libvirt)?;
+        libvirt.virsh("ash", "managedsave-remove --domain web")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &memory)?;
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
+
+#[test]
+fn it_outlasts_a_restore_that_fails_and_is_used_up_by_one_that_succeeds() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        let memory = save_to_file(libvirt)?;
+        libvirt.set("ash", "truncated", true)?;
+        ensure!(libvirt.refused_start("web", "ash")?.contains("load of"));
+        libvirt.set("ash", "truncated", false)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &memory)?;
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
+
+#[test]
+fn a_boot_after_a_restore_that_has_failed_outdates_it() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        let memory = save_to_file(libvirt)?;
+        libvirt.set("ash", "truncated", true)?;
+        libvirt.refused_start("web", "ash")?;
+        libvirt.set("ash", "truncated", false)?;
+        libvirt.virsh("ash", "managedsave-remove --domain web")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &memory)?;
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
+
+#[test]
+fn a_copy_of_the_memory_of_a_guest_that_ran_on_is_not_resumed() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        let mut dump = libvirt.command("ash");
+        let snapshot = dump.args(["dumpxml", "--domain", "web"]).output()?.stdout;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &String::from_utf8(snapshot)?)?;
+        ensure_outdated(libvirt, "may have run on")
+    })
+}
+
+#[test]
+fn without_a_stamp_it_is_kept_and_is_resumed_once_on_an_operators_word() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.define("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 1)?;
+        libvirt.save("web", "ash")?;
+        let memory = fs::read_to_string(libvirt.path("ash", "web/saved"))?;
+        let ensure_refused = || {
+            let refusal = libvirt.refused_start("web", "ash")?;
+            ensure!(refusal.contains("trusted/web"), refusal);
+            ensure!(libvirt.has("web", "ash", "saved"));
+            Ok(())
+        };
+        ensure_refused()?;
+        fs::create_dir_all(libvirt.path("ash", "state/trusted"))?;
+        libvirt.set("ash", "state/trusted/web", true)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &memory)?;
+        ensure_refused()
+    })
+}
+
+#[test]
+fn a_guest_that_was_booted_while_the_service_was_down_is_stamped_once_that_is_back() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.define("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 1)?;
+        libvirt.start_service("ash", "--no-follow")?;
+        libvirt.await_stamp("web", "ash")?;
+        // A restore needs no service, and neither does the next one.
+        libvirt.kill_service("ash");
+        for turn in [2, 3] {
+            libvirt.save("web", "ash")?;
+            libvirt.virsh("ash", "start --domain web")?;
+            libvirt.write("web", "ash", turn)?;
+        }
+        Ok(())
     })
 }

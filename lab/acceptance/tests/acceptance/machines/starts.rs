@@ -42,8 +42,7 @@ fn a_plain_start_attaches_the_disks_and_is_refused_while_the_vm_runs_elsewhere()
         ensure!(cluster.operate("disk show web")?["attached"] == json!(["ash"]));
         libvirt.await_shown("web", |shown| shown["disk_hosts"] == json!(["ash"]))?;
 
-        libvirt.set("ash", "web/saved", true)?;
-        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.save("web", "ash")?;
         let refusal = libvirt.refused_start("web", "birch")?;
         ensure!(refusal.contains("has saved its memory on ash"), refusal);
         libvirt.virsh("ash", "managedsave-remove --domain web")?;
@@ -69,8 +68,7 @@ fn saved_memory_is_never_resumed_after_the_vm_has_run_elsewhere() -> Result<()> 
         libvirt.define_on_vhost("web", "ash")?;
         libvirt.define_on_vhost("web", "birch")?;
         libvirt.virsh("ash", "start --domain web")?;
-        libvirt.set("ash", "web/saved", true)?;
-        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.save("web", "ash")?;
         // The state is also unknown until the first report that has this domain.
         libvirt.await_shown("web", |shown| shown["machine"]["state"] != "unknown")?;
         libvirt.kill_service("ash");
