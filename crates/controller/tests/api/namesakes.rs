@@ -1,9 +1,10 @@
 //! Domains that share a name, or a disk's label, with the VM `web`. The tests play the part of the hosts' libvirt services.
 
 use tidewater_api::libvirt::{
-    Admission, BOOTED, Domain, DomainState, PAST_THE_SWITCH, Report, TaskState,
+    Admission, Domain, DomainState, MIGRATED, PAST_THE_SWITCH, Report, TaskState,
 };
 use tidewater_api::{MachineState, MoveVm};
+use tidewater_ownership::AttachmentNumber;
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 
@@ -11,8 +12,7 @@ on_both_registries!(
     a_host_with_a_namesake_is_no_destination,
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
-    a_boot_just_after_an_offline_migration_is_kept,
-    a_boot_bars_the_memory_that_was_saved_before_an_offline_migration,
+    a_boot_just_after_an_offline_migration_is_kept_and_outdates_earlier_memory,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
     a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
     a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
@@ -98,6 +98,15 @@ async fn make_vm(cluster: &Cluster) -> Domain {
     web
 }
 
+/// Like [`make_vm`], but the domain runs, with these disks in its `stored` definition.
+async fn make_running_vm(cluster: &Cluster, stored: &[&str]) -> Domain {
+    make_vm(cluster).await;
+    attach(cluster, "root", "ash").await;
+    let web = domain(1, DomainState::Running, stored);
+    report(cluster, "ash", &web).await;
+    web
+}
+
 /// Attaches `disk`, without waiting for the socket that a scripted agent never makes.
 async fn attach(cluster: &Cluster, disk: &str, host: &str) {
     let path = format!("/v1/disks/{disk}/attachments/{host}");
@@ -110,10 +119,11 @@ fn admission(domain: &Domain, is_migration: bool) -> Admission {
         vm: "web".to_owned(),
         disks: domain.disks.clone(),
         memory_bytes: domain.memory_bytes,
-        is_restore: false,
-        formatted_disk: None,
         is_migration,
         uuid: domain.uuid.clone(),
+        exported: (domain.disks.iter().map(|it| (it.clone(), AttachmentNumber(1)))).collect(),
+        attempt: fastrand::u64(..),
+        ..Admission::default()
     }
 }
 
@@ -131,7 +141,7 @@ async fn a_host_with_a_namesake_is_no_destination(cluster: Cluster) {
 }
 
 async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) {
-    let web = make_vm(&cluster).await;
+    let web = make_running_vm(&cluster, &["root"]).await;
     let (client, birch) = (&cluster.client, name("birch"));
     let state = async || Some(client.vm("web").await.ok()?.machine?.state);
     let migration = admission(&web, true);
@@ -143,7 +153,7 @@ async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) 
         _ = until(async || state().await.filter(|it| *it == MachineState::Migrating)) => {}
     }
     until(async || {
-        report(&cluster, "ash", &web).await;
+        report_all(&cluster, "ash", &[]).await;
         report(&cluster, "birch", &namesake).await;
         state().await.filter(|it| *it != MachineState::Migrating)
     })
@@ -151,54 +161,28 @@ async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) 
     assert_eq!(client.vm("web").await.unwrap().host, Some(name("ash")));
 }
 
-/// Migrates `web`, which is shut off on ash, to birch. Returns the host that the verdict chooses, if birch has
-/// the domain in `state` and answers with `said`.
-async fn migrate_offline(cluster: &Cluster, state: DomainState, said: &str) -> String {
-    let web = make_vm(cluster).await;
-    attach(cluster, "root", "ash").await;
+async fn a_boot_just_after_an_offline_migration_is_kept_and_outdates_earlier_memory(cluster: Cluster) {
+    let web = make_vm(&cluster).await;
+    attach(&cluster, "root", "ash").await;
     let (client, birch) = (&cluster.client, name("birch"));
     let migration = admission(&web, true);
     tokio::select! {
         _ = until(async || client.admit_domain(&birch, &migration).await.ok()) => {}
         _ = until(async || client.vm("web").await.ok()?.machine?.migrating_to) => {}
     }
-    let arrived = Domain { state, ..web };
-    until(async || {
-        report_saying(cluster, "ash", &[], &[], PAST_THE_SWITCH).await;
-        report_saying(cluster, "birch", &[("web", &arrived)], &[], said).await;
-        let shown = client.vm("web").await.ok()?;
-        let host = shown.host?.to_string();
-        shown.machine?.migrating_to.is_none().then_some(host)
-    })
-    .await
-}
-
-async fn a_boot_just_after_an_offline_migration_is_kept(cluster: Cluster) {
-    let host = migrate_offline(&cluster, DomainState::Running, BOOTED).await;
-    assert_eq!(host, "birch");
-    await_bar(&cluster).await;
-}
-
-async fn a_boot_bars_the_memory_that_was_saved_before_an_offline_migration(cluster: Cluster) {
-    let host = migrate_offline(&cluster, DomainState::ShutOff, "").await;
-    assert_eq!(host, "birch");
-    let (client, birch) = (&cluster.client, name("birch"));
-    let boot = admission(&domain(1, DomainState::ShutOff, &["root"]), false);
+    // Nothing is heard from birch, whose libvirt waits for the hook.
+    let boot = admission(&web, false);
+    let has_arrived = until(async || {
+        report_saying(&cluster, "ash", &[], &[], PAST_THE_SWITCH).await;
+        client.vm("web").await.ok()?.host.filter(|it| *it == birch)
+    });
     tokio::select! {
         _ = until(async || client.admit_domain(&birch, &boot).await.ok()) => {}
-        () = await_bar(&cluster) => {}
+        _ = has_arrived => {}
     }
-}
-
-/// Waits until no guest of an ended attachment of `root` could come to the next one that is made.
-async fn await_bar(cluster: &Cluster) {
-    until(async || {
-        let record = cluster.record("root").await;
-        let (lineage, writer) = (record.lineage.clone()?, record.attachments.writer()?);
-        let has_none = lineage.ancestors(writer, &record.attachments).is_empty();
-        (has_none || lineage.has_only_replaced()).then_some(())
-    })
-    .await;
+    let attachments = cluster.record("root").await.attachments;
+    assert!(attachments.is_fenced(AttachmentNumber(1)));
+    assert_eq!(attachments.holder().unwrap().host, birch);
 }
 
 async fn the_hook_refuses_a_namesake(cluster: Cluster) {
@@ -241,9 +225,9 @@ async fn a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_def
 
 /// Migrates `web`, which runs on `root` and whose definition has the `stored` disks, while another guest uses `data`.
 async fn migrate_beside_another_guest(cluster: Cluster, stored: &[&str]) {
-    let web = make_vm(&cluster).await;
     cluster.create_for(Some("web"), "data", "ash").await;
-    report(&cluster, "ash", &domain(1, DomainState::Running, stored)).await;
+    make_running_vm(&cluster, stored).await;
+    let web = domain(1, DomainState::Running, &["root"]);
     attach(&cluster, "data", "ash").await;
     cluster.agents["ash"].script(|report| {
         report.guests.insert(name("data"), 1);
@@ -258,7 +242,7 @@ async fn migrate_beside_another_guest(cluster: Cluster, stored: &[&str]) {
     }
 
     until(async || {
-        report_all(&cluster, "ash", &[]).await;
+        report_saying(&cluster, "ash", &[], &[], MIGRATED).await;
         report(&cluster, "birch", &web).await;
         client
             .vm("web")
@@ -386,8 +370,8 @@ async fn a_machine_that_was_shut_off_unseen_leaves_a_disk_with_another_guest(clu
     until(async || {
         report_all(&cluster, "ash", &[]).await;
         report(&cluster, "birch", &web).await;
-        let host = client.vm("web").await.ok()?.host;
-        host.filter(|host| *host == birch)
+        let machine = client.vm("web").await.ok()?.machine;
+        machine.is_none_or(|it| it.migrating_to.is_none()).then_some(())
     })
     .await;
 

@@ -105,9 +105,11 @@ pub(crate) fn admit(
     if let Some(source) = source {
         // libvirt does not tell the hook whether a migration is live. Every boot is noted in the entry before it
         // happens, and only a running domain has a stamp.
+        let mut holders = records.iter().filter_map(|it| it.attachments.holder());
+        let has_ended = holders.any(|it| it.run().count > 0 && it.process().is_none());
         let is_live = match is_surveyed {
             true => cluster.is_domain_active(source, vm),
-            false => entry.is_none_or(|it| it.is_running) || !request.stamp.is_empty(),
+            false => !has_ended && (entry.is_none_or(|it| it.is_running) || !request.stamp.is_empty()),
         };
         check_migration(cluster, source, request, &records, earlier, is_live)?;
         // The latest report may be from before a restore, and the entry knows of that.

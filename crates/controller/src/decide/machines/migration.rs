@@ -22,7 +22,7 @@ use crate::store::{
 use crate::{assess, clock};
 
 /// A destination that has no domain this long after a migration began is taken to get none. That matters
-/// only if the source cannot tell. The value is a judgement.
+/// only if the source cannot tell. It outlasts the destination's hook.
 const ARRIVAL_TIMEOUT: SignedDuration = SignedDuration::from_secs(30);
 
 /// A new migration to `to`, in its first `stage`, of a domain whose state was last reported as `state`.
