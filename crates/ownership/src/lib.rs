@@ -41,6 +41,7 @@ mod refusal;
 mod roll_call;
 mod rules;
 mod runs;
+mod serial;
 mod write_session;
 
 pub use attachments::{
@@ -73,4 +74,5 @@ pub use roll_call::{
 };
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
+pub use serial::with_own_serial;
 pub use write_session::{InvalidWriteSession, WriteSession};

@@ -83,6 +83,9 @@ impl Version {
     /// The first version in which a disk passes from one guest to the next only by a handover.
     pub const HANDOVERS: Self = Self(10);
 
+    /// The first version in which a new disk with a long name gets a serial number of its own.
+    pub const OWN_SERIALS: Self = Self(10);
+
     /// The first version whose agents serve only images of their own.
     pub const OWN_IMAGES: Self = Self(10);
 

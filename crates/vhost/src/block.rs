@@ -163,9 +163,9 @@ pub(crate) fn command(
     }))
 }
 
-/// Cuts or pads the disk's name to the fixed length of a virtio serial number.
-pub(crate) fn serial(name: &str) -> Bytes {
-    name.bytes()
+/// Cuts or pads `text` to the fixed length of a virtio serial number.
+pub(crate) fn serial(text: &str) -> Bytes {
+    text.bytes()
         .chain(std::iter::repeat(0))
         .take(VIRTIO_BLK_ID_BYTES as usize)
         .collect()

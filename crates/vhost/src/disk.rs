@@ -28,8 +28,13 @@ pub trait Disk: 'static {
     /// The device that executes the guest's requests.
     type Device: BlockDevice;
 
-    /// Returns the disk's name. The guest sees the first 20 bytes as the serial number.
+    /// Returns the disk's name.
     fn name(&self) -> String;
+
+    /// Returns the serial number, of which the guest sees the first 20 bytes.
+    fn serial(&self) -> String {
+        self.name()
+    }
 
     /// Returns the disk's size. The server asks when the hypervisor connects.
     fn size_bytes(&self) -> u64;

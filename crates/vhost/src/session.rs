@@ -338,7 +338,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     .running
                     .push(async move { (job, execute(&*device, request).await) }.boxed());
             }
-            (Ok(Command::Identify), _) => Outcome::Done(block::serial(&self.disk.name())),
+            (Ok(Command::Identify), _) => Outcome::Done(block::serial(&self.disk.serial())),
             (Ok(Command::Unsupported), _) => Outcome::Unsupported,
             (Ok(Command::Disk(_)), None) | (Err(_), _) => Outcome::Failed,
         };

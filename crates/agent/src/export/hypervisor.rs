@@ -160,6 +160,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         self.disk.record().name.to_string()
     }
 
+    fn serial(&self) -> String {
+        self.disk.record().serial()
+    }
+
     fn size_bytes(&self) -> u64 {
         (self.disk.record().size_bytes).max(*self.stated_size_bytes.borrow())
     }

@@ -18,6 +18,9 @@ pub struct Disk {
     /// The disk's id, which is never reused.
     #[schema(value_type = String)]
     pub id: DiskId,
+    /// The serial number that a guest on vhost-user sees.
+    #[serde(default)]
+    pub serial: String,
     /// The size that a guest sees.
     pub size_bytes: u64,
     /// A number that rises each time a copy takes ownership of the disk.

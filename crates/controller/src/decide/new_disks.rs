@@ -1,7 +1,10 @@
 //! Decides what a new disk is made from, how large it is, and which host gets it.
 
 use tidewater_api::CreateDisk;
-use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin};
+use tidewater_ownership::{
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_own_serial,
+};
+use tidewater_version::Version;
 
 use super::checks::{expect_settled, expect_usable};
 use super::planner_input::sites;
@@ -115,10 +118,14 @@ pub(crate) fn new_record(
         )));
     }
     let catalog = cluster.catalog;
+    let mut id = new_disk_id(cluster);
+    if catalog.cluster_version() >= Version::OWN_SERIALS {
+        id = with_own_serial(id, &name);
+    }
     Ok(DiskRecord {
         vm,
         created_in: Some(catalog.mark().generation),
-        ..DiskRecord::new(new_disk_id(cluster), name, size_bytes, origin, owner)
+        ..DiskRecord::new(id, name, size_bytes, origin, owner)
     })
 }
 

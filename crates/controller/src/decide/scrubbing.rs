@@ -37,7 +37,8 @@ pub(crate) fn candidate(
         resume_at,
         finished_at,
     } = entry.map(|it| it.value).unwrap_or_default();
-    let created_at = record.id.get_timestamp().map_or(0, |at| at.to_unix().0);
+    // The first 48 bits of an id are its time in milliseconds.
+    let created_at = (record.id.as_u64_pair().0 >> 16) / 1000;
     let last_good = finished_at.unwrap_or(clock::from_unix_seconds(created_at));
     let standby = &record.standby.as_ref()?.location;
     // A time that lies far ahead came from a wrong clock, and must not put the scrub off for good.

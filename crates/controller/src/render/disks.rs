@@ -41,6 +41,7 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     Disk {
         name: record.name.clone(),
         id: record.id,
+        serial: record.serial(),
         size_bytes: record.size_bytes,
         epoch: record.epoch,
         owner: record.owner.host.clone(),

@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::libvirt::TaskId;
 use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, HostName, RunId};
+use tidewater_version::Ignored;
 
 use super::entries::Versioned;
 
@@ -45,6 +46,9 @@ pub(crate) struct VmEntry {
     /// machine, and the entry only keeps its leftovers barred and its definition at hand.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_absent: bool,
+    /// Version 9 has stored this, and nothing uses it any more.
+    #[serde(default, skip_serializing)]
+    pub found: Ignored,
     /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adoption: Option<Adoption>,
@@ -180,6 +184,7 @@ impl VmEntry {
             moved_by: None,
             leftovers: BTreeMap::new(),
             is_absent: false,
+            found: Ignored,
             adoption: None,
             uuid: None,
             disks: BTreeSet::new(),

@@ -12,13 +12,14 @@ use tokio::net::TcpListener;
 
 use crate::cluster::{Cluster, assert_refused, config, name, until};
 
-const PREVIOUS: Version = Version(Version::CURRENT.0 - 1);
+pub(crate) const PREVIOUS: Version = Version(Version::CURRENT.0 - 1);
 const GENERATION: &str = "generation/current";
 
 on_both_registries!(
     the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out,
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
+    only_disks_that_are_made_after_the_upgrade_get_serial_numbers_of_their_own,
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
@@ -39,7 +40,7 @@ pub(crate) async fn edit_entry(cluster: &Cluster, key: &str, edit: impl FnOnce(&
     let _ = cluster.registry.commit(put).await.unwrap();
 }
 
-async fn set_cluster_version(cluster: &Cluster, version: Version) {
+pub(crate) async fn set_cluster_version(cluster: &Cluster, version: Version) {
     edit_entry(cluster, GENERATION, |it| it["format"] = version.0.into()).await;
 }
 
@@ -298,4 +299,35 @@ async fn agents_of_version_8_and_of_an_early_build_of_version_9_are_refused(clus
         assert_refused::<()>(Err(refusal), advice);
         until(async || (!cluster.host(host).await.up).then_some(())).await;
     }
+}
+
+async fn only_disks_that_are_made_after_the_upgrade_get_serial_numbers_of_their_own(
+    cluster: Cluster,
+) {
+    const LONG: &str = "postgres-production-01";
+    let serial = async |disk: &str| cluster.client.disk(&name(disk)).await.unwrap().serial;
+    for (version, disks) in [
+        (PREVIOUS, &["old"][..]),
+        (Version::CURRENT, &["data", "wal"]),
+    ] {
+        set_cluster_version(&cluster, version).await;
+        until(async || {
+            (cluster.client.upgrade().await.ok()?.cluster_version == version).then_some(())
+        })
+        .await;
+        for disk in disks {
+            cluster.create(&format!("{LONG}-{disk}"), "ash").await;
+        }
+    }
+    assert_eq!(serial(&format!("{LONG}-old")).await, LONG[..20]);
+    let (data, wal) = (
+        serial(&format!("{LONG}-data")).await,
+        serial(&format!("{LONG}-wal")).await,
+    );
+    assert!(
+        data != wal && data.len() == 20 && data.starts_with(&LONG[..11]),
+        "{data} {wal}"
+    );
+    cluster.create(&LONG[..20], "ash").await;
+    assert_eq!(serial(&LONG[..20]).await, LONG[..20]);
 }

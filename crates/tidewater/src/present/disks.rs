@@ -71,6 +71,10 @@ impl ForPeople for Disk {
             ("Fenced on", listed(&self.fenced)),
             ("Guest errors on", listed(&self.failing_guests)),
             ("VM", self.vm.clone()),
+            (
+                "Serial",
+                Some(self.serial.clone()).filter(|it| !it.is_empty() && it != self.name.as_str()),
+            ),
             ("Limits", limits(self.limits)),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),

@@ -85,7 +85,9 @@ fn run(args: &[String]) -> Result<()> {
     let domain = domain.unwrap_or_else(|| Domain::on(host, wanted));
     ensure!(domain.exists(), "failed to get domain '{}'", domain.name);
     match command.as_str() {
-        "dumpxml" if has("--inactive") && domain.has("stored") => print!("{}", domain.get("stored")?),
+        "dumpxml" if has("--inactive") && domain.has("stored") => {
+            print!("{}", domain.get("stored")?)
+        }
         "dumpxml" => print!("{}", domain.running().or_else(|_| domain.get("stored"))?),
         "metadata" if !domain.has("live") => bail!("domain is not running"),
         "metadata" => domain.put("stamp", &after("--set").context("give --set")?[0])?,
@@ -321,7 +323,10 @@ impl Domain {
         };
         let stamp = stamp.replacen("<runs>", "<runs xmlns='urn:tidewater:runs'>", 1);
         let rest = xml.split_once("</metadata>").or(xml.split_once("<domain>"));
-        Ok(format!("<domain><metadata>{stamp}</metadata>{}", rest.context("no domain")?.1))
+        Ok(format!(
+            "<domain><metadata>{stamp}</metadata>{}",
+            rest.context("no domain")?.1
+        ))
     }
 
     fn start(&self, xml: &str) -> Result<()> {

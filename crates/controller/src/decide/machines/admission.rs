@@ -109,7 +109,9 @@ pub(crate) fn admit(
         let has_ended = holders.any(|it| it.run().count > 0 && it.process().is_none());
         let is_live = match is_surveyed {
             true => cluster.is_domain_active(source, vm),
-            false => !has_ended && (entry.is_none_or(|it| it.is_running) || !request.stamp.is_empty()),
+            false => {
+                !has_ended && (entry.is_none_or(|it| it.is_running) || !request.stamp.is_empty())
+            }
         };
         check_migration(cluster, source, request, &records, earlier, is_live)?;
         // The latest report may be from before a restore, and the entry knows of that.

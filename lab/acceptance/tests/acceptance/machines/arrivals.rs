@@ -256,7 +256,8 @@ fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()
 }
 
 #[test]
-fn no_command_but_a_handover_gives_the_disk_to_a_guest_whose_source_may_have_resumed() -> Result<()> {
+fn no_command_but_a_handover_gives_the_disk_to_a_guest_whose_source_may_have_resumed() -> Result<()>
+{
     for command in ["attach web --host birch", "detach web --host ash"] {
         with_libvirt(|cluster, libvirt| {
             libvirt.boot("web", "ash", &["web"], "ash")?;
@@ -420,7 +421,10 @@ fn a_domain_boots_at_once_after_an_offline_migration() -> Result<()> {
         libvirt.kill_service("birch");
         let options = "--offline --persistent --undefinesource --desturi";
         let peer = libvirt.path("birch", "");
-        libvirt.virsh("ash", &format!("migrate --domain web {options} {}", peer.display()))?;
+        libvirt.virsh(
+            "ash",
+            &format!("migrate --domain web {options} {}", peer.display()),
+        )?;
         let stored = std::fs::read_to_string(libvirt.path("birch", "web/stored"))?;
         ensure!(!stored.contains("urn:tidewater"), "{stored}");
         libvirt.virsh("birch", "start --domain web")?;

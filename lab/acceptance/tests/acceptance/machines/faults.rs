@@ -31,7 +31,8 @@ fn a_failed_migration_leaves_the_vm_whole_says_why_and_is_tried_again() -> Resul
 }
 
 #[test]
-fn if_the_last_reply_is_lost_the_source_is_kept_even_if_the_new_guest_tries_to_write() -> Result<()> {
+fn if_the_last_reply_is_lost_the_source_is_kept_even_if_the_new_guest_tries_to_write() -> Result<()>
+{
     with_libvirt(|_, libvirt| {
         for (vm, is_busy) in [("busy", true), ("idle", false)] {
             libvirt.boot(vm, "ash", &[vm], "ash")?;
