@@ -179,6 +179,10 @@ pub struct Orders {
     /// begins only once that is right, because such a guest arrives paused and must then be resumed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub running: BTreeMap<String, bool>,
+    /// The runs that go on in the disks that this host holds, each with its process. A disk that has been plugged
+    /// into a domain may lack that VM's label, so they are not listed by VM.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub runs: BTreeMap<DiskName, (RunName, Process)>,
 }
 
 /// What the service needs in order to keep one VM's definition current.
@@ -188,9 +192,6 @@ pub struct Resident {
     pub definition: Option<String>,
     /// The exports of the VM's attachments to this host.
     pub exports: Exports,
-    /// The runs that go on in those attachments, each with its process.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub runs: BTreeMap<DiskName, (RunName, Process)>,
 }
 
 /// For each disk, the NBD export of its attachment.
@@ -359,7 +360,6 @@ impl Definition {
 
 /// The hook's request to let a domain use its disks on the hook's host.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Admission {
     /// The domain's name.
     pub vm: String,
@@ -370,30 +370,35 @@ pub struct Admission {
     /// Whether the domain is about to migrate here. libvirt does not say whether it runs.
     pub is_migration: bool,
     /// Whether the domain is about to resume from saved memory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restore: bool,
     /// Whether libvirt is starting the hypervisor for a migration or a restore that has been admitted. If none of
     /// the three is set, it is starting one for a boot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_arrival: bool,
     /// The stamp in the domain's XML. That of a boot means nothing.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub stamp: Stamp,
     /// The attachments whose NBD exports the domain's XML names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub exported: BTreeMap<DiskName, AttachmentNumber>,
-    /// What this host knows of the memory that is to be restored.
-    pub memory: SavedMemory,
+    /// Why this host believes that the guest has stopped at the memory that is to be restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory: Option<SavedMemory>,
     /// A random number that the hook keeps while it repeats the request.
-    pub attempt: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
     /// A disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub formatted_disk: Option<DiskName>,
     /// The domain's UUID.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<String>,
 }
 
-/// What a host knows of saved memory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A reason to believe that saved memory is its guest's last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SavedMemory {
-    /// Nothing shows that the guest has stopped at this memory.
-    #[default]
-    Unproven,
     /// libvirt has ended the stamp's runs on this host in order to save the memory.
     Final,
     /// An operator has vouched for the memory, whatever its stamp says.
@@ -407,7 +412,7 @@ pub struct Admitted {
     #[serde(flatten)]
     pub attachment: Attachment,
     /// If the guest brings its memory, the holder's run and the one that is to succeed it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succession: Option<(RunName, RunName)>,
 }
 

@@ -61,15 +61,12 @@ pub(crate) fn note_save(host: &Host, vm: &str, stamp: &Stamp) -> Outcome<()> {
 }
 
 /// What this host knows of the memory of `vm` that has this `stamp`.
-pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> SavedMemory {
+pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> Option<SavedMemory> {
     let saved = read_json::<Stamp>(&host.state_dir.join("saved").join(vm));
     if trust(host, vm).is_set() == Ok(true) {
-        SavedMemory::Trusted
-    } else if saved.is_ok_and(|saved| saved.as_ref() == Some(stamp)) {
-        SavedMemory::Final
-    } else {
-        SavedMemory::Unproven
+        return Some(SavedMemory::Trusted);
     }
+    (saved.ok()?.as_ref() == Some(stamp)).then_some(SavedMemory::Final)
 }
 
 /// An operator's word holds only until the VM has started.

@@ -112,7 +112,7 @@ async fn attach(
         exported: xml.exported(),
         memory: handovers::saved_memory(host, vm, &stamp),
         stamp,
-        attempt: fastrand::u64(..),
+        attempt: Some(fastrand::u64(..)),
         formatted_disk: xml.formatted_disk.clone(),
     };
 

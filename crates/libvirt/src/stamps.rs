@@ -54,8 +54,7 @@ pub(crate) async fn keep_current(service: &Service) {
         let active = service.active_domains();
         seen.retain(|vm, _| active.contains_key(vm));
         for (vm, uuid) in active {
-            let runs = (service.orders.borrow().residents.get(&vm)).map(|it| it.runs.clone());
-            let inputs = (runs.unwrap_or_default(), ends::last_change(&vm));
+            let inputs = (candidates(service, &vm), ends::last_change(&vm));
             let is_current = (seen.get(&vm)).is_some_and(|(known, due)| {
                 *known == inputs && due.is_none_or(|due| Instant::now() < due)
             });
@@ -71,6 +70,21 @@ pub(crate) async fn keep_current(service: &Service) {
         }
         sleep(WATCH_INTERVAL).await;
     }
+}
+
+/// The runs that may be those of `vm`. There are none while it is in transit, when libvirt would hold up a change.
+fn candidates(service: &Service, vm: &str) -> Runs {
+    let (orders, hypervisor) = (service.orders.borrow(), ends::hypervisor(vm));
+    let may_be_own = |process: &Process| match process {
+        Process::Local { pid, .. } => hypervisor == Some(*pid),
+        Process::Remote => true,
+    };
+    let runs = orders
+        .runs
+        .iter()
+        .filter(|_| orders.residents.contains_key(vm));
+    let runs = runs.filter(|(_, (_, process))| may_be_own(process));
+    runs.map(|(disk, run)| (disk.clone(), *run)).collect()
 }
 
 async fn refresh(service: &Service, virsh: &Virsh, vm: &str, runs: &Runs) -> Outcome<()> {

@@ -40,8 +40,10 @@ exercise() {
 }
 
 echo booted
+# A disk with a FAT file system is the one that the firmware has booted.
 for device in /dev/vd?; do
   disk=${device#/dev/}
+  head -c 512 "$device" | grep -q FAT1 && continue
   exercise &
 done
 while :; do sleep 1000; done

@@ -8,14 +8,14 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
-use tidewater_guests::{make_boot_files, repository};
+use tidewater_guests::{Firmware, make_boot_disk, make_boot_files, repository};
 use tidewater_rig::{
     Authority, Cli, Container, Containers, Run, TIMEOUT, built_binary, have_root, wait_for,
     wait_until,
 };
 
 use crate::console::Vm;
-use crate::domain::{self, Storage};
+use crate::domain::{self, KERNEL_OPTIONS, Storage};
 
 /// The hosts' names. Each has an agent, a controller, a member of etcd and libvirtd.
 pub const HOSTS: [&str; 3] = ["ash", "birch", "cedar"];
@@ -132,17 +132,68 @@ impl Site {
     /// domain starts with its host, as a production VM would.
     pub fn start_vm(&self, name: &str, host: &str, disks: &[&str]) -> Result<Vm> {
         let create = |disk: &&str| {
-            let path = self.make_image(host, disk, "raw")?;
-            self.host(host).shell(&format!("chown tidewater {path}"))?;
-            self.cli.run(&[
-                "disk", "import", disk, "--path", &path, "--host", host, "--vm", name,
-            ])?;
-            let attachment: Value = self.cli.json(&["disk", "attach", disk, "--host", host])?;
-            let socket = attachment["socket"].as_str().context("no socket")?;
-            Ok(Storage::Socket(socket.into()))
+            self.import(
+                name,
+                host,
+                disk,
+                &self.make_image(host, disk, "raw")?,
+                false,
+            )
         };
         let disks: Vec<_> = disks.iter().map(create).collect::<Result<_>>()?;
         self.start_domain(name, host, &disks)
+    }
+
+    /// Like [`Site::start_vm`], but `firmware` boots the VM from its disk `NAME-boot`, and its files are on `NAME`.
+    /// It reaches both over NBD or over vhost-user.
+    pub fn start_vm_from_disk(
+        &self,
+        name: &str,
+        host: &str,
+        firmware: Firmware,
+        is_on_nbd: bool,
+    ) -> Result<Vm> {
+        let files = self.containers.shared_directory().join(name);
+        make_boot_files(&files, include_str!("init.sh"))?;
+        let (image, boot) = (
+            make_boot_disk(&files, KERNEL_OPTIONS)?,
+            format!("{name}-boot"),
+        );
+        let boot_path = format!("/srv/images/{boot}.raw");
+        (self.host(host)).shell(&format!(
+            "cp --sparse=always {} {boot_path}",
+            image.display()
+        ))?;
+        let data_path = self.make_image(host, name, "raw")?;
+        let disks = [
+            self.import(name, host, name, &data_path, is_on_nbd)?,
+            self.import(name, host, &boot, &boot_path, is_on_nbd)?,
+        ];
+        self.boot_domain(name, host, &disks, Some(firmware))
+    }
+
+    /// Makes a disk of `vm` from the image at `path` on `host`, and attaches it there.
+    fn import(
+        &self,
+        vm: &str,
+        host: &str,
+        disk: &str,
+        path: &str,
+        is_on_nbd: bool,
+    ) -> Result<Storage> {
+        self.host(host).shell(&format!("chown tidewater {path}"))?;
+        self.cli.run(&[
+            "disk", "import", disk, "--path", path, "--host", host, "--vm", vm,
+        ])?;
+        let attachment: Value = self.cli.json(&["disk", "attach", disk, "--host", host])?;
+        let text = |field| attachment[field].as_str().map(str::to_owned).context(field);
+        Ok(match is_on_nbd {
+            true => Storage::Nbd {
+                socket: text("nbd_socket")?,
+                export: text("nbd_export")?,
+            },
+            false => Storage::Socket(text("socket")?),
+        })
     }
 
     /// Makes an image on `host` that holds an empty ext4, and returns its path. `format` is `raw` or
@@ -189,11 +240,21 @@ impl Site {
 
     /// Defines a domain on `host` with `disks`, boots it, and waits until it writes.
     pub fn start_domain(&self, name: &str, host: &str, disks: &[Storage]) -> Result<Vm> {
+        self.boot_domain(name, host, disks, None)
+    }
+
+    fn boot_domain(
+        &self,
+        name: &str,
+        host: &str,
+        disks: &[Storage],
+        firmware: Option<Firmware>,
+    ) -> Result<Vm> {
         let log = self.containers.sandbox().log_path(&format!("vm-{name}"));
         fs::write(&log, "")?;
         let definition = self.definition_path(name);
         let boot_files = self.containers.shared_directory().join("boot");
-        fs::write(&definition, domain::xml(name, disks, &boot_files))?;
+        fs::write(&definition, domain::xml(name, disks, firmware, &boot_files))?;
         self.host(host).shell(&format!(
             "virsh define {}; virsh autostart {name}; sync -f /srv; virsh start {name}",
             definition.display()
@@ -201,7 +262,7 @@ impl Site {
         let vm = Vm {
             name: name.into(),
             log,
-            disk_count: disks.len(),
+            disk_count: disks.len() - usize::from(firmware.is_some()),
         };
         vm.wait_for_boot(1)?;
         Ok(vm)

@@ -19,6 +19,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     let mut orders = Orders {
         mark: cluster.catalog.mark(),
         tasks: (cluster.fleet.libvirt_tasks.get(host).cloned()).unwrap_or_default(),
+        runs: runs(cluster, host),
         ..Orders::default()
     };
     for (vm, entry) in cluster.catalog.machines.concerning(host) {
@@ -46,13 +47,12 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
             let resident = Resident {
                 definition: entry.definition.clone(),
                 exports: exports(cluster, host, vm),
-                runs: runs(cluster, host, vm),
             };
             orders.residents.insert(vm.clone(), resident);
         }
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
-    orders.identities.hash(&mut hasher);
+    (&orders.identities, &orders.runs).hash(&mut hasher);
     orders.token = hasher.finish();
     orders
 }
@@ -167,8 +167,10 @@ fn migration_task(
 fn exports(cluster: &Cluster, host: &HostName, vm: &str) -> Exports {
     let settled = (cluster.catalog.of_vm(vm)).filter(|record| cluster.catalog.is_settled(record));
     let exports = settled.filter_map(|record| {
+        // A boot uses the holder, and ends the successor that a restore has left.
+        let holder = record.attachments.holder().filter(|it| it.host == *host);
         let export = NbdExport {
-            name: export_name(record, record.attachments.on(host)?.number),
+            name: export_name(record, holder.or(record.attachments.on(host))?.number),
             address: cluster
                 .catalog
                 .hosts
@@ -182,11 +184,8 @@ fn exports(cluster: &Cluster, host: &HostName, vm: &str) -> Exports {
     exports.collect()
 }
 
-/// The runs that go on in the disks that `host` holds. A disk gets its label only some time after it has been
-/// plugged in, and never if that is only until the next boot. So the disks without one are listed too.
-fn runs(cluster: &Cluster, host: &HostName, vm: &str) -> BTreeMap<DiskName, (RunName, Process)> {
-    let unlabelled = cluster.catalog.on_host(host).filter(|it| it.vm.is_none());
-    let runs = (cluster.catalog.of_vm(vm).chain(unlabelled)).filter_map(|record| {
+fn runs(cluster: &Cluster, host: &HostName) -> BTreeMap<DiskName, (RunName, Process)> {
+    let runs = cluster.catalog.on_host(host).filter_map(|record| {
         let holder = record.attachments.holder().filter(|it| it.host == *host)?;
         let run = (record.run_name(holder.run()), holder.process()?);
         Some((record.name.clone(), run))

@@ -128,7 +128,7 @@ fn admission(domain: &Domain, is_migration: bool) -> Admission {
             .iter()
             .map(|it| (it.clone(), AttachmentNumber(1))))
         .collect(),
-        attempt: fastrand::u64(..),
+        attempt: Some(fastrand::u64(..)),
         ..Admission::default()
     }
 }
@@ -159,7 +159,7 @@ async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) 
         _ = until(async || state().await.filter(|it| *it == MachineState::Migrating)) => {}
     }
     until(async || {
-        report_all(&cluster, "ash", &[]).await;
+        report(&cluster, "ash", &domain(1, DomainState::ShutOff, &["root"])).await;
         report(&cluster, "birch", &namesake).await;
         state().await.filter(|it| *it != MachineState::Migrating)
     })

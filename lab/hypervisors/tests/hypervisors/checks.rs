@@ -2,8 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tidewater_hypervisors::{Site, Vm};
+use tidewater_hypervisors::{HOSTS, Site, Vm};
 use tidewater_rig::{TIMEOUT, wait_for};
+
+/// At this rate a migration would last about half a minute.
+pub(crate) const SLOW_MBIT: u64 = 30;
+pub(crate) const FAST_MBIT: u64 = 100_000;
 
 /// Runs an operator's command, whose arguments hold no spaces, and returns its JSON.
 pub(crate) fn operate(site: &Site, command: &str) -> Result<Value> {
@@ -50,4 +54,19 @@ pub(crate) fn await_home<'a>(
 /// Fails unless the VM is writing, and has never been booted again.
 pub(crate) fn ensure_uninterrupted(vm: &Vm) -> Result<()> {
     vm.wait_for_boot(1)
+}
+
+/// Whether the host has sent some of the memory of `vm`, and is sending more.
+pub(crate) fn is_migrating(site: &Site, source: &str, vm: &str) -> bool {
+    let job = site.host(source).shell(&format!("virsh domjobinfo {vm}"));
+    job.is_ok_and(|job| {
+        let mut lines = job.lines();
+        job.contains("Outgoing migration")
+            && lines.any(|line| line.starts_with("Memory processed:") && line.ends_with("MiB"))
+    })
+}
+
+pub(crate) fn limit_links(site: &Site, mbit: u64) -> Result<()> {
+    let network = site.containers().network();
+    (HOSTS.iter()).try_for_each(|host| network.limit_ingress(site.host(host).place(), mbit))
 }

@@ -8,11 +8,10 @@ use tidewater_guests::repository;
 use tidewater_hypervisors::{HOSTS, Site};
 use tidewater_rig::{Run, TIMEOUT, wait_until};
 
-use crate::checks::{await_home, ensure_uninterrupted, evacuation, home_of, operate};
-
-/// At this rate a migration would last about half a minute.
-const SLOW_MBIT: u64 = 30;
-const FAST_MBIT: u64 = 100_000;
+use crate::checks::{
+    FAST_MBIT, SLOW_MBIT, await_home, ensure_uninterrupted, evacuation, home_of, is_migrating,
+    limit_links, operate,
+};
 
 #[test]
 fn a_host_is_prepared_evacuated_rebooted_and_given_its_vms_back() -> Result<()> {
@@ -68,7 +67,7 @@ fn an_evacuation_and_its_return_outlive_migrations_that_end_with_one_agent_dead(
         ash.shell("systemctl kill --signal=KILL tidewater-agent; systemctl stop tidewater-agent")?;
         limit_links(site, FAST_MBIT)?;
         wait_until("the migration to end", TIMEOUT, || {
-            Ok(!is_migrating(site, source))
+            Ok(!is_migrating(site, source, "web"))
         })?;
         ash.shell("systemctl start tidewater-agent").map(drop)
     })
@@ -89,7 +88,7 @@ fn an_evacuation_and_its_return_outlive_migrations_that_end_with_no_controller()
         )?;
         limit_links(site, FAST_MBIT)?;
         wait_until("the migration to end", TIMEOUT, || {
-            Ok(!is_migrating(site, source))
+            Ok(!is_migrating(site, source, "web"))
         })?;
         site.on_every_host("systemctl start tidewater-controller")
     })
@@ -140,7 +139,7 @@ fn evacuate_and_return_despite(fault: impl Fn(&Site, &str) -> Result<()>) -> Res
         let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
         let interrupt = |source| {
             wait_until("the migration to be under way", TIMEOUT, || {
-                Ok(is_migrating(site, source))
+                Ok(is_migrating(site, source, "web"))
             })?;
             fault(site, source)?;
             limit_links(site, FAST_MBIT)
@@ -162,19 +161,4 @@ fn evacuate_and_return_despite(fault: impl Fn(&Site, &str) -> Result<()>) -> Res
         ensure_uninterrupted(&web)?;
         site.check_after_cold_boot(&web)
     })
-}
-
-/// Whether the host has sent some of the memory of the VM `web`, and is sending more.
-fn is_migrating(site: &Site, source: &str) -> bool {
-    let job = site.host(source).shell("virsh domjobinfo web");
-    job.is_ok_and(|job| {
-        let mut lines = job.lines();
-        job.contains("Outgoing migration")
-            && lines.any(|line| line.starts_with("Memory processed:") && line.ends_with("MiB"))
-    })
-}
-
-fn limit_links(site: &Site, mbit: u64) -> Result<()> {
-    let network = site.containers().network();
-    (HOSTS.iter()).try_for_each(|host| network.limit_ingress(site.host(host).place(), mbit))
 }

@@ -4,5 +4,6 @@ mod adoption;
 mod automatic_failover;
 mod checks;
 mod evacuations;
+mod handovers;
 mod restarts;
 mod second_boots;

@@ -86,7 +86,8 @@ pub(crate) fn admit(
     let records = records(cluster, host, request)?;
     let entry = cluster.catalog.machines.get(vm);
     let earlier = entry.and_then(|entry| entry.migration.as_ref());
-    if request.is_arrival || earlier.is_some_and(|it| it.attempt == Some(request.attempt)) {
+    let is_repeat = earlier.is_some_and(|it| it.attempt.is_some() && it.attempt == request.attempt);
+    if request.is_arrival || is_repeat {
         return Ok(cluster.new_update());
     }
     for other in &others {
@@ -121,7 +122,7 @@ pub(crate) fn admit(
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
             is_offline: !is_live,
-            attempt: Some(request.attempt),
+            attempt: request.attempt,
             ..announced(next.migration.take(), host, &records, state)
         });
     } else {

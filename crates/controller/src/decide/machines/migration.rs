@@ -252,7 +252,6 @@ fn conclude(
         }
         Verdict::Stayed => {
             ended.migration = None;
-            ended.failure = Some(failure(entry, migration));
             // libvirt gives a guest that was restored paused the same reason as one that a migration has stopped.
             if matches!(source, Seen::Paused | Seen::Unknown) && !migration.was_paused {
                 ended.settling = Some(Settling {
@@ -263,6 +262,7 @@ fn conclude(
             }
             let is_saved = cluster.domain(from, vm).is_some_and(|it| it.is_saved);
             ended.restart = (evidence.has_lost_only_guest() && !is_saved).then(random_id);
+            ended.failure = Some(failure(&ended, migration));
             (to, destination.may_be_active())
         }
     };
@@ -293,6 +293,7 @@ fn conclude(
 
 fn failure(entry: &VmEntry, migration: &Migration) -> Failure {
     let reason = match &migration.result {
+        _ if entry.restart.is_some() => "its guest has ended without a handover, so it boots anew",
         Some(Err(reason)) => reason,
         Some(Ok(())) => "the domain did not keep running there",
         None => "libvirt gave it up, and told whoever had asked for it why",

@@ -212,7 +212,7 @@ pub(super) fn resume(
     };
     let latest = record.run_name(holder.run());
     match (&request.memory, request.stamp.get(disk)) {
-        (SavedMemory::Trusted, _) => {}
+        (Some(SavedMemory::Trusted), _) => {}
         (_, None) => {
             return refuse(
                 format!("it does not say which run of {disk} it is from"),
@@ -223,13 +223,13 @@ pub(super) fn resume(
             let since = "has been used, attached elsewhere or started from an older copy since";
             return refuse(format!("{disk} {since}"), "");
         }
-        (SavedMemory::Unproven, _) => {
+        (None, _) => {
             return refuse(
                 "its guest may have run on after it was saved".to_owned(),
                 &trust,
             );
         }
-        (SavedMemory::Final, _) => {}
+        (Some(SavedMemory::Final), _) => {}
     }
     if holder.has_local_process() {
         Err(ApiError::unavailable(format!(

@@ -8,6 +8,7 @@ use tidewater_rig::{Cluster, Role, TIMEOUT, wait_until};
 
 use super::{Libvirt, text, with_libvirt};
 use crate::harness::ClusterExt;
+use crate::hypervisor::Attached;
 
 /// Begins to migrate `web` from ash to birch. Returns the old guest's disks once birch has its domain.
 fn begin_migration(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Connection>> {
@@ -754,23 +755,20 @@ fn the_hook_notes_a_start_in_the_log_directory_that_the_service_was_given() -> R
 #[test]
 fn a_vm_that_is_shut_off_takes_no_disk_from_a_guest_that_has_yet_to_reconnect() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
-        for vm in ["web", "other"] {
-            libvirt.boot(vm, "ash", &[vm], "ash")?;
-        }
-        // This stands for a connection that the other VM has to the disk.
-        let _idle = libvirt.connect("web", "ash")?;
-        libvirt.virsh("ash", "destroy --domain web")?;
-        libvirt.await_vm("web", "ash", "shut_off")?;
+        libvirt.define("db", "ash", &["db"], "ash")?;
+        // This stands for another VM, which has the disk of this one's definition.
+        let _idle = Attached::new(cluster, "--host ash")?.start(cluster)?;
         cluster.node("ash").kill();
         cluster.node("ash").start()?;
 
         // libvirt asks the destination's hook about a domain that is shut off too.
         let mut hook = std::process::Command::new("sh");
-        (hook.arg(libvirt.path("birch", "hook"))).args(["web", "migrate", "begin", "-"]);
+        (hook.arg(libvirt.path("birch", "hook"))).args(["db", "migrate", "begin", "-"]);
         wait_until("the hook to name the idle guest", TIMEOUT, || {
-            let stored = std::fs::File::open(libvirt.path("ash", "web/stored"))?;
+            let stored = std::fs::File::open(libvirt.path("ash", "db/stored"))?;
             let output = hook.stdin(stored).output()?;
-            Ok(String::from_utf8_lossy(&output.stderr).contains("may be idle"))
+            assert!(!output.status.success(), "the migration is admitted");
+            Ok(String::from_utf8_lossy(&output.stderr).contains("a guest on ash is using db"))
         })
     })
 }

@@ -6,6 +6,7 @@ use tidewater_rig::{Role, Store, TIMEOUT, wait_until};
 
 use super::{run_with_libvirt, text, with_libvirt};
 use crate::harness::{ClusterExt, finish, three_hosts};
+use crate::hypervisor::Attached;
 
 #[test]
 fn a_failed_migration_leaves_the_vm_whole_says_why_and_is_tried_again() -> Result<()> {
@@ -264,10 +265,11 @@ fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
 #[test]
 fn a_migration_over_vhost_user_is_called_off_if_the_destinations_agent_restarts() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
-        cluster.operate("disk create web --size 64M --host ash")?;
-        libvirt.define_on_vhost("web", "ash")?;
-        libvirt.virsh("ash", "start --domain web")?;
-        libvirt.await_vm("web", "ash", "running")?;
+        cluster.operate("disk create db --size 64M --host ash")?;
+        libvirt.define_on_vhost("db", "ash")?;
+        libvirt.virsh("ash", "start --domain db")?;
+        let _hypervisor = Attached::new(cluster, "--host ash")?.start(cluster)?;
+        libvirt.await_vm("db", "ash", "running")?;
         libvirt.set("ash", "stall", true)?;
         // These agents keep their sockets in different directories.
         let socket = |host| {
@@ -284,10 +286,10 @@ fn a_migration_over_vhost_user_is_called_off_if_the_destinations_agent_restarts(
             libvirt.path("birch", "hook"),
             hook.replacen("exec", &edit, 1),
         )?;
-        cluster.operate("vm move web --to birch")?;
-        libvirt.await_incoming("web")?;
+        cluster.operate("vm move db --to birch")?;
+        libvirt.await_incoming("db")?;
         cluster.node("birch").restart()?;
-        let outcome = libvirt.await_shown("web", |shown| {
+        let outcome = libvirt.await_shown("db", |shown| {
             text(&shown["machine"]["error"]).contains("the agent on birch has restarted")
         });
         libvirt.set("ash", "stall", false)?;

@@ -244,7 +244,7 @@ fn a_vm_that_has_just_migrated_to_the_failed_host_is_restarted() -> Result<()> {
 }
 
 #[test]
-fn a_vm_whose_migration_ends_after_its_destinations_failover_is_restarted_by_the_next() -> Result<()>
+fn a_vm_whose_migration_ends_after_its_destinations_failover_boots_anew_on_its_source() -> Result<()>
 {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
@@ -260,10 +260,8 @@ fn a_vm_whose_migration_ends_after_its_destinations_failover_is_restarted_by_the
             ensure!(migration.join().is_ok_and(|outcome| outcome.is_ok()));
             failed_over
         })?;
-        libvirt.await_vm("web", "birch", "unknown")?;
-
-        let result = cluster.operate("failover --host birch --wait")?;
-        ensure!(result["vms"][0]["host"] == "ash", "{result}");
+        let shown = libvirt.await_vm("web", "ash", "running")?;
+        ensure!(text(&shown["machine"]["error"]).contains("boots anew"));
         libvirt.write("web", "ash", 2)?;
         cluster.node("birch").start()?;
         libvirt.start_service("birch", "--memory 4G")?;
