@@ -19,7 +19,7 @@ pub struct Disk {
     #[schema(value_type = String)]
     pub id: DiskId,
     /// The serial number that a guest on vhost-user sees.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub serial: String,
     /// The size that a guest sees.
     pub size_bytes: u64,

@@ -5,6 +5,9 @@ use tidewater_hypervisors::Site;
 
 use crate::tools::*;
 
+/// Reading the adopted disk here does not compete with QEMU for its attachment.
+const PLAIN_EXPORT: &str = "nbd+unix:///follow/web-vda?socket=/var/lib/tidewater/vhost/web-vda.nbd";
+
 const ADOPT: &str = "vm adopt web --host ash --wait";
 
 /// The stored definition has the same image under another target than the running domain. That is
@@ -136,15 +139,12 @@ fn a_switched_disk_is_never_overwritten() -> Result<()> {
             "systemctl stop tidewater-libvirt
              virsh destroy web; virsh define /root/web.xml; virsh start web --paused",
         )?;
-        let export = operate(site, "disk attach web-vda --host ash")?["nbd_export"].clone();
-        let export = export.as_str().unwrap_or_default().to_owned();
-        let uri = format!("nbd+unix:///{export}?socket=/var/lib/tidewater/vhost/web-vda.nbd");
-        ensure!(newest_version(ash, "raw", &uri)? >= synced);
+        ensure!(newest_version(ash, "raw", PLAIN_EXPORT)? >= synced);
         ash.shell("systemctl start tidewater-libvirt")?;
         within(60, || {
             operate(site, "vm show web").is_ok_and(|it| it["adoption"]["state"] != "running")
         });
-        let found = newest_version(ash, "raw", &uri)?;
+        let found = newest_version(ash, "raw", PLAIN_EXPORT)?;
         ensure!(
             found >= synced,
             "DEFECT: web-vda had the only copy of synced version {synced}, and the adoption has \
@@ -424,13 +424,10 @@ fn a_write_just_as_the_copy_begins_is_not_lost() -> Result<()> {
                awk '/at [0-9]+/ { at = $NF + 0 } /paused/ { ran = 0 }
                     /running/ { if (ran) print "read -P 7 " at "k 4k"; ran = 1 }' /run/said >/run/reads"#,
         )?;
-        let attachment = operate(site, "disk attach web-vda --host ash")?;
-        let export = attachment["nbd_export"].as_str().unwrap_or_default();
-        let uri = format!("nbd+unix:///{export}?socket=/var/lib/tidewater/vhost/web-vda.nbd");
         let count = |command: &str| ash.shell(command).map(|it| it.trim().to_owned());
         let all = count("wc -l </run/reads")?;
         ash.shell(&format!(
-            "qemu-io -r -f raw '{uri}' </run/reads >/run/found || true"
+            "qemu-io -r -f raw '{PLAIN_EXPORT}' </run/reads >/run/found || true"
         ))?;
         let read = count("grep 'read 4096/4096' /run/found | wc -l")?;
         let lost = count("grep 'verification failed' /run/found | wc -l")?;

@@ -155,9 +155,8 @@ fn cut_the_source_off(begin: fn(&Site) -> Result<()>) -> Result<()> {
     })
 }
 
-/// Each disk has a fence of its own. The new guest takes vda, and has not touched vdb. The old guest
-/// resumes, gets an error from vda, and logs that to vdb, which it may still write. The verdict then gives
-/// vdb to the new guest, whose cache is from before that write.
+/// Each disk has a fence of its own, and the new guest is busy on vda alone. If it took that disk, the old guest would
+/// resume, get an error from vda, and log that to vdb, which it may still write. Neither may then go on with both disks.
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn two_guests_do_not_write_one_disk_each() -> Result<()> {
@@ -201,11 +200,16 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
             ash.shell("pgrep --parent $(systemctl show --value -p MainPID libvirtd) -x ssh")?;
         ash.shell(&format!("kill -STOP {ssh}"))?;
         birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
-        ensure!(writes_within(site, "web", "vda", 15));
+        await_arrival(site)?;
+        ensure!(
+            !writes_within(site, "web", "vda", 10),
+            "DEFECT: the new guest writes although its source may still resume"
+        );
         ash.shell(&format!("kill -KILL {ssh}"))?;
-        ensure!(within(60, || state(ash, "web") == "absent"));
+        ensure!(within(60, || state(birch, "web") == "absent"));
+        ensure!(writes_within(site, "web", "vda", 30));
 
-        birch.shell(
+        ash.shell(
             "qemu-img create -q -f raw /srv/images/signal.raw 1M
              virsh attach-disk web /srv/images/signal.raw vdc --subdriver raw --live",
         )?;
@@ -213,14 +217,11 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
         let text = console(site, "web");
         let said = text.lines().filter(|it| !it.starts_with("synced vda"));
         eprintln!("the guests say: {:#?}", Vec::from_iter(said.map(str::trim)));
-        // If the new guest touches vdb while the old one runs, it is fenced there as a second boot.
         ensure!(
-            !has_said("vdb gives errors"),
-            "DEFECT: each guest was fenced from one disk, and the one that was kept gets errors from vdb"
+            has_said("vdb has synced plugged") && !has_said("vdb has synced vda-has-failed"),
+            "DEFECT: each guest was left with one disk"
         );
-        let have_both_written =
-            has_said("vdb has synced vda-has-failed") && has_said("vdb has synced plugged");
-        birch.shell("virsh destroy web; virsh start web")?;
+        ash.shell("virsh destroy web; virsh start web")?;
         ensure!(within(60, || {
             console(site, "web").matches("vdb has synced ready").count() == 2
         }));
@@ -228,9 +229,8 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
         let files = text.lines().rfind(|it| it.starts_with("vdb has:"));
         let files = files.unwrap_or_default().trim();
         ensure!(
-            !have_both_written || (files.contains("vda-has-failed") && files.contains("plugged")),
-            "DEFECT: the old guest synced the file vda-has-failed to vdb, and the new guest then wrote \
-             there from its stale cache. After a reboot {files}"
+            files.contains("plugged") && !files.contains("vda-has-failed"),
+            "DEFECT: both guests have written vdb. After a reboot {files}"
         );
         Ok(())
     })

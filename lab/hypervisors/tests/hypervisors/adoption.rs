@@ -140,11 +140,13 @@ fn a_copy_that_is_broken_and_cancelled_is_made_again_and_keeps_nothing_of_the_fi
 
         // The first attempt leaves data where the original has a hole.
         ash.shell("virsh suspend web")?;
+        operate(site, "disk detach web-vda --host ash --force")?;
         let uri = nbd_uri(site, "web-vda")?;
         ash.shell(&format!("qemu-io -f raw -c 'write -P 7 60M 1M' '{uri}'"))?;
         operate(site, &format!("{ADOPT} --wait"))?;
 
         // The operator paused it, so it is still paused, and equal to its original.
+        let uri = "nbd+unix:///follow/web-vda?socket=/var/lib/tidewater/vhost/web-vda.nbd";
         ash.shell(&format!(
             "virsh domstate web | grep -q paused
              qemu-img compare -F raw /srv/images/web0.qcow2 '{uri}'
