@@ -65,4 +65,5 @@ One test played the old rule, and was divided:
 The story `clock_decides_which_disk_keeps_its_name.py` is unchanged, and now also ends in a dispute.
 
 The cost is that a serving disk loses its name until an operator acts, if a forgotten namesake returns after a second cold start. A client that reconnects by that name is refused meanwhile.
+By reading, an open socket keeps its old path through a rename, while its agent reports the new one.
 With no registry left there are no proofs, and a disk that has been settled before its namesake is reported simply keeps the name.
