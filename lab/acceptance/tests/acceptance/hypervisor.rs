@@ -42,13 +42,17 @@ impl Attached {
         self.0[field].as_str().context("no such field")
     }
 
-    /// Starts a hypervisor for the socket that this `field` names.
-    pub(crate) fn launch(&self, cluster: &Cluster, field: &str) -> Result<Hypervisor> {
+    pub(crate) fn socket(&self, extension: &str) -> Result<PathBuf> {
+        Ok(Path::new(self.text("socket")?).with_extension(extension))
+    }
+
+    /// Starts a hypervisor for the disk's socket that has this `extension`.
+    pub(crate) fn launch(&self, cluster: &Cluster, extension: &str) -> Result<Hypervisor> {
         static COUNT: AtomicU32 = AtomicU32::new(0);
         let name = format!("hypervisor-{}", COUNT.fetch_add(1, Ordering::Relaxed));
         let socket = cluster.sandbox().path(&name);
         let mut command = Command::new(env!("CARGO_BIN_EXE_stand-in"));
-        command.args([&socket, Path::new(self.text(field)?)]);
+        command.args([&socket, &self.socket(extension)?]);
         let process = cluster.sandbox().spawn(&name, &mut command)?;
         wait_until("a hypervisor to start", TIMEOUT, || Ok(socket.exists()))?;
         Ok(Hypervisor {
@@ -60,7 +64,7 @@ impl Attached {
 
     /// Starts a hypervisor, which reads what QEMU reads whether or not its guest runs.
     pub(crate) fn start(&self, cluster: &Cluster) -> Result<Vm> {
-        let hypervisor = self.launch(cluster, "nbd_socket")?;
+        let hypervisor = self.launch(cluster, "nbd")?;
         let disk = hypervisor.connect()?;
         disk.read(0, 4096)?;
         Ok(Vm { disk, hypervisor })

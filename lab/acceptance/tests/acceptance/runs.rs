@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{
     Cluster, DeviceFault, FileSystem, Operation, Run, StandbyState, TIMEOUT, built_binary,
-    have_root, wait_for, wait_until,
+    have_root, http, previous_binary, wait_for, wait_until,
 };
 
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
@@ -52,7 +52,7 @@ fn a_second_boot_is_refused_on_every_route_and_the_vm_notices_nothing() -> Resul
     with_cluster(|cluster| {
         let (attached, vm) = first_vm(cluster, "birch")?;
         attached.ensure_refuses(cluster, IN_USE)?;
-        ensure!(greet(&attached.launch(cluster, "socket")?).is_err());
+        ensure!(greet(&attached.launch(cluster, "sock")?).is_err());
         ensure!(Connection::open(attached.text("nbd_uri")?).is_err());
         // The VM's own process may have several connections.
         vm.hypervisor.connect()?.write(512, &NEW)?;
@@ -106,13 +106,40 @@ fn a_hypervisor_that_connects_first_after_a_restart_does_not_get_a_paused_guests
     with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let attached = Attached::new(cluster, "--host birch")?;
-        let paused = attached.launch(cluster, "socket")?;
+        let paused = attached.launch(cluster, "sock")?;
         let _cut_off = greet(&paused)?;
         restart(cluster, "birch", &attached)?;
-        ensure!(greet(&attached.launch(cluster, "socket")?).is_err());
+        ensure!(greet(&attached.launch(cluster, "sock")?).is_err());
         attached.ensure_refuses(cluster, IN_USE)?;
         greet(&paused).map(drop)
     })
+}
+
+#[test]
+fn a_guest_that_has_been_idle_since_the_upgrade_is_awaited_and_does_not_follow_a_second_boot()
+-> Result<()> {
+    for has_second_boot in [false, true] {
+        let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch"]);
+        run_scenario(hosts, |cluster| {
+            let (attached, idle) = first_vm(cluster, "birch")?;
+            for node in cluster.nodes() {
+                node.install(&built_binary()?);
+                node.restart()?;
+            }
+            wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
+            let controller = cluster.node("controller-0").listen_address();
+            wait_until("the guest to be awaited", TIMEOUT, || {
+                Ok(http(controller, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
+            })?;
+            if has_second_boot {
+                attached.start(cluster)?.disk.write(0, &NEW)?;
+            }
+            let written = (idle.hypervisor.connect()).and_then(|disk| disk.write(0, &OLD));
+            ensure!(written.is_err() == has_second_boot, "{written:?}");
+            ensure_holds(cluster, if has_second_boot { &NEW } else { &OLD })
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -125,7 +152,7 @@ fn only_a_new_process_needs_a_controller() -> Result<()> {
         attached.ensure_refuses(cluster, IN_USE)?;
 
         drop(hypervisor);
-        let next = attached.launch(cluster, "nbd_socket")?;
+        let next = attached.launch(cluster, "nbd")?;
         thread::scope(|scope| {
             let booting = scope.spawn(|| next.connect()?.write(0, &OLD));
             wait_until("its request for a run", TIMEOUT, || {
@@ -160,7 +187,7 @@ fn an_agent_that_cannot_see_its_clients_says_so_and_lets_none_in() -> Result<()>
         birch.install(&script);
         restart(cluster, "birch", &attached)?;
         attached.ensure_refuses(cluster, "PID namespace")?;
-        ensure!(greet(&attached.launch(cluster, "socket")?).is_err());
+        ensure!(greet(&attached.launch(cluster, "sock")?).is_err());
         ensure!(Connection::open(attached.text("nbd_uri")?).is_err());
         ensure!(birch.log()?.contains("PID namespace"));
 
@@ -282,7 +309,7 @@ fn a_standby_that_cannot_store_a_run_is_dropped_and_holds_no_boot_up() -> Result
         files.retain(|file| file.ends_with("attachments"));
         ensure!(!files.is_empty(), "the standby has stored no attachments");
         cedar.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
-        let next = attached.launch(cluster, "nbd_socket")?;
+        let next = attached.launch(cluster, "nbd")?;
         let read = next
             .connect()
             .and_then(|it| it.read_within(0, 512, TIMEOUT));

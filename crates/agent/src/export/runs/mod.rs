@@ -46,6 +46,11 @@ pub(super) enum Turned {
          boot. Run the agent in the PID namespace of its hypervisors, with their entries in /proc readable"
     )]
     Unseen,
+    #[error(
+        "this process may have been idle since before the upgrade, and another has had the disk meanwhile. \
+         Start it again"
+    )]
+    Outdated,
     #[error("the disk has been deleted")]
     Deleted,
 }
@@ -84,6 +89,7 @@ enum Obstacle {
     /// The registry must grant it this run.
     Unbound(RunId),
     Refused(Refusal),
+    Outdated,
 }
 
 impl User {
@@ -213,6 +219,7 @@ impl Runs {
                     }
                     sleep(LOOK_INTERVAL_MAX / 10).await;
                 }
+                Err(Obstacle::Outdated) => return Err(Turned::Outdated),
                 Err(Obstacle::Refused(refusal)) if is_fresh => return Err(refusal.into()),
                 Err(Obstacle::Refused(_)) => {
                     is_fresh = true;
@@ -264,6 +271,10 @@ impl Runs {
             }
             is_follower |= run.is_none();
         }
+        let follows = run.map_or(is_follower, |run| !is_bound && run.count > 1);
+        if follows && host.old_list.may_list(record.id, number, process) {
+            return Err(Obstacle::Outdated);
+        }
         if let Some(run) = run.filter(|_| !is_bound) {
             return Err(Obstacle::Unbound(run));
         }
@@ -293,7 +304,7 @@ impl Runs {
             user.run.get_or_init(|| run);
         }
         user.connections.fetch_add(1, Ordering::SeqCst);
-        host.old_list.forget(record.id);
+        host.old_list.note_client(record.id);
         self.changed.notify_one();
         let runs = Arc::clone(self);
         Ok(Presence { runs, user })
