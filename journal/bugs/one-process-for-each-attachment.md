@@ -57,6 +57,7 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 | A host is safe once its TCP client has come back and left. | It is safe only after the detach. |
 | The first write of a migrated guest fences the old one, and that survives the owner's death. | A handover does both. |
 | `--force` keeps the attachment that a guest has returned through. | It keeps the holder's, and ends the successor on the same host. |
+| A guest that boots on a host which is cut off from the controllers sees a resize. | Its QEMU starts paused before the cut, since a new process needs a controller. |
 | `DISK.nbd` refuses `follow/DISK`. | It offers that only for reading. |
 | The example does not resume the older of two copies, having been cut off before `cont`. | It is cut off before its handover, after which no source may be resumed. |
 

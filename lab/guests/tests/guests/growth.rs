@@ -59,8 +59,15 @@ fn a_guest_that_boots_on_a_host_which_has_missed_a_resize_sees_the_new_size() ->
     }
     run_scenario(three_hosts()?.namespaces(), |cluster| {
         let disk = attach(cluster, "birch", Protocol::Vhost)?;
+        // A new hypervisor needs a controller, so it starts first, with its guest paused.
+        let mut guest = Machine::new(cluster.sandbox(), "web", "birch")?;
+        guest.start(cluster.client(), &format!("{disk} -S"))?;
+        guest.monitor("info status")?;
         cluster.partition(&["birch"], &["controller-0"])?;
         resize(cluster, 2)?;
-        expect_size(&boot(cluster, "birch", &disk)?, 2)
+        guest.monitor("cont")?;
+        guest.await_boot()?;
+        guest.run("open_disk && start_writing")?;
+        expect_size(&guest, 2)
     })
 }
