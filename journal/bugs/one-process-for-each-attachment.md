@@ -34,7 +34,7 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 
 ## What remains
 
-- An idle NBD guest from before the upgrade has no run until its next request. Its host is not called safe, by the old agent's list, but a second boot there would be let in, as it was before. A guest that connects while the cluster has version 9 is in no list if its agent restarts again.
+- An idle NBD guest from before the upgrade has no run until its next request. Its host is not called safe, by the old agent's list, but a second boot there is let in, and the idle guest is then refused. A guest that connects while the cluster has version 9 is in no list if its agent restarts again.
 - A process that passes its connection to another and exits has a run only for as long as that connection.
 - A fenced hypervisor on vhost-user that reconnects while another process has its host's new attachment is turned away, so its guest hangs and gets no errors.
 - While a successor's write waits, the first read on a *new* connection of that process waits behind it, even within the first 4 KiB.
@@ -57,6 +57,7 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 | A host is safe once its TCP client has come back and left. | It is safe only after the detach. |
 | The first write of a migrated guest fences the old one, and that survives the owner's death. | A handover does both. |
 | `--force` keeps the attachment that a guest has returned through. | It keeps the holder's, and ends the successor on the same host. |
+| A guest that boots on a host which is cut off from the controllers sees a resize. | Its QEMU starts paused before the cut, since a new process needs a controller. |
 | `DISK.nbd` refuses `follow/DISK`. | It offers that only for reading. |
 | The example does not resume the older of two copies, having been cut off before `cont`. | It is cut off before its handover, after which no source may be resumed. |
 
