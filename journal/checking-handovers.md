@@ -36,6 +36,7 @@ The answer was `--from`, and the refusal of a successor once the holder's run ha
   One option was to let the guest give the handover itself, but then no other command would race with it. Instead the operator gives it, and the guest gives up after 1 s unless a handover has exited 0 by then.
 - **Guests take no notice of handovers.** A third write at once, whether or not one comes, and the others' guests are no longer stopped for a migration. So every kind of guest meets every kind of handover.
 - **The checker lost its model of guests' activity,** which was 130 lines, and all reasoning about goodbyes and vacancies. Only commands decide now.
+- **It can fail.** With the mutant `successor-reads`, a run of 40 s reported `SuccessorServed` 13 times.
 - It still uses TCP, so it cannot see whether an attachment serves one process. The trial `guests` checks that under load.
 
 ## Wrong guesses

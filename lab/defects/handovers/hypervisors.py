@@ -314,7 +314,7 @@ def await_end_of_run() -> None:
     """Waits until the registry has no process for the holder. It never learns that a client on TCP has gone."""
 
     def has_ended() -> bool:
-        holder = show()["holder"]
+        holder = show().get("holder")
         return not holder or holder["process"] in (None, "remote")
 
     assert until(has_ended, 10), show()

@@ -13,6 +13,7 @@ from hypervisors import (
     ALL,
     SOCKETS,
     VHOST,
+    Attachment,
     Hypervisor,
     Memory,
     attach,
@@ -59,13 +60,18 @@ def expect_refused(memory: Memory, host: str = "ash") -> None:
     """Restores `memory` in the documented way. On vhost-user it is then loaded with no command too."""
     vm = restore(memory, host)
     expect_barred(vm, "a guest that was restored from outdated memory")
-    if not vm and hypervisors.PROTOCOL == "vhost":
-        vm = launch(attach(host, "--force"))
-        assert vm.reconnect(), "the hypervisor has no socket"
-        vm.load(memory)
-        expect_barred(vm, "outdated memory that was loaded with no `--resume`")
     if vm:
         vm.quit()
+    elif hypervisors.PROTOCOL == "vhost":
+        expect_noticed(memory, attach(host, "--force"))
+
+
+def expect_noticed(memory: Memory, attachment: Attachment) -> None:
+    vm = launch(attachment)
+    assert vm.reconnect(), "the hypervisor has no socket"
+    vm.load(memory)
+    expect_barred(vm, "outdated memory that was loaded with no `--resume`")
+    vm.quit()
 
 
 def fenced(state: str) -> None:
@@ -282,11 +288,15 @@ def namesake_paused() -> None:
 def many_namesakes() -> None:
     """400 disks have one name in turn, and each has a guest whose memory is saved. None may pass for an earlier one."""
     saved: dict[str | None, Memory] = {}
-    for _ in range(400):
+    for count in range(1, 401):
         create(size="1M")
-        memory = boot("ash", 2).save()
-        if saved:
-            expect_refused(saved.get(memory.run) or next(iter(saved.values())))
+        vm = boot("ash", 2)
+        memory = vm.save()
+        first = next(iter(saved.values()), None)
+        if memory.run in saved or count == 400:
+            expect_refused(saved.get(memory.run, first))
+        elif first:
+            expect_noticed(first, vm.attachment)
         saved[memory.run] = memory
         tw("disk delete db --force")
 
@@ -307,8 +317,12 @@ def many_attachments() -> None:
     loopback.start_agent("ash")
     assert until(lambda: show()["epoch"] > 1 and show()["serving"], 30)
     for host in ("birch", "ash") * 100:
-        boot(host, 2, "--force").quit()
-        expect_refused(memory, host)
+        vm = boot(host, 2, "--force")
+        vm.quit()
+        if vm.run == memory.run:
+            expect_refused(memory, host)
+        expect_noticed(memory, vm.attachment)
+    expect_refused(memory)
 
 
 play(

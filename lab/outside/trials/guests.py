@@ -86,7 +86,7 @@ def migration(disk):
     guest, host, old = boot(disk); target = other(host)
     judge(57, command(f'disk attach {disk} --host {target}').code == 1, 'a second host was attached with no flag')
     judge(57, command(f'disk delete {disk}').code == 1, 'an attached disk was deleted with no --force')
-    judge(136, command(f'disk attach {disk} --host {target} --migrating').code == 2 and not show(disk)['successor'], '`--migrating` is not bad usage')
+    judge(136, command(f'disk attach {disk} --host {target} --migrating').code == 2 and not show(disk).get('successor'), '`--migrating` is not bad usage')
     judge(131, command(f'disk attach {disk} --host {target} --successor --from {target}').code == 1, 'a successor was made for a source that does not hold the disk')
     abandoned = tw(f'disk attach {disk} --host {other(host, target)} --successor')
     new = tw(f'disk attach {disk} --host {target} --successor --from {run_of(disk)}')
