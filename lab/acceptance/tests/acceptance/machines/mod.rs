@@ -10,10 +10,11 @@ mod random;
 mod restarts;
 mod saved_memory;
 mod starts;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -59,6 +60,11 @@ impl Libvirt<'_> {
 
     /// Starts the service on `host` in place of any that runs, and waits until it reports.
     fn start_service(&self, host: &str, options: &str) -> Result<()> {
+        self.start_service_of(&built_binary()?, host, options)
+    }
+
+    /// Likewise with another executable, which the hook then runs too.
+    fn start_service_of(&self, binary: &Path, host: &str, options: &str) -> Result<()> {
         self.kill_service(host);
         let controllers = self.cluster.with_role(Role::Controller);
         let controllers = Vec::from_iter(controllers.map(|it| it.listen_address().to_string()));
@@ -74,7 +80,6 @@ impl Libvirt<'_> {
             directory.join("state").display(),
             self.cluster.node(host).data_dir().join("vhost").display(),
         );
-        let binary = built_binary()?;
         fs::create_dir_all(&directory)?;
         let hook = format!("exec {} libvirt-hook {shared} -- \"$@\"", binary.display());
         fs::write(directory.join("hook"), hook)?;

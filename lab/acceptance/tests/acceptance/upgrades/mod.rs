@@ -18,7 +18,7 @@ use tidewater_version::Version;
 
 use crate::harness::ClusterExt;
 
-const NEW: u32 = Version::CURRENT.0;
+pub(crate) const NEW: u32 = Version::CURRENT.0;
 const OLD: u32 = NEW - 1;
 
 /// Describes a cluster of the previous version, with `ash` and `birch` in one rack, and `cedar` and
@@ -44,7 +44,7 @@ fn binary(version: u32) -> Result<PathBuf> {
 }
 
 /// Restarts a node with `version`, and waits until the cluster shows that version for it.
-fn run_as(cluster: &Cluster, node: &Node, version: u32) -> Result<()> {
+pub(crate) fn run_as(cluster: &Cluster, node: &Node, version: u32) -> Result<()> {
     println!("{} changes to version {version}", node.name());
     if node.is_running() {
         ensure!(node.stop()?.success());
@@ -86,7 +86,7 @@ fn attach(cluster: &Cluster, disk: &str, arguments: &str) -> Result<String> {
 }
 
 /// Raises the cluster's version.
-fn finish_upgrade(cluster: &Cluster) -> Result<()> {
+pub(crate) fn finish_upgrade(cluster: &Cluster) -> Result<()> {
     ensure!(cluster.operate("upgrade finish")?["cluster_version"] == NEW);
     Ok(())
 }
