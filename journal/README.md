@@ -81,6 +81,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [guests](guests.md) | guests that outlive their agent |
 | [handover](handover.md) | an attachment serves one process, and a disk passes to the next only by a handover |
+| [stamps](stamps.md) | under libvirt, memory carries the names of its runs, and the source's word hands the disks over |
 | [second-boots](second-boots.md) | how a second boot used to be told from a migration; attaching again; the runs under libvirt |
 | [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |

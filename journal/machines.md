@@ -1,6 +1,6 @@
 # Moving the machines too
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: in force, but [stamps](stamps.md) has replaced its verdict.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Outdated memory on vhost-user is restored, and its guest gets only errors
 
-Date: 2027-01-06. Finding: review 650. Status: open. Found by a tester of the clients and connectors, in session 4.
+Date: 2027-01-06. Finding: review 650. Status: fixed later, as [memory-was-guessed](memory-was-guessed.md) says. Found by a tester of the clients and connectors, in session 4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A restore was taken for a boot, and its guest got only errors
 
-Date: 2027-01-06. Finding: review 780. Status: open. Found by a tester of the fixes of review 645 to 650, in session 4.
+Date: 2027-01-06. Finding: review 780. Status: fixed later, as [memory-was-guessed](memory-was-guessed.md) says. Found by a tester of the fixes of review 645 to 650, in session 4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Memory is restored a second time after its VM has left and come back
 
-Date: 2027-01-06. Finding: review 814. Status: open.
+Date: 2027-01-06. Finding: review 814. Status: fixed later, as [memory-was-guessed](memory-was-guessed.md) says.
 
 Found by a tester of the fix of review 780, in session 4.
 

@@ -1,6 +1,6 @@
 # A boot at once after a failed restore is taken for the rest of that restore
 
-Date: 2027-01-06. Finding: review 815. Status: open.
+Date: 2027-01-06. Finding: review 815. Status: fixed later, as [memory-was-guessed](memory-was-guessed.md) says.
 
 Found by a tester of the fix of review 812, in session 4.
 

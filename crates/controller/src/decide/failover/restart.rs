@@ -131,10 +131,12 @@ fn choose_host<'a>(
 ) -> Option<&'a HostName> {
     let state = |host| cluster.domain_state(host, vm);
     let destination = machine.migration.as_ref().map(|migration| &migration.to);
-    // The guest there has been fenced together with the source's, if its memory may be out of date.
-    let has_disks = |to| {
+    // Without a handover, the memory of the guest there may be out of date.
+    let has_disks = |to: &HostName| {
         let disks = machine.migration.iter().flat_map(|it| &it.disks);
-        (cluster.catalog.records(disks)).all(|it| it.deleted || it.attachments.on(to).is_some())
+        (cluster.catalog.records(disks)).all(|it| {
+            it.deleted || (it.attachments.holder()).is_some_and(|holder| holder.host == *to)
+        })
     };
     if let Some(to) = destination
         .filter(|to| *to != failed && state(to) == Some(DomainState::Running) && has_disks(to))

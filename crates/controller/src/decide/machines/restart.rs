@@ -4,6 +4,7 @@ use tidewater_api::EvacuationState;
 use tidewater_api::libvirt::TaskId;
 use tidewater_ownership::{AttachMode, Change, HostName};
 
+use super::succession::{Disks, disks};
 use super::{store, unconfirmed_switch};
 use crate::assess;
 use crate::changes::random_id;
@@ -11,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::decide::{expect_usable, revise_within};
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{RegistryUpdate, VmEntry};
+use crate::store::{Migration, RegistryUpdate, VmEntry};
 
 /// The update that has the machine of `vm` defined on `to`, and started there if it was running. The
 /// domain on its old host is removed once that has succeeded and that host has returned.
@@ -96,9 +97,11 @@ pub(crate) fn order_restart(
         return refuse(namesake_problem(to, vm));
     }
     // The restart would take a guest that has been fenced for the new one.
-    let is_destination = (entry.migration.as_ref()).is_some_and(|migration| migration.to == *to);
+    let has_arrived = |it: &Migration| it.to == *to && disks(cluster, it) == Disks::HandedOver;
     let old = cluster.domain(to, vm).filter(|it| it.state.is_active());
-    if !is_destination && old.is_some_and(|it| it.is_unread || !it.disks.is_empty()) {
+    if !entry.migration.as_ref().is_some_and(has_arrived)
+        && old.is_some_and(|it| it.is_unread || !it.disks.is_empty())
+    {
         return refuse(format!(
             "an old guest of it still runs on {to}. Run `virsh destroy {vm}` there first"
         ));

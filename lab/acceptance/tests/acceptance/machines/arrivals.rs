@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, Role, TIMEOUT, wait_until};
+use tidewater_rig::{Cluster, Role, TIMEOUT, wait_for, wait_until};
 
 use super::{Libvirt, text, with_libvirt};
 use crate::harness::ClusterExt;
@@ -253,6 +253,25 @@ fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()
         cluster.operate("failover --host ash --wait")?;
         ensure!(new[0].write(8192, &[9; 512]).is_err());
         Ok(())
+    })
+}
+
+#[test]
+fn a_restart_does_not_take_a_guest_that_was_never_handed_its_disks_for_the_new_one() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "cedar")?;
+        let _old = resume_a_silent_source(cluster, libvirt)?;
+        cluster.node("ash").kill();
+        wait_until("the refusal", TIMEOUT, || {
+            let restart = cluster.operate("vm restart web --host birch");
+            Ok(format!("{:#}", restart.unwrap_err()).contains("an old guest of it still runs"))
+        })?;
+        libvirt.virsh("birch", "destroy --domain web")?;
+        wait_for("the restart", TIMEOUT, || {
+            cluster.operate("vm restart web --host birch")
+        })?;
+        libvirt.await_vm("web", "birch", "running")?;
+        libvirt.write("web", "birch", 3)
     })
 }
 
