@@ -22,7 +22,6 @@ fn seabios_on_vhost_user_and_ovmf_on_nbd_never_write_from_an_outdated_cache() ->
 }
 
 #[test]
-#[ignore = "it takes as long as the other pairing, which the suite runs"]
 fn ovmf_on_vhost_user_and_seabios_on_nbd_never_write_from_an_outdated_cache() -> Result<()> {
     move_memory_amid_faults(Firmware::Ovmf, Firmware::SeaBios)
 }
