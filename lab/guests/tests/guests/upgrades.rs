@@ -90,7 +90,7 @@ fn requests_that_the_old_agent_has_taken_are_answered_by_the_new_one() -> Result
         })?;
         wait_until("the guest's run to be recorded", TIMEOUT, || {
             let disk: Value = cluster.cli().json(&["disk", "show", DISK])?;
-            Ok(disk["holder"]["process"].is_string())
+            Ok(!disk["holder"]["process"].is_null())
         })?;
         guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)
