@@ -17,7 +17,7 @@ Retrying in the request was the smaller change, but would not have outlived its 
 
 ## Test
 
-`a_cancellation_that_is_only_stored_leaves_the_standby_where_it_is` in the controller's API tests.
+`a_cancellation_that_is_only_stored_leaves_the_standby_where_it_is` in the controller's API tests. It failed without the fix.
 
 ## Cost
 

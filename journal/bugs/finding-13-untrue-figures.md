@@ -22,7 +22,7 @@ but it would have changed with each later write, move or deletion.
 
 ## Test
 
-`figures.rs` in the controller's API tests, and the unit test of `fleet/pace.rs`.
+`figures.rs` in the controller's API tests, and the unit test of `fleet/pace.rs`. The API tests failed without the fix.
 
 ## Cost
 

@@ -57,10 +57,14 @@ These are three runs of `disk verify`, which is the same task, on the release bu
 | comparing with an async standby | 1.09 to 1.22 |
 | copying the same disk over loopback, two runs | 0.77 and 1.36 |
 
-So a promotion waits about a second for each GB, or 35 minutes for a full disk of 2 TiB, and both drives read the whole disk. An owner compares up to 16 disks at once, so its drive is the limit for a whole host.
+With a guest that asked for 3,000 random writes a second, and the machine at a load of 50, 512 MiB took 1.29 to 1.42 s with a sync standby and 0.87 to 1.08 s with an async one. No whole evacuation was timed.
+
+So an idle disk's promotion waits about a second for each GB, or 35 minutes for a full disk of 2 TiB, and both drives read the whole disk. An owner compares up to 16 disks at once, so its drive is the limit for a whole host.
 The link carries only hashes. On a link of 25 Gb/s one disk alone would be copied sooner than it is compared. The planner does not weigh that, because it knows no drive's rate, and checksums are to end the comparison.
 A leader of version 9 does not admit an operator's queued promotion, which then waits for a newer leader.
 
 ## Test
 
 `comparisons.rs` in the controller's API tests, and `an_evacuation_does_not_hand_a_disk_to_a_damaged_standby` in the acceptance tests.
+All the API tests but that of the bad sector failed without the fix.
+In one run by hand, a new controller evacuated two disks from agents of 14f354d1. The sound standby was promoted, and the disk with the damaged one was copied.

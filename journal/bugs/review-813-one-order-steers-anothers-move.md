@@ -17,7 +17,7 @@ One function of [precedence](../precedence.md) chooses each disk's order. An eva
 
 ## Test
 
-`precedence.rs` in the controller's API tests and in the planner's.
+`precedence.rs` in the controller's API tests and in the planner's. The API tests failed without the fix.
 
 | old check | new check |
 | --- | --- |
