@@ -73,7 +73,7 @@ pub struct Config {
     // Off by default. Existing images can then become disks. The gain was not measured. It is off because an
     // operator could otherwise make the agent serve any file that it can open. Name only the directories whose
     // images are to be imported. See journal/import.md.
-    /// A directory whose images `disk import` may adopt
+    /// A directory whose images `disk import` may read or take
     #[arg(long, value_name = "DIR")]
     pub allow_import: Vec<PathBuf>,
 }

@@ -59,9 +59,9 @@ pub(crate) fn group_of_guest(host: &Host, record: &DiskRecord) -> u64 {
     let copy = copies.find(|copy| copy.host == *context.name());
     let id = copy.unwrap_or(&record.owner).copy;
     if let Some(disk) = host.disk(record.id) {
-        // The device of an imported image is not known until it has been opened, so its directory stands in.
+        // The device of an image that is in place is not known until it has been opened, so its directory stands in.
         let unopened = disk.unopened.lock().clone();
-        if let Some(found) = (unopened.iter()).find(|it| it.copy == id && it.image.is_absolute()) {
+        if let Some(found) = (unopened.iter()).find(|it| it.copy == id && it.is_in_place()) {
             return hash(found.image.parent());
         } else if let Some(copy) = disk.copy(id) {
             return copy.thread_group;

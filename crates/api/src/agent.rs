@@ -27,7 +27,7 @@ pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
     drive.join("copies").join(copy.to_string())
 }
 
-/// The name of the raw image in a copy's directory. An imported image stays where it was.
+/// The name of the raw image in a copy's directory.
 pub const IMAGE_FILE: &str = "image.raw";
 
 /// The settings that an agent was started with, which the registry stores for its host.
@@ -423,12 +423,11 @@ pub struct CopyReport {
     pub copy: CopyId,
     /// The size of this copy, which trails the record's while the disk grows.
     pub size_bytes: u64,
-    /// The path of the image, if it was imported and so lies outside the copy's directory.
+    /// The path of the image, if an earlier version imported it in place and it is still there.
     pub imported_path: Option<PathBuf>,
-    /// Whether that image is on another file system than the directory. It cannot then become a
-    /// standby in place.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_image_apart: bool,
+    /// Why such a copy has been unable to make an image of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_place_problem: Option<String>,
     /// The drive that holds the copy's directory, if the copy is open and the host has several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drive: Option<DriveId>,
@@ -488,15 +487,9 @@ pub struct CopyReport {
     /// Whether the copy is a replica that may match no state which the disk ever had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_incomplete: bool,
-    /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
+    /// Whether the copy has just been retired, and has yet to make its image durable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,
-    /// Whether the copy is retired, and is taking the digest that a return into its imported file needs after a reboot.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_digesting_import: bool,
-    /// Whether the copy is retired, and is comparing its imported file with that digest.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_comparing_import: bool,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,

@@ -232,6 +232,8 @@ pub enum Change {
     KeepLineage,
     /// Fences one attachment, and leaves its host's others.
     FenceAttachment(AttachmentNumber),
+    /// Records that no copy uses the imported file in place any more.
+    EndImport,
 }
 
 impl Change {

@@ -50,8 +50,6 @@ pub(crate) struct DoubtFile {
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
     evidence: FileEvidence,
-    /// Whether no fingerprint had been stored yet.
-    is_new: bool,
     /// See [`DoubtFile::was_only_image_replaced`].
     was_only_image_replaced: bool,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
@@ -110,7 +108,6 @@ impl DoubtFile {
             fingerprint,
             slot: Mutex::new(slot),
             evidence,
-            is_new: stored.is_none(),
             was_only_image_replaced,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
             is_retired: is_retired.into(),
@@ -120,11 +117,6 @@ impl DoubtFile {
     /// Returns what had happened to the copy's files when it was opened.
     pub(crate) fn evidence(&self) -> FileEvidence {
         self.evidence
-    }
-
-    /// Returns whether the copy had never been current when it was opened, as one that has just been made.
-    pub(crate) fn is_new(&self) -> bool {
-        self.is_new
     }
 
     /// Returns whether another file had been put in the image's place, and the others had been left alone.
@@ -150,6 +142,18 @@ impl DoubtFile {
             *self.ends_at.lock() = Some(position);
         }
         Ok(())
+    }
+
+    /// Stores that the closed copy's files, which now have `identity`, are as current as they were before.
+    pub(crate) fn carry_over(&self, identity: &Identity) -> io::Result<()> {
+        let Some(ends_at) = *self.ends_at.lock() else {
+            return Ok(());
+        };
+        let contents = Contents {
+            fingerprint: Fingerprint::take(&*self.directory, identity),
+            ends_at,
+        };
+        Slot::create(&*self.directory, Path::new(DOUBT_FILE), &contents).map(drop)
     }
 
     /// Stores that a stale copy at `position` has all the data that it ever had, unless it is in doubt. Its

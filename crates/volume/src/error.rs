@@ -139,6 +139,17 @@ pub enum VolumeError {
         /// The free space on the file system.
         free_bytes: u64,
     },
+    /// A copy that is in place has too little room for an image of its own.
+    #[error("its drive has {} MiB free, and needs {} MiB", free_bytes >> 20, needed_bytes.div_ceil(1 << 20))]
+    NoRoomForImage {
+        /// The space for the image, plus the space that must stay free.
+        needed_bytes: u64,
+        /// The free space on the file system.
+        free_bytes: u64,
+    },
+    /// The disk has grown since a migration began.
+    #[error("the disk grew while it was being copied")]
+    GrewDuringMigration,
     /// More of a snapshot has been overwritten than may be kept for it.
     #[error("more than {bytes_max} bytes of it have been overwritten")]
     SnapshotTooLarge {
@@ -190,13 +201,14 @@ impl VolumeError {
             | Self::LockedByAnotherProgram
             | Self::OpenInQemu
             | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
-            Self::NoHeadroom { .. } => io::ErrorKind::StorageFull,
+            Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } => io::ErrorKind::StorageFull,
             Self::CannotLock { cause, .. } => cause.kind(),
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::CommitLogDamaged
             | Self::DriveFailedFlush
             | Self::Failed { .. }
+            | Self::GrewDuringMigration
             | Self::NotReplica
             | Self::TrackingStopped
             | Self::IntentLogBroken

@@ -10,7 +10,7 @@ use crate::units::ByteRange;
 const EXTENTS_MAX: usize = 2048;
 
 /// Describes `bytes`, or the start of it, given its parts that hold data.
-pub(crate) fn extents(
+pub fn extents(
     data: impl Iterator<Item = io::Result<ByteRange>>,
     bytes: ByteRange,
 ) -> io::Result<Vec<Extent>> {

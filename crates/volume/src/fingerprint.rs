@@ -36,9 +36,9 @@ pub(crate) struct Fingerprint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Files {
     identity_inode: u64,
-    /// The agent never rewrites the identity file, but copying a directory over this one does.
+    /// Copying a directory over this one rewrites the identity file, which the agent never does in place.
     identity_changed: FileTime,
-    /// An imported image lies outside the directory, and may be replaced by itself.
+    /// The image may be replaced by itself.
     image_inode: u64,
     image_created: FileTime,
 }

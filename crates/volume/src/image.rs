@@ -11,6 +11,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_device::{Buffer, SECTOR_BYTES};
+use tidewater_ownership::Validity;
 
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
@@ -20,8 +21,8 @@ use crate::storage::{
     Access, Allocation, Completion, File, FlushWatcher, Operation, Reservation, Reserve, block_on,
     data_in, is_out_of_space, may_have_lost_writes, unblock,
 };
-use crate::sync_counter::SyncCounter;
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
+use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
+use crate::volume::in_place::sync_counter::SyncCounter;
 use crate::write_op::{WriteOp, net_effect};
 
 /// How many of one group's writes the device is given at once. An idle drive needs about 32 small
@@ -72,7 +73,9 @@ pub struct Image {
     /// Present if the image can be rolled back without the state file.
     sync_counter: Option<Box<SyncCounter>>,
     /// Whether the image lies outside the copy's directory.
-    is_imported: bool,
+    is_in_place: bool,
+    /// The blocks that have been written, while such an image is being migrated. The lock is never held over I/O.
+    changes: Mutex<Option<BlockBitmap>>,
     /// Present while an owner keeps pins. The lock is never held over I/O.
     preserver: Mutex<Option<Weak<dyn Preserver>>>,
 }
@@ -90,7 +93,8 @@ impl Image {
             reserve: Arc::default(),
             allocation: Allocation::default(),
             sync_counter: None,
-            is_imported: false,
+            is_in_place: false,
+            changes: Mutex::default(),
             preserver: Mutex::default(),
         }
     }
@@ -114,16 +118,45 @@ impl Image {
     }
 
     /// Says whether the image lies outside the copy's directory.
-    pub(crate) fn with_import(self, is_imported: bool) -> Self {
+    pub(crate) fn with_place(self, is_in_place: bool) -> Self {
         Self {
-            is_imported,
+            is_in_place,
             ..self
         }
     }
 
+    /// Whether the image is in place and its copy is stale, so that its operator may have reused it.
+    pub(crate) fn is_given_back(&self) -> bool {
+        let is_stale = |state: &Arc<StateFile>| state.get().epochs.validity == Validity::Stale;
+        self.is_in_place && self.state.as_ref().is_some_and(is_stale)
+    }
+
+    /// Marks the blocks of later writes in `next`, and returns those that have been marked so far.
+    pub(crate) fn swap_changes(&self, next: Option<BlockBitmap>) -> Option<BlockBitmap> {
+        std::mem::replace(&mut self.changes.lock(), next)
+    }
+
+    /// Call once a change of `bytes` has been queued or made. A mark that came sooner could be taken, and the
+    /// old blocks be copied, before the change.
+    fn note_change(&self, bytes: ByteRange) {
+        if self.is_in_place
+            && let Some(changes) = &*self.changes.lock()
+            && let Some(blocks) = BlockRange::covering(bytes).overlap(changes.whole_disk())
+        {
+            changes.set(blocks);
+        }
+    }
+
+    /// Makes `blocks` a hole.
+    fn punch(&self, blocks: ByteRange) -> io::Result<()> {
+        let result = self.file.punch(blocks.clone());
+        self.note_change(blocks);
+        result
+    }
+
     /// Whether the image or the copy's other files can be put back from a backup or a snapshot alone.
     pub(crate) fn can_part_from_logs(&self) -> bool {
-        self.is_imported || self.has_sync_counter()
+        self.is_in_place || self.has_sync_counter()
     }
 
     /// Shows an owner's writes to `preserver` before they are made. To set one, no write may be under way.
@@ -282,6 +315,7 @@ impl Image {
             durably: false,
         };
         let queued = self.check().map(|()| Arc::clone(&self.file).submit(write));
+        self.note_change(offset..offset + length);
         async move {
             let result = queued?.await;
             self.write_count.fetch_add(1, Ordering::Release);
@@ -525,7 +559,7 @@ impl Image {
         if blocks.is_empty() || self.is_hole(&blocks)? {
             return Ok(());
         }
-        self.file.punch(blocks)
+        self.punch(blocks)
     }
 
     /// Like [`Image::apply`], for consecutive `parts` of data.

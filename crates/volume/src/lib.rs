@@ -33,7 +33,6 @@ mod replica;
 mod state;
 pub mod storage;
 mod sync_ack;
-mod sync_counter;
 mod thread_shares;
 mod tracking;
 mod units;
@@ -44,6 +43,7 @@ mod write_op;
 pub use differences::DifferencesFile;
 pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
 pub use error::{Corruption, VolumeError};
+pub use extents::extents;
 pub use gate::Gate;
 pub use guest::Staging;
 pub use image::Image;
@@ -65,5 +65,5 @@ pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use unreadable::UnreadableBlocks;
-pub use volume::{Activity, ChangedBlocks, FinalCheckpoint, ImportReading, Succession, Volume};
+pub use volume::{Activity, ChangedBlocks, Migration, Succession, Volume};
 pub use write_op::WriteOp;

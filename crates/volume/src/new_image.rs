@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::image::Image;
 use crate::replica::SnapshotReader;
-use crate::storage::Directory;
+use crate::storage::{Directory, File};
 use crate::units::{ByteRange, pieces};
 use crate::write_op::WriteOp;
 
@@ -50,8 +50,7 @@ impl NewImage {
     /// of its image. After an error, which is certain on a file system that cannot share, `bytes` may
     /// hold anything until [`NewImage::erase`].
     pub fn share(&self, snapshot: &SnapshotReader, bytes: ByteRange) -> io::Result<()> {
-        self.expect_room(0)?;
-        (self.image.file()).share_from(snapshot.image().file(), bytes.clone())?;
+        self.share_from(snapshot.image().file(), bytes.clone())?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
         for piece in (snapshot.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
@@ -59,6 +58,22 @@ impl NewImage {
             self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
         }
         snapshot.check().map_err(io::Error::other)
+    }
+
+    /// Like [`NewImage::share`], for a `file` that does not change.
+    pub fn share_from(&self, file: &dyn File, bytes: ByteRange) -> io::Result<()> {
+        self.expect_room(0)?;
+        self.image.file().share_from(file, bytes)
+    }
+
+    /// Gives every hole its blocks if the file system can, so that no guest's write needs free space.
+    pub fn allocate(&self) -> io::Result<()> {
+        let size_bytes = self.image.size_bytes();
+        self.expect_room(size_bytes - self.image.allocated_bytes())?;
+        match self.image.file().allocate(0..size_bytes) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+            result => result,
+        }
     }
 
     /// Makes `bytes` a hole again.

@@ -22,8 +22,8 @@ pub(crate) const STATE_FILE: &str = "state";
 /// no sync and stays until the file system is unmounted, which [`Cache::Held`] detects by itself.
 const LOSS_MARKER_FILE: &str = "lost-writes";
 
-/// Says which copy of which disk a directory holds. It never changes. Its file is written last when
-/// a copy is created, so a directory without that file holds no copy yet.
+/// Says which copy of which disk a directory holds. Only a [`crate::Migration`] changes it. Its file is
+/// written last when a copy is created, so a directory without that file holds no copy yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// The disk that this is a copy of.
@@ -32,7 +32,7 @@ pub struct Identity {
     pub name: DiskName,
     /// This copy's own id.
     pub copy: CopyId,
-    /// A name in the copy's directory, or the absolute path of an imported image.
+    /// A name in the copy's directory, or the absolute path of an image that is in place.
     pub image: PathBuf,
 }
 

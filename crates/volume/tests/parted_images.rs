@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{
-    Checkpoint, Identity, PackedBlocks, RecoveryPoint, ResumeState, Succession, Volume, WriteOp,
+    Checkpoint, Identity, Migration, PackedBlocks, RecoveryPoint, ResumeState, Volume, WriteOp,
 };
 
 const BACKUP: CopyId = CopyId(2);
@@ -60,18 +60,6 @@ impl Files {
         image.write_all_at(&[value; 4096], 0).unwrap();
         image.set_modified(modified).unwrap();
         image.sync_all().unwrap();
-    }
-
-    /// Edits the image until that shows in its time of change, which may have coarse steps.
-    fn reuse(&self) {
-        let time_of_change = || {
-            let file = fs::metadata(&self.image).unwrap();
-            (file.ctime(), file.ctime_nsec())
-        };
-        let before = time_of_change();
-        while time_of_change() == before {
-            self.edit(2, later());
-        }
     }
 
     fn first_byte(&self) -> u8 {
@@ -158,7 +146,7 @@ fn an_image_that_nothing_has_written_keeps_its_backlog() {
         for value in 1..4 {
             write_and_flush(&volume, value);
             // The copy is opened after a kill too, when an earlier close must not count.
-            if value != 2 {
+            if value != 2 || is_imported {
                 volume.close().unwrap();
             }
             drop(volume);
@@ -288,7 +276,7 @@ fn an_untracked_imported_file_may_have_its_last_write_edited() {
 
 #[test]
 fn an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog() {
-    for (is_settled, delay) in [(true, 0), (false, 100), (false, 0)] {
+    for (is_settled, delay) in [(true, 10), (false, 100), (false, 10), (false, 0)] {
         let (files, volume) = Files::create(true);
         let data = vec![1; 4096].into();
         (volume.write_blocking(&WriteOp::Data { offset: 4096, data })).unwrap();
@@ -297,7 +285,7 @@ fn an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog() {
             volume.tracker().unwrap().record_sync().unwrap();
         }
         drop(volume);
-        files.edit(7, later() + Duration::from_secs(delay));
+        files.edit(7, SystemTime::now() + Duration::from_secs(delay));
 
         let volume = files.open();
         assert!(!has_backlog(&volume));
@@ -333,17 +321,6 @@ fn a_failed_attempt_to_open_a_copy_hides_no_edit_of_its_imported_file() {
 }
 
 #[test]
-fn an_imported_file_that_has_grown_keeps_its_backlog_after_a_kill() {
-    let (files, volume) = Files::create(true);
-    write_and_flush(&volume, 1);
-    volume.tracker().unwrap().record_sync().unwrap();
-    let_time_pass();
-    volume.grow(1 << 17).unwrap();
-    drop(volume);
-    assert!(has_backlog(&files.open()));
-}
-
-#[test]
 fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
     let root = tempfile::tempdir().unwrap();
     let (directory, identity) = (LocalDirectory(root.path().to_owned()), common::identity());
@@ -360,48 +337,48 @@ fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
 }
 
 #[test]
-fn an_imported_file_counts_as_reused_if_it_was_edited_before_its_copy_learnt_that_it_is_stale() {
-    for is_edited in [false, true] {
-        let (files, volume) = Files::create(true);
-        volume.track_only(&[]).unwrap();
-        write_and_flush(&volume, 1);
-        if is_edited {
-            files.reuse();
-        }
-        // The copy's own late write does not hide the edit.
-        write_and_flush(&volume, 3);
-        win(&volume, Validity::Stale);
-        assert_eq!(volume.may_import_be_reused().unwrap(), is_edited);
-        volume.release_import(true).unwrap();
-        assert_eq!(volume.may_import_be_reused().unwrap(), is_edited);
-    }
-}
-
-#[test]
-fn an_imported_file_that_was_closed_before_its_release_is_not_vouched_for() {
+fn only_the_imported_file_of_a_stale_copy_has_been_given_back() {
     for is_imported in [true, false] {
         let (files, volume) = Files::create(is_imported);
+        assert!(!volume.is_image_given_back());
         win(&volume, Validity::Stale);
-        volume.close().unwrap();
+        assert_eq!(volume.is_image_given_back(), is_imported);
         drop(volume);
-        assert_eq!(files.open().may_import_be_reused().unwrap(), is_imported);
+        assert_eq!(files.open().is_image_given_back(), is_imported);
     }
 }
 
 #[test]
-fn a_snapshot_is_given_up_once_its_imported_file_has_been_reused() {
-    let (files, volume) = Files::create(true);
+fn a_snapshot_is_given_up_once_its_imported_file_has_been_given_back() {
+    let (_files, volume) = Files::create(true);
     write_and_flush(&volume, 1);
     volume.gate().open();
     let snapshot = volume.open_snapshot_if_serving(u64::MAX).unwrap().unwrap();
-    volume.watch_import();
-    win(&volume, Validity::Stale);
-    volume.release_import(true).unwrap();
     assert_eq!(snapshot.read(0..512).unwrap(), [1; 512]);
 
-    files.reuse();
+    win(&volume, Validity::Stale);
     assert!(snapshot.read(0..512).is_err());
     assert!(snapshot.failure().is_some());
+}
+
+#[test]
+fn a_migration_keeps_the_backlog_and_leaves_the_file_as_it_was() {
+    let (files, volume) = Files::create(true);
+    let name = common::identity().image;
+    write_and_flush(&volume, 1);
+    let mut migration = Migration::begin(&volume, &name, &Arc::default()).unwrap();
+    while !migration.step().unwrap() {}
+    write_and_flush(&volume, 2);
+    volume.close().unwrap();
+    migration.finish(&name).unwrap();
+    drop(volume);
+
+    let volume = files.open();
+    assert!(has_backlog(&volume) && !volume.lost_writes());
+    assert_eq!(volume.image().read(0..512).unwrap(), [2; 512]);
+    write_and_flush(&volume, 3);
+    volume.close().unwrap();
+    assert_eq!(files.first_byte(), 2);
 }
 
 #[test]
@@ -433,36 +410,30 @@ fn a_standby_in_an_imported_file_keeps_its_point_after_a_kill_and_is_compared() 
             epoch: Epoch(1),
             ..Position::default()
         };
-        let succession = Succession {
-            predecessor: CopyId(9),
-            image: image.clone(),
-            point: Some(RecoveryPoint {
-                position,
-                taken_at: 0,
-            }),
-            checkpoint: Some(Checkpoint {
-                lineage: 1,
-                number: 1,
-                position,
-            }),
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position,
+        };
+        let point = RecoveryPoint {
+            position,
+            taken_at: 0,
         };
         let identity = Identity {
             image,
             ..common::identity()
         };
-        let volume =
-            Volume::create_successor(directory.clone(), &identity, 1 << 16, &succession).unwrap();
-        assert_eq!(volume.replica().checkpoint(), succession.checkpoint);
+        let volume = Volume::create(directory.clone(), &identity, 1 << 16).unwrap();
+        volume.admit_owner(position).unwrap();
+        volume.replica().seal_point(point, true).unwrap();
+        volume.replica().save(checkpoint).unwrap();
         if !is_killed {
             volume.close().unwrap();
         }
         drop(volume);
 
         let volume = Volume::open(directory).unwrap().unwrap();
-        assert_eq!(volume.replica().point(), succession.point);
-        assert_eq!(
-            volume.replica().checkpoint() != succession.checkpoint,
-            is_killed
-        );
+        assert_eq!(volume.replica().point(), Some(point));
+        assert_eq!(volume.replica().checkpoint() != Some(checkpoint), is_killed);
     }
 }

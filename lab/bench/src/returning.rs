@@ -37,9 +37,6 @@ pub(crate) struct Options {
     /// Give each disk an asynchronous standby on one of the other hosts
     #[arg(long)]
     protected: bool,
-    /// Change each image's time while the disks are away, so that the return fills a new image from it
-    #[arg(long)]
-    touch: bool,
     /// Give each host a drive of this size in memory
     #[arg(long)]
     device_gib: Option<f64>,
@@ -99,9 +96,6 @@ fn leave_and_return<'a>(
         disks[0].content.size_bytes as f64 * options.changed_percent / 100.0 / options.away_seconds;
     let job = Job::new("randwrite", "4k", 8).with("rate", whole(rate));
     for disk in &mut disks {
-        if options.touch {
-            std::fs::File::open(&disk.path)?.set_modified(std::time::SystemTime::now())?;
-        }
         disk.host = cluster.node(&cluster.cli().disk(&disk.name)?.owner);
         let at = disk.following(product.guests)?;
         guests.push(Guest::recorded(

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tidewater_rig::{Builder, Cluster, Node, Role, built_binary};
+use tidewater_rig::{Builder, Cluster, Node, Role, Run, built_binary};
 
 use crate::{
     content::Content,
@@ -207,7 +207,7 @@ pub(crate) struct Imported<'a> {
     pub(crate) name: String,
     pub(crate) host: &'a Node,
     pub(crate) content: Content,
-    /// The image on the first host.
+    /// The image on the first host. This name of it outlasts the copy, so that it can still be checked.
     pub(crate) path: PathBuf,
 }
 
@@ -234,14 +234,25 @@ impl<'a> Imported<'a> {
         content.write(&path)?;
         let file = path.to_string_lossy();
         let command = ["disk", "import", name, "--path", &file, "--host", host];
-        cluster.cli().run(&[&command, flags].concat())?;
-        Ok(Self {
+        // A release that is measured for comparison may lack `--move`, and then serves the file in place.
+        let takes_files = cluster
+            .cli()
+            .command(&["disk", "import", "--help"])
+            .run()?
+            .contains("--move");
+        let moving = Vec::from_iter(takes_files.then_some("--move"));
+        cluster.cli().run(&[&command, flags, &moving].concat())?;
+        let disk = Self {
             cluster,
             name: name.into(),
             host: node,
             content: content.clone(),
             path,
-        })
+        };
+        if takes_files {
+            std::fs::hard_link(disk.owners_image()?, &disk.path)?;
+        }
+        Ok(disk)
     }
 
     /// An NBD guest on the first host that uses that host's own copy, and is refused after a

@@ -54,20 +54,16 @@ fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result
         figures.cost(format!("{leg}_sent_mib"), mib(job.bytes_sent));
         Ok(now())
     };
-    // The imported image is only read, to fill a new one. A copy of Tidewater's own is taken over.
     let out = go("out", "away")?;
     sleep(options.away_seconds);
-    let home = go("back_to_import", "home")?;
+    let home = go("back_home", "home")?;
     sleep(options.away_seconds);
-    let away = go("back_to_own_copy", "away")?;
+    let away = go("back_away", "away")?;
 
     let record = guest.finish()?;
     record.ensure_no_error()?;
     record.ledger.check(content, &disk.owners_image()?)?;
-    for (leg, span) in [
-        ("back_to_import", out..home),
-        ("back_to_own_copy", home..away),
-    ] {
+    for (leg, span) in [("back_home", out..home), ("back_away", home..away)] {
         figures.merit(
             format!("{leg}_written_mib"),
             mib(record.timeline.bytes(&span)),

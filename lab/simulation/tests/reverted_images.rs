@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_simulation::{Disk, Fault, ImageSnapshot, interleaved, new_identity, seeds};
-use tidewater_volume::{Checkpoint, PackedBlocks, ResumeState, Volume, WriteOp};
+use tidewater_volume::{PackedBlocks, ResumeState, Volume, WriteOp};
 
 const SIZE_BYTES: u64 = 1 << 16;
 
@@ -299,21 +299,15 @@ fn no_crash_quarantines_an_untracked_owner_whose_last_write_is_sampled() {
 }
 
 #[test]
-fn a_final_checkpoint_still_fits_its_image_after_a_power_cut() {
+fn an_evacuated_image_outlasts_a_power_cut() {
     seeds(0..50, || {
         let (disk, volume) = create_owner();
         write(&volume, 1).unwrap();
         volume.persist_epochs(first_epoch(Validity::Stale)).unwrap();
-        let checkpoint = Checkpoint {
-            lineage: 1,
-            number: 1,
-            position: Position::default(),
-        };
-        volume.store_final_checkpoint(Some(checkpoint)).unwrap();
+        volume.sync_retired().unwrap();
         disk.crash(Fault::PowerCut);
         disk.restart();
         let volume = open(&disk).unwrap();
-        let is_intact = volume.final_checkpoint().is_some() && read(&volume) == 1;
-        assert!(is_intact, "a retired image outlasts a power cut");
+        assert_eq!(read(&volume), 1, "a retired image outlasts a power cut");
     });
 }

@@ -30,10 +30,11 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::{CopyId, HostName};
 use tidewater_transport::Security;
+use tidewater_version::Version;
 use tidewater_volume::ReaderBudget;
 use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use self::common_points::CommonPoints;
 pub(crate) use self::common_points::Holder;
@@ -61,6 +62,8 @@ pub(crate) struct Context {
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
+    /// The cluster's version. It is zero until a controller has accepted a report.
+    pub cluster_version: watch::Sender<Version>,
     pub links: Links,
     /// What the host receives. Its link is taken to be as fast in both directions.
     pub downlink: Downlink,
@@ -119,6 +122,7 @@ impl Context {
             lost_revocations: Mutex::default(),
             reports_to: 0.into(),
             seen: Mutex::default(),
+            cluster_version: watch::Sender::default(),
             cas_queue: CasQueue::default(),
             addresses: Mutex::default(),
         }

@@ -112,6 +112,14 @@ pub(crate) async fn keep_reporting(
                 if receipt.standing.is_some() {
                     standing.change(|known| *known = receipt.standing);
                 }
+                if let Some(Standing {
+                    cluster_version, ..
+                }) = *standing.borrow()
+                {
+                    (context.cluster_version).send_if_modified(|known| {
+                        std::mem::replace(known, cluster_version) != cluster_version
+                    });
+                }
                 wants_fewer_reports = receipt.wants_fewer_reports;
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
@@ -352,7 +360,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             copy,
             size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
             imported_path: None,
-            is_image_apart: false,
+            in_place_problem: None,
             standby_lacks_attachments: false,
             drive: None,
             state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
@@ -376,8 +384,6 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             kept: None,
             may_be_incomplete: false,
             is_retiring: false,
-            is_digesting_import: false,
-            is_comparing_import: false,
             was_retired_whole: false,
             holds_instant: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),

@@ -34,10 +34,7 @@ impl CopyTask {
                     outgoing_move.switching_since = Some(Instant::now())
                 });
             }
-            Action::Resume => {
-                self.copy.volume.stop_watching_import();
-                self.copy.volume.gate().open();
-            }
+            Action::Resume => self.copy.volume.gate().open(),
             Action::Refuse => self.refuse().await,
         }
     }
@@ -71,7 +68,6 @@ impl CopyTask {
     async fn open(&mut self, epoch: Epoch, no_loss_since: Epoch) {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
-        copy.volume.stop_watching_import();
         if !copy.has_opened() {
             let keeps_pins = copy.keeps_pins_as_owner();
             let become_owner = move |volume: &Volume| volume.become_owner_with(keeps_pins);

@@ -28,6 +28,7 @@ use super::seed::SeedSlot;
 use super::task::Command;
 use crate::context::{CachedRecord, Context, RecordCache};
 use crate::drives::Drive;
+use crate::host::in_place::InPlace;
 use crate::peer::handshake::{PeerHello, PeerRequest};
 
 /// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
@@ -47,7 +48,7 @@ pub(crate) struct LocalCopy {
     pub drive: Arc<Drive>,
     /// The group of threads for the copy's connections.
     pub thread_group: u64,
-    /// The limit on copying for the device that holds the image. An imported image need not be on `drive`.
+    /// The limit on copying for the device that holds the image. An image that is in place need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
     pub(super) limiter: Limiter,
     pub(super) io_counters: IoCounters,
@@ -62,6 +63,7 @@ pub(crate) struct LocalCopy {
     pub(super) backups: OpenBackups,
     /// Each instant that is held for a new disk has a clone of this, so that they can be counted.
     pub(super) lent: Arc<()>,
+    pub in_place: InPlace,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,
@@ -86,7 +88,7 @@ pub(super) struct CopyStatus {
     pub outgoing_move: Option<OutgoingMove>,
     /// The backups whose change records this owner will not drop, unless a later record says so.
     pub backups: Vec<BackupId>,
-    /// Whether the copy has stopped serving for good, and has yet to store its final checkpoint.
+    /// Whether the copy has stopped serving for good, and has yet to make its image durable.
     pub is_retiring: bool,
     /// The sync standby that guests wait for, or may begin to wait for.
     pub awaited_standby: Option<CopyId>,
@@ -312,6 +314,11 @@ impl LocalCopy {
     /// Returns whether this copy is the source of a move that has not handed over.
     pub(crate) fn is_being_moved(&self) -> bool {
         (self.status.borrow().outgoing_move.as_ref()).is_some_and(|it| it.handed_over.is_none())
+    }
+
+    /// Returns whether a backup or a new disk is being read from this copy, and would be given up with it.
+    pub(crate) fn holds_instant(&self) -> bool {
+        self.exports_backup() || Arc::strong_count(&self.lent) > 1
     }
 
     /// Returns the counters of the requests that this copy has served since it was opened.

@@ -251,8 +251,7 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
 async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     copy.volume.gate().drained().await;
     let volume = Arc::clone(&copy.volume);
-    let committed =
-        unblock(move || volume.apply_staged().inspect(|()| volume.watch_import())).await;
+    let committed = unblock(move || volume.apply_staged()).await;
     committed.map_err(|error| HandoffAbort::Storage(error.to_string()))?;
     crash::point("source-before-go");
     Ok(())

@@ -13,7 +13,7 @@
 //! | [`standby`] | runs the steps of a sync standby's enrollment and failover |
 //! | [`outbound`] | keeps a stream running from an owner to each replica |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
-//! | [`change_records`] | chooses the backlogs to keep, and stores a retired copy's final checkpoint |
+//! | [`change_records`] | chooses the backlogs to keep, and makes a retired copy's image durable |
 //! | [`backups`] | takes and exports the instants of backups, beside the task |
 //! | [`notes`] | stores what a roll call must be told about the copy's replicas |
 //! | [`rebuild`] | rebuilds an owner's lost copy from its standby |

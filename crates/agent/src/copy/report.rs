@@ -11,7 +11,7 @@ use tidewater_api::agent::{
 use tidewater_api::suspension;
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
-use tidewater_volume::{ImportReading, Volume};
+use tidewater_volume::Volume;
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use super::verify;
@@ -114,8 +114,9 @@ impl LocalCopy {
             name: identity.name.clone(),
             copy: identity.copy,
             size_bytes: volume.size_bytes(),
-            imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
-            is_image_apart: volume.image().has_sync_counter(),
+            imported_path: identity.is_in_place().then(|| identity.image.clone()),
+            in_place_problem: (self.in_place.problem.lock().clone())
+                .filter(|_| epochs.validity == Validity::Live),
             drive: self.drive.id(),
             state,
             epochs,
@@ -139,10 +140,8 @@ impl LocalCopy {
             may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
-            is_digesting_import: volume.import_reading() == Some(ImportReading::Digest),
-            is_comparing_import: volume.import_reading() == Some(ImportReading::Comparison),
             was_retired_whole: volume.was_retired_whole(),
-            holds_instant: Some(self.exports_backup() || Arc::strong_count(&self.lent) > 1),
+            holds_instant: Some(self.holds_instant()),
             cannot_open: false,
             is_unreadable: false,
             furthest: volume.highest_known_position(),

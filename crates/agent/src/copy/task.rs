@@ -131,6 +131,7 @@ pub(crate) fn start(
         standby_seed: SeedSlot::default(),
         backups: OpenBackups::default(),
         lent: Arc::default(),
+        in_place: Default::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),
@@ -180,7 +181,6 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
-                copy.read_import_in_background(),
                 rebuild::rebuild_if_asked(&copy)
             )
         });

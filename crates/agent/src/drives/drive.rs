@@ -21,6 +21,7 @@ use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use tokio::sync::Semaphore;
 
 use super::space::Space;
+use crate::host::import::taken;
 
 /// Names the host that a `--data` directory belongs to.
 pub(crate) const HOST_FILE: &str = "host";
@@ -90,6 +91,8 @@ pub(crate) struct Drive {
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
+    /// Held by the one copy that is making an image of its own here, so that it can count on the free space.
+    pub migrating: tokio::sync::Mutex<()>,
     /// Whoever is making a copy here holds a clone of this, so that a drive which hangs meanwhile is noticed.
     pub making: Arc<()>,
     /// Holds the lock that keeps other agents out.
@@ -124,14 +127,21 @@ pub(super) fn list_ids<Id: std::str::FromStr>(directory: &Path) -> io::Result<Ve
 pub(crate) const FILLING_FILE: &str = "filling";
 
 /// Deletes the images that were left half filled. A creation that goes on begins anew, and one that has been
-/// given up is in no record any more.
+/// given up is in no record any more. A file that such a creation has taken is given back.
 fn delete_half_filled(drive: &Path) -> io::Result<()> {
     for copy in list_ids(&copies_root(drive))? {
         let directory = copy_directory(drive, copy);
+        let is_unmade = || matches!(directory.join(IDENTITY_FILE).try_exists(), Ok(false));
+        if is_unmade()
+            && let Err(error) = taken::give_back(&directory)
+        {
+            tracing::error!(%copy, %error, "an import was interrupted");
+            continue;
+        }
         // A thread that is still filling this image can no longer finish once the file is gone.
         // A copy with an identity is complete, even if a program that copied it has left the file behind.
         if fs::remove_file(directory.join(FILLING_FILE)).is_ok()
-            && matches!(directory.join(IDENTITY_FILE).try_exists(), Ok(false))
+            && is_unmade()
             && let Err(error) = fs::remove_dir_all(&directory)
         {
             tracing::warn!(%copy, %error, "cannot delete a half-filled image");
@@ -231,6 +241,7 @@ impl Candidate {
             device: self.directory.metadata()?.dev(),
             reserve,
             start_permits: Semaphore::new(STARTS_AT_ONCE),
+            migrating: tokio::sync::Mutex::default(),
             making: Arc::default(),
             directory: self.directory,
             id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),

@@ -327,7 +327,7 @@ impl Exports {
         };
         let group = copy.thread_group;
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
-            return Ok((Kind::Own(OwnCopy::new(copy, Requester::Plain)), group));
+            return Ok((Kind::Own(OwnCopy::for_plain_export(copy)), group));
         }
 
         // The owner may have lost the disk, and have sent writes that it will never acknowledge. A

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_ownership::DiskId;
 use tidewater_ownership::Requester;
@@ -13,28 +14,47 @@ use crate::copy::LocalCopy;
 /// for good, even if the disk later returns to this host.
 #[derive(Debug)]
 pub(crate) struct OwnCopy {
-    copy: Arc<LocalCopy>,
+    copy: Mutex<Arc<LocalCopy>>,
+    /// Whether the device goes on after the copy has been opened anew with an image of its own.
+    outlasts_migration: bool,
     requester: Requester,
     hung_up: CancellationToken,
 }
 
 impl OwnCopy {
     pub(super) fn disk(&self) -> DiskId {
-        self.copy.volume.identity().disk
+        self.copy.lock().volume.identity().disk
     }
 
     pub(crate) fn new(copy: Arc<LocalCopy>, requester: Requester) -> Self {
         Self {
-            copy,
+            copy: copy.into(),
+            outlasts_migration: false,
             requester,
             hung_up: CancellationToken::new(),
         }
+    }
+
+    /// Returns the device of a plain export, whose guest has nothing else that would find the copy again.
+    pub(super) fn for_plain_export(copy: Arc<LocalCopy>) -> Self {
+        Self {
+            outlasts_migration: true,
+            ..Self::new(copy, Requester::Plain)
+        }
+    }
+
+    async fn execute_on(&self, copy: &LocalCopy, request: Request) -> Result<Reply, Error> {
+        if !copy.has_opened() {
+            let decided = self.hung_up.run_until_cancelled(copy.ownership());
+            Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
+        }
+        (copy.execute(self.requester, request, self.hung_up.cancelled())).await
     }
 }
 
 impl BlockDevice for OwnCopy {
     fn size_bytes(&self) -> u64 {
-        self.copy.volume.size_bytes()
+        self.copy.lock().volume.size_bytes()
     }
 
     fn is_read_only(&self) -> bool {
@@ -42,13 +62,17 @@ impl BlockDevice for OwnCopy {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        if !self.copy.has_opened() {
-            let decided = self.hung_up.run_until_cancelled(self.copy.ownership());
-            Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
+        let mut copy = Arc::clone(&self.copy.lock());
+        while self.outlasts_migration && copy.volume.identity().is_in_place() {
+            let reply = Box::pin(self.execute_on(&copy, request.clone())).await;
+            let next = copy.in_place.reopened.get().cloned();
+            let Some(next) = next.filter(|_| reply == Err(Error::NotOwner)) else {
+                return reply;
+            };
+            *self.copy.lock() = Arc::clone(&next);
+            copy = next;
         }
-        self.copy
-            .execute(self.requester, request, self.hung_up.cancelled())
-            .await
+        self.execute_on(&copy, request).await
     }
 
     fn hang_up(&self) {

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::drives::drive::{FILLING_FILE, copies_root, sync_directory};
 use crate::drives::{Drive, DriveError};
 use crate::host::fill::FillError;
-use crate::host::import::{ImportError, ImportPolicy};
+use crate::host::import::{ImportError, ImportPolicy, RawFile, taken};
 
 /// How much is read at a time when a disk is recovered from another copy. It was not tuned.
 const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
@@ -44,11 +44,11 @@ pub(crate) enum StoreError {
     #[error("the copy to recover from is gone")]
     SourceGone,
     #[error(
-        "{} has been changed, replaced or removed since the disk last used it, or the agent \
-         cannot tell. If it still holds what you want, import a copy of it",
+        "{} is a file that was imported in place, and may have been changed since the disk left it. If \
+         it still holds what you want, import a copy of it",
         .0.display()
     )]
-    SourceReused(PathBuf),
+    SourceGivenBack(PathBuf),
     #[error("that copy has no point to recover from")]
     NoRecoveryPoint,
     #[error("the copy to recover from has just grown; try again")]
@@ -98,18 +98,6 @@ impl CopyStore {
         self.create(self.clear(copy)?, record, copy)
     }
 
-    /// Makes a replica that may take matching blocks from the imported image at `image`.
-    pub(crate) fn create_from_import(
-        &self,
-        record: &DiskRecord,
-        copy: CopyId,
-        image: &Path,
-    ) -> io::Result<Volume> {
-        let directory = self.clear_all_but_image(copy)?;
-        Volume::seed_from(&directory, image)?;
-        self.create(directory, record, copy)
-    }
-
     /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
     /// The sender compares the image by hash, because it may have changed on its drive.
     pub(crate) fn create_from_seed(
@@ -124,26 +112,6 @@ impl CopyStore {
         // Without the old image the replica starts empty, which only costs time.
         fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).ok();
         self.create(directory, record, copy)
-    }
-
-    /// Makes a replica that uses the imported file of `old` in place, and that the sender compares by
-    /// hash. That copy must be closed and discarded. Returns `None` if it has no final checkpoint.
-    pub(crate) fn create_in_import(
-        &self,
-        record: &DiskRecord,
-        copy: CopyId,
-        old: &Volume,
-    ) -> io::Result<Option<Volume>> {
-        if old.final_checkpoint().is_none() {
-            return Ok(None);
-        }
-        let directory = self.clear(copy)?;
-        Volume::erase_identity(&LocalDirectory(self.path(old.identity().copy)))?;
-        let identity = Identity {
-            copy,
-            ..old.identity().clone()
-        };
-        (self.create_as(directory, &identity, record.size_bytes)).map(Some)
     }
 
     /// Stores what the standby `copy` is to be made from. [`CopyStore::create_successor`] follows.
@@ -162,6 +130,10 @@ impl CopyStore {
         let Some(succession) = Succession::load(&directory)? else {
             return Ok(None);
         };
+        if succession.image.is_absolute() {
+            // An earlier version was passing on a file that is in place, which stays its operator's.
+            return self.delete(copy).map(|()| None);
+        }
         let old = LocalDirectory(self.path(succession.predecessor));
         let image = directory.0.join(&succession.image);
         if old.0.try_exists()? {
@@ -215,22 +187,67 @@ impl CopyStore {
         Ok(LocalDirectory(path))
     }
 
-    /// Adopts an operator's image in place.
-    pub(crate) fn import(
+    /// Makes the first copy of a disk from `file` itself. Returns `None` if that is on another file system.
+    pub(super) fn create_by_taking(
         &self,
         record: &DiskRecord,
-        copy: CopyId,
-        path: &Path,
-        is_declared_raw: bool,
+        file: &RawFile,
+    ) -> Result<Option<Volume>, StoreError> {
+        let copy = record.owner.copy;
+        let directory = self.clear(copy)?;
+        self.or_give_back(copy, || {
+            let taken = taken::take_as_image(file, &directory.0, copy);
+            if !taken.map_err(|cause| self.import_error(&file.path, cause))? {
+                return Ok(None);
+            }
+            let record = DiskRecord {
+                size_bytes: file.size_bytes,
+                ..record.clone()
+            };
+            let volume = self.create(directory, &record, copy)?;
+            // Attaching the drive anew may have given the file back, and the image would then be empty.
+            taken::expect_taken(&self.path(copy))?;
+            Ok(Some(volume))
+        })
+    }
+
+    /// Like [`CopyStore::create_filled`], for an image that was filled from `file`, which is to be removed.
+    pub(super) fn create_replacing(
+        &self,
+        record: &DiskRecord,
+        file: &RawFile,
     ) -> Result<Volume, StoreError> {
-        let image = self.check_import(path, |policy| policy.check(path, is_declared_raw))?;
-        let identity = Identity {
-            disk: record.id,
-            name: record.name.clone(),
-            copy,
-            image: image.path,
-        };
-        Ok(self.create_as(self.clear(copy)?, &identity, image.size_bytes)?)
+        let copy = record.owner.copy;
+        self.or_give_back(copy, || {
+            let taken = taken::set_aside(file, &self.path(copy), copy);
+            taken.map_err(|cause| self.import_error(&file.path, cause))?;
+            Ok(self.create_filled(record, file.size_bytes)?)
+        })
+    }
+
+    /// Runs `make`. If that fails, any file that it has taken is back before the operator hears of it.
+    fn or_give_back<T>(
+        &self,
+        copy: CopyId,
+        make: impl FnOnce() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        make().or_else(|error| {
+            self.delete(copy).map_err(StoreError::Delete)?;
+            Err(error)
+        })
+    }
+
+    /// Ends an import with `--move` for good, once its disk exists.
+    pub(super) fn keep_taken_file(&self, copy: CopyId) -> io::Result<()> {
+        taken::keep(&self.path(copy))
+    }
+
+    fn import_error(&self, path: &Path, cause: ImportError) -> StoreError {
+        StoreError::Import {
+            path: path.to_owned(),
+            host: self.context.name().clone(),
+            cause,
+        }
     }
 
     /// Runs `check` of the file at `path` under this host's policy for imports.
@@ -252,11 +269,7 @@ impl CopyStore {
             own_copies: &Vec::from_iter(drives.paths().iter().map(|path| copies_root(path))),
             copies: &copies,
         };
-        check(&policy).map_err(|cause| StoreError::Import {
-            path: path.to_owned(),
-            host: config.name.clone(),
-            cause,
-        })
+        check(&policy).map_err(|cause| self.import_error(path, cause))
     }
 
     /// Makes the empty image of a new disk, which [`CopyStore::create_filled`] later turns into a copy.
@@ -295,11 +308,11 @@ impl CopyStore {
         source: &Volume,
         held: Option<Arc<SnapshotReader>>,
     ) -> Result<Volume, StoreError> {
-        let expect_unchanged = || match source.may_import_be_reused()? {
-            true => Err(StoreError::SourceReused(source.identity().image.clone())),
+        let expect_ours = || match source.is_image_given_back() {
+            true => Err(StoreError::SourceGivenBack(source.identity().image.clone())),
             false => Ok(()),
         };
-        expect_unchanged()?;
+        expect_ours()?;
         let snapshot = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
             source.replica().open_snapshot(u64::MAX)?
         } else {
@@ -334,7 +347,7 @@ impl CopyStore {
                 }
             }
         }
-        expect_unchanged()?;
+        expect_ours()?;
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
         drop(image);
@@ -351,11 +364,14 @@ impl CopyStore {
         Ok(())
     }
 
-    /// Deletes a copy's directory, if it exists. An imported image is not in the directory, so it
-    /// stays.
+    /// Deletes a copy's directory, if it exists. An image that is in place is not in the directory, so it
+    /// stays. A file that was taken for a disk which never came to exist is given back.
     pub(crate) fn delete(&self, copy: CopyId) -> io::Result<()> {
         let directory = LocalDirectory(self.path(copy));
-        match Volume::erase_identity(&directory).and_then(|()| fs::remove_dir_all(&directory.0)) {
+        let deleted = Volume::erase_identity(&directory)
+            .and_then(|()| taken::give_back(&directory.0))
+            .and_then(|()| fs::remove_dir_all(&directory.0));
+        match deleted {
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.check_drive(),
             result => result.and_then(|()| sync_directory(&copies_root(&self.drive.path))),
         }?;
@@ -378,18 +394,10 @@ impl CopyStore {
             copy,
             image: IMAGE_FILE.into(),
         };
-        self.create_as(directory, &identity, record.size_bytes)
-    }
-
-    fn create_as(
-        &self,
-        directory: LocalDirectory,
-        identity: &Identity,
-        size_bytes: u64,
-    ) -> io::Result<Volume> {
-        self.context.index().add(&self.drive, identity)?;
-        self.drive.remember(identity);
-        Volume::create(self.drive.with_reserve(directory.0), identity, size_bytes)
+        self.context.index().add(&self.drive, &identity)?;
+        self.drive.remember(&identity);
+        let directory = self.drive.with_reserve(directory.0);
+        Volume::create(directory, &identity, record.size_bytes)
     }
 
     /// Makes an empty directory for the copy, so that a new disk never shows an old one's bytes.

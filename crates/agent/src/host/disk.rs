@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -25,7 +26,7 @@ use crate::copy::{self, LocalCopy};
 use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
 
-/// An imported image keeps one of its drive's permits to start for no longer than this. It may be on
+/// An image that is in place keeps one of its drive's permits to start for no longer than this. It may be on
 /// another volume, and that must not hold up the drive's other copies if it hangs. It is a judgement.
 const IMPORT_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// The pause before another try at a copy that could not be opened or made. It is a judgement.
@@ -78,11 +79,13 @@ pub(crate) struct Disk {
     pub chosen_drive: Mutex<Option<DriveId>>,
     /// The last replica on this host to which the owner has tried to open a stream.
     called: Mutex<Option<CopyId>>,
+    /// Whether it is known that no import with `--move` is left to be ended on this host.
+    pub(super) has_kept_taken_file: AtomicBool,
     /// Notified when a copy's storage has failed, so that the copy is opened again, or when a replica
     /// that was put off can be made.
     pub attention: Notify,
     /// Held while the copies are being changed.
-    busy: tokio::sync::Mutex<()>,
+    pub(super) busy: tokio::sync::Mutex<()>,
     /// Fires once the copies found at start-up have been opened.
     pub opened: CancellationToken,
     /// Fires once only a tombstone is left of the disk, and so no record will name the copies.
@@ -100,6 +103,7 @@ impl Disk {
             filling: Arc::default(),
             chosen_drive: Mutex::default(),
             called: Mutex::default(),
+            has_kept_taken_file: false.into(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
             deleted: CancellationToken::new(),
@@ -198,6 +202,14 @@ impl Disk {
 
     /// Opens the copies that were found at start-up, and from then on follows the record.
     pub(crate) async fn run(self: Arc<Self>, find: Finder) {
+        tokio::select! {
+            biased;
+            () = self.follow_record(find) => {}
+            never = self.migrate_copies_in_place() => match never {},
+        }
+    }
+
+    async fn follow_record(&self, find: Finder) {
         let mut records = self.record_cache.subscribe();
         let mut drives = self.context.drives.subscribe();
         let mut failed_flushes = failed_flushes();
@@ -269,7 +281,7 @@ impl Disk {
     }
 
     /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
-    async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
+    pub(super) async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
         let Some(drive) = self.context.drives.locate(id)? else {
             return Ok(None);
         };
@@ -314,6 +326,7 @@ impl Disk {
         releasing: &mut BTreeSet<CopyId>,
         changes: &watch::Receiver<()>,
     ) {
+        self.keep_taken_file(record).await;
         let roles = self.roles(record);
         let unopened = self.unopened.lock().clone();
         self.missing.lock().retain(|id, _| {
@@ -424,19 +437,10 @@ impl Disk {
             .roles(&record)
             .into_iter()
             .filter(|(_, role)| *role == Role::Discarded);
-        let seed = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back();
+        // A file that is in place goes back to its operator.
+        let seed = (seeds.filter_map(|(seed, _)| self.copy(seed)))
+            .rfind(|seed| !seed.volume.identity().is_in_place());
         let drives = &self.context.drives;
-        if let Some(seed) =
-            (seed.as_ref()).filter(|seed| seed.volume.identity().image.is_absolute())
-        {
-            if let Some(stored) = self.return_to_import(&record, id, seed).await? {
-                return Ok(stored);
-            }
-            // That image is its operator's, and is only read.
-            let image = seed.volume.identity().image.clone();
-            let make = move |store: CopyStore| Ok(store.create_from_import(&record, id, &image)?);
-            return self.make(drives.choose(id, 0, None)?, make).await;
-        }
         let image =
             (seed.as_ref()).map(|seed| (&seed.drive, seed.volume.image().allocated_bytes()));
         let drive = drives.choose(id, 0, image)?;
@@ -447,30 +451,6 @@ impl Disk {
         self.close(seed.id()).await;
         let make = move |store: CopyStore| Ok(store.create_from_seed(&record, id, seed.id())?);
         self.make(drive, make).await
-    }
-
-    /// Makes the replica `id` in the imported file of the discarded copy `seed`, if a return has asked
-    /// for that. A file that may have been changed since the disk left it is never written.
-    async fn return_to_import(
-        &self,
-        record: &Arc<DiskRecord>,
-        id: CopyId,
-        seed: &Arc<LocalCopy>,
-    ) -> Result<Option<Stored>, StoreError> {
-        // A disk has only one imported file. The record names it as it was typed, and the seed by its real path.
-        let is_asked = record.imported_path(id).is_some();
-        let old = Arc::clone(&seed.volume);
-        if !is_asked
-            || !unblock(move || old.would_import_show_edits()).await
-            || !self.close(seed.id()).await
-        {
-            return Ok(None);
-        }
-        let (record, old) = (Arc::clone(record), Arc::clone(&seed.volume));
-        let drive = Arc::clone(&seed.drive);
-        let store = CopyStore::new(&self.context, &drive);
-        let volume = unblock(move || store.create_in_import(&record, id, &old)).await?;
-        Ok(volume.map(|volume| Stored { volume, drive }))
     }
 
     /// Makes the first copy of a disk.
@@ -491,14 +471,14 @@ impl Disk {
                 path,
                 is_declared_raw,
                 ..
+            } => self.import_raw(record, path, is_declared_raw, false).await,
+            Origin::Raw {
+                path,
+                is_declared_raw,
+                is_moved,
             } => {
-                // An image and a state file on one file system cannot be rolled back apart.
-                let device = device_of(&path).await;
-                let beside = (drives.usable().into_iter()).find(|it| Some(it.device) == device);
-                let drive = drives.choose(id, 0, beside.as_ref().map(|drive| (drive, 0)))?;
-                let make =
-                    move |store: CopyStore| store.import(&record, id, &path, is_declared_raw);
-                self.make(drive, make).await
+                self.import_raw(record, path, is_declared_raw, is_moved)
+                    .await
             }
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
             Origin::Template { disk, name } => self.copy_template(record, disk, name, find).await,
@@ -525,11 +505,20 @@ impl Disk {
         drive: Arc<Drive>,
         make: impl FnOnce(CopyStore) -> Result<Volume, StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
-        let store = CopyStore::new(&self.context, &drive);
+        let volume = self.work_on(&drive, make).await?;
+        Ok(Stored { volume, drive })
+    }
+
+    /// Runs a step in the making of a copy on `drive`, on a thread that may block.
+    pub(super) async fn work_on<T: Send + 'static>(
+        &self,
+        drive: &Arc<Drive>,
+        work: impl FnOnce(CopyStore) -> T + Send + 'static,
+    ) -> T {
+        let store = CopyStore::new(&self.context, drive);
         *self.chosen_drive.lock() = drive.id();
         let _making = Arc::clone(&drive.making);
-        let volume = unblock(move || make(store)).await?;
-        Ok(Stored { volume, drive })
+        unblock(move || work(store)).await
     }
 
     /// Deletes a discarded copy, and starts to tell the registry. Returns whether the copy was
@@ -584,7 +573,7 @@ impl Disk {
     }
 
     /// Starts the task of a copy that has just been opened or made.
-    async fn adopt(&self, Stored { volume, drive }: Stored) {
+    pub(super) async fn adopt(&self, Stored { volume, drive }: Stored) {
         let device = match &volume.identity().image {
             imported if imported.is_absolute() => device_of(imported).await,
             _ => None,

@@ -3,7 +3,7 @@
 //! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
 //! its copies in line with the disk's record. [`copy_store`] does the file operations. [`drive_watch`]
 //! attaches the drives that hold the copies, and [`reserve`] sets space aside on each. [`fill`] copies
-//! the first contents of a new disk.
+//! the first contents of a new disk, and [`in_place`] migrates the disks that earlier versions imported.
 
 pub(crate) mod absent_guests;
 pub(crate) mod copy_store;
@@ -11,7 +11,8 @@ pub(crate) mod cuts;
 pub(crate) mod disk;
 pub(crate) mod drive_watch;
 mod fill;
-mod import;
+pub(crate) mod import;
+pub(crate) mod in_place;
 pub(crate) mod reserve;
 mod succession;
 

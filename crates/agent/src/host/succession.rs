@@ -19,7 +19,7 @@ impl Disk {
         record: &Arc<DiskRecord>,
         id: CopyId,
     ) -> Result<Option<Stored>, StoreError> {
-        let drive = match self.predecessor(record, id).await? {
+        let drive = match self.predecessor(record, id) {
             Some((predecessor, retired)) => {
                 let succession = self.close_for_succession(&predecessor, retired).await;
                 let store = CopyStore::new(&self.context, &predecessor.drive);
@@ -36,25 +36,18 @@ impl Disk {
     }
 
     /// Returns the open copy whose image the standby `id` is to take over, and its entry in `record`.
-    async fn predecessor<'a>(
+    fn predecessor<'a>(
         &self,
         record: &'a DiskRecord,
         id: CopyId,
-    ) -> Result<Option<(Arc<LocalCopy>, &'a Retired)>, StoreError> {
+    ) -> Option<(Arc<LocalCopy>, &'a Retired)> {
         let roles = self.roles(record);
         let retired = (record.retired.iter())
             .find(|retired| retired.successor == Some(id))
             .filter(|retired| roles.contains(&(retired.location.copy, Role::Discarded)));
         let found = retired.and_then(|retired| Some((self.copy(retired.location.copy)?, retired)));
-        if let Some((copy, _)) = &found
-            && copy.volume.identity().image.is_absolute()
-        {
-            let volume = Arc::clone(&copy.volume);
-            let is_passed_on = record.imported_path(id).is_some()
-                && unblock(move || volume.may_pass_on_import()).await?;
-            return Ok(found.filter(|_| is_passed_on));
-        }
-        Ok(found)
+        // A file that is in place goes back to its operator.
+        found.filter(|(copy, _)| !copy.volume.identity().is_in_place())
     }
 
     /// Closes a former owner, and returns what its successor may assume about its image.

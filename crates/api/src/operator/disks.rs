@@ -350,7 +350,7 @@ pub struct CreateDisk {
     pub from: Option<DiskName>,
 }
 
-/// A request to make a disk of an existing image. A raw image is used in place.
+/// A request to make a disk of an existing image. The file is copied, unless it `is_moved`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportDisk {
@@ -371,6 +371,9 @@ pub struct ImportDisk {
     /// Takes the file as qcow2, and converts it into a new image. The file is only read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_qcow2: bool,
+    /// Takes a raw file itself instead of a copy, so that it is gone from `path` afterwards.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_moved: bool,
 }
 
 /// A request to make a new disk from the standby or from an old copy of another disk.

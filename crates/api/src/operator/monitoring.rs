@@ -92,6 +92,8 @@ pub enum AlertKind {
     StandbySharesRack,
     /// A disk is still attached to a host that its guest has left, or never reached.
     AttachmentLeftBehind,
+    /// A copy is still in the file that an earlier version imported, and cannot make an image of its own.
+    ImageInPlace,
 }
 
 impl AlertKind {
@@ -121,6 +123,7 @@ impl AlertKind {
         Self::VmStuck,
         Self::StandbySharesRack,
         Self::AttachmentLeftBehind,
+        Self::ImageInPlace,
     ];
 }
 

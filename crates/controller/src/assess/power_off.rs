@@ -40,10 +40,8 @@ pub(crate) enum Obstacle {
     UnknownGuest,
     /// A guest on NBD was connected when the agent last stopped. It does not reconnect while it is idle.
     AbsentGuest,
-    /// A copy that has just been retired is storing what a return needs. This only saves time later.
+    /// A copy that has just been retired is making its image durable. This only saves time later.
     Retiring,
-    /// A retired copy is taking the digest without which the disk could not return into its imported file.
-    Digest,
 }
 
 /// Each obstacle to powering `host` off, with the name of the disk, domain or other host that it concerns.
@@ -59,10 +57,7 @@ pub(crate) fn power_off_obstacles<'a>(
             Role::Standby => Some(Obstacle::Standby),
             Role::Incoming => Some(Obstacle::Incoming),
             Role::Retired | Role::Discarded => {
-                let is_digesting =
-                    (cluster.copy_report(at)).is_some_and(|it| it.is_digesting_import);
-                (is_awaited(cluster, record, at).then_some(Obstacle::AwaitedStandby))
-                    .or(is_digesting.then_some(Obstacle::Digest))
+                is_awaited(cluster, record, at).then_some(Obstacle::AwaitedStandby)
             }
         });
         let is_listening = status.is_some_and(|status| status.sockets.contains_key(&record.name));

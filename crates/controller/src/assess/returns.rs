@@ -16,7 +16,7 @@ use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Home, MoveEntry, Versioned};
 
-/// How long after a copy's retirement its host is given to store the final checkpoint. That takes a few
+/// How long after a copy's retirement its host is given to make its image durable. That takes a few
 /// syncs, and the value is a judgement.
 const RETIRING_SECONDS_MAX: u64 = 10;
 
@@ -239,8 +239,8 @@ pub(super) fn remaining_to_return<'a>(
     remaining
 }
 
-/// Whether `retired` is a copy whose host is about to store its final checkpoint. If that host were
-/// powered off now, an imported disk could not return into its file.
+/// Whether `retired` is a copy whose host is about to make its image durable. If that host were
+/// powered off now, a return would have more to send.
 fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
     let is_recent = clock::unix_seconds().abs_diff(retired.since) <= RETIRING_SECONDS_MAX;
     retired.is_tracked
@@ -252,7 +252,7 @@ fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
                 copy.state,
                 CopyState::Serving | CopyState::Closed | CopyState::Replica
             );
-            has_yet_to_hear || copy.is_retiring || copy.is_digesting_import
+            has_yet_to_hear || copy.is_retiring
         })
 }
 

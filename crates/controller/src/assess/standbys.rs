@@ -210,8 +210,9 @@ pub(crate) fn promotable_standby_lacks(cluster: &Cluster, record: &DiskRecord) -
         && (is_back || standby_error(cluster, record, standby).is_none())
         && !record.differs(standby.copy)
         && !is_nearly_full(cluster, standby);
-    let can_succeed =
-        owner.error.is_none() && !owner.is_image_apart && !is_nearly_full(cluster, &record.owner);
+    let can_succeed = owner.error.is_none()
+        && owner.imported_path.is_none()
+        && !is_nearly_full(cluster, &record.owner);
     let has_left = (record.moving.as_ref()).is_some_and(|job| job.has_left_standby);
     (is_near && is_sound && can_succeed && !has_left).then_some(report.bytes_remaining)
 }

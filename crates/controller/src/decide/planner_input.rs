@@ -116,10 +116,7 @@ fn holdings(cluster: &Cluster, record: &DiskRecord) -> BTreeMap<HostName, Holdin
         let is_fixed = matches!(role, Role::Incoming | Role::Standby);
         let is_reusable = matches!(role, Role::Retired | Role::Discarded)
             && record.keep_reason(location.copy).is_none()
-            && (copy.imported_path.is_none()
-                || record
-                    .tracked_retired_copies()
-                    .any(|id| id == location.copy));
+            && copy.imported_path.is_none();
         let holding = Holding {
             drive: copy.drive.filter(|_| is_fixed || is_reusable)?,
             bytes: copy.allocated_bytes,
@@ -190,6 +187,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     };
     let seeds = reusable()
         .filter(|retired| !retired.is_abandoned())
+        .filter(|retired| record.imported_path(retired.location.copy).is_none())
         .map(|retired| &retired.location);
     let abandoned = reusable().filter(|retired| retired.is_abandoned());
     let owner = cluster.copy_report(&record.owner);

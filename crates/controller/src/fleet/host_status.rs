@@ -122,6 +122,7 @@ impl HostStatus {
         // A stale copy stays in doubt for good once its host has rebooted, and that does not matter.
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
+                || copy.in_place_problem.is_some()
                 || (copy.is_in_doubt && copy.state != CopyState::Stale)
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });

@@ -413,12 +413,7 @@ impl Fleet {
         });
         let has_retired_copy = report.copies.iter().any(|copy| {
             let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
-            let has_retired = |it: &CopyReport| {
-                it.state == CopyState::Stale
-                    && !it.is_retiring
-                    && !it.is_digesting_import
-                    && !it.is_comparing_import
-            };
+            let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
             has_retired(copy) && before.is_some_and(|before| !has_retired(before))
         });
         self.index_guests(host, &report.guests);

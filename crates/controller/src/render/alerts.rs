@@ -510,6 +510,19 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         return;
     };
     let disk = &record.name;
+    if let Some((path, why)) = copy
+        .imported_path
+        .as_ref()
+        .zip(copy.in_place_problem.as_ref())
+    {
+        let message = format!(
+            "the copy of {disk} on {host} is still in {}, and cannot make an image of its own: {why}. \
+             Leave that file alone. The agent tries again, so remove the cause, or move the copy to \
+             another host",
+            path.display()
+        );
+        firing.about_disk(AlertKind::ImageInPlace, record, host, message);
+    }
     let advice = match record.role(copy.copy) {
         Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
         Some(Role::Standby) => {

@@ -80,11 +80,6 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
                 "the registry has restarted, and its disks are not all accounted for".to_owned()
             }
             Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
-            Obstacle::Digest => {
-                format!(
-                    "it is reading the imported file of {disks}, for a later return or recovery"
-                )
-            }
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
             Obstacle::AwaitedStandby => {

@@ -63,6 +63,8 @@ pub(crate) struct Index {
     by_vm: BTreeMap<String, BTreeSet<DiskId>>,
     /// Disks whose first owner has yet to claim them.
     pub uninitialized: BTreeSet<DiskId>,
+    /// Disks with a copy that may be using an imported file in place.
+    pub in_place: BTreeSet<DiskId>,
     /// Deleted disks of which some copy is left.
     pub deleted: BTreeSet<DiskId>,
     /// Disks with a move, queued or under way.
@@ -524,6 +526,10 @@ impl Index {
                 record.epoch == Epoch::UNINITIALIZED && !record.deleted,
             ),
             (&mut self.deleted, record.deleted),
+            (
+                &mut self.in_place,
+                matches!(record.origin, Origin::Import { .. }),
+            ),
             (&mut self.moving, record.moving.is_some()),
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.renamed, !record.deleted && is_renamed(record)),

@@ -247,29 +247,6 @@ fn carry_out(
             waiting.reason
         )));
     }
-    // A move would have no answer from its destination until that comparison has ended, and might give up.
-    let is_comparing = |at| (cluster.copy_report(at)).is_some_and(|it| it.is_comparing_import);
-    let is_destination = |host| {
-        decision.steps.iter().any(|step| match step {
-            Step::Start { to, .. } | Step::RehomeStandby(to) | Step::PrepareReplacement(to) => {
-                to == host
-            }
-            _ => false,
-        })
-    };
-    let is_returning = (steering
-        .iter()
-        .flat_map(|it| it.mover.iter().chain(&it.returning)))
-    .any(|id| (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.is_return()));
-    let mut retired = record.retired.iter();
-    let compared =
-        retired.find(|it| is_destination(&it.location.host) && is_comparing(&it.location));
-    if let Some(retired) = compared.filter(|_| is_returning && record.moving.is_none()) {
-        return Err(ApiError::conflict(format!(
-            "{} is checking whether the imported file has changed",
-            retired.location.host
-        )));
-    }
     let entry = |id: Option<&String>| {
         let entry = id.map(|id| cluster.catalog.evacuations.get(id));
         let current =

@@ -4,10 +4,12 @@
 //! operation depends on the request that started it, so a controller that dies midway leaves
 //! nothing half done. The functions here do no I/O.
 
+use tidewater_api::agent::CopyState;
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{
     Change, Difference, DiskId, DiskRecord, KeepReason, Move, Origin, Refusal,
 };
+use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, RegistryUpdate, Versioned};
@@ -98,6 +100,11 @@ pub(super) fn reconcile(
             updates.extend(decide::revise(cluster, record, &[change]));
         }
     }
+    for record in catalog.records(&catalog.index.in_place) {
+        if catalog.cluster_version() >= Version::OWN_IMAGES && has_left_import(cluster, record) {
+            updates.extend(decide::revise(cluster, record, &[Change::EndImport]));
+        }
+    }
     for record in catalog.records(&catalog.index.in_units) {
         updates.extend(
             decide::prune_unit(cluster, record).or_else(|| decide::follow_unit(cluster, record)),
@@ -125,6 +132,19 @@ pub(super) fn reconcile(
         updates.extend(cordons);
     }
     updates
+}
+
+/// Whether each copy that the record takes to be in its imported file has an image of its own.
+fn has_left_import(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let mut users = (record.copies()).filter(|(at, _)| record.imported_path(at.copy).is_some());
+    let has_own_image = |at| {
+        cluster.copy_report(at).is_some_and(|copy| {
+            // A copy that is not open reports no path.
+            let is_open = !matches!(copy.state, CopyState::Missing | CopyState::Closed);
+            is_open && copy.imported_path.is_none()
+        })
+    };
+    !record.deleted && users.all(|(at, _)| has_own_image(at))
 }
 
 /// Stores the differences that owners report and the records lack. A verification may have been cut short

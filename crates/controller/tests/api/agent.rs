@@ -555,8 +555,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         name: record.name.clone(),
         copy,
         size_bytes: record.size_bytes,
-        imported_path: record.imported_path(copy).cloned(),
-        is_image_apart: false,
+        imported_path: None,
+        in_place_problem: None,
         standby_lacks_attachments: false,
         state: if role == Role::Owner {
             CopyState::Closed
@@ -575,8 +575,6 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
-        is_digesting_import: false,
-        is_comparing_import: false,
         was_retired_whole: false,
         holds_instant: None,
         cannot_open: false,

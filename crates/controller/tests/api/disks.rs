@@ -239,6 +239,7 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
     });
     let import = ImportDisk {
         is_qcow2: false,
+        is_moved: false,
         name: name("db"),
         path: "/images/db".into(),
         host: name("ash"),

@@ -18,8 +18,6 @@ on_both_registries! {
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
     an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby,
     a_cordoned_host_that_dies_with_a_guest_raises_an_alert_under_any_leader,
-    a_host_is_safe_and_gets_its_disk_back_once_it_has_read_the_imported_file,
-    a_return_does_not_wait_for_the_comparison_of_another_host,
 }
 
 pub(crate) fn of(host: &str) -> StartEvacuation {
@@ -401,60 +399,4 @@ async fn a_cordoned_host_that_dies_with_a_guest_raises_an_alert_under_any_leader
         cluster.kill_controllers().await;
         cluster.start_controllers().await;
     }
-}
-
-/// Evacuates `host`, and returns the evacuation's id.
-async fn empty(cluster: &Cluster, host: &str) -> String {
-    let id = cluster.client.evacuate(&of(host)).await.unwrap().id;
-    evacuation_until(cluster, &id, |it| it.state == EvacuationState::Completed).await;
-    id
-}
-
-async fn start_return(cluster: &Cluster, id: &str) -> String {
-    let request = ReturnEvacuation { hold: false };
-    let returned = cluster.client.return_evacuation(id, &request).await;
-    returned.unwrap().id
-}
-
-/// Has ash report what it does with its imported file, and waits until the controller knows of any digest.
-async fn report_reading(cluster: &mut Cluster, is_digesting: bool, is_comparing: bool) {
-    cluster.agent("ash").script(move |report| {
-        for copy in &mut report.copies {
-            copy.is_digesting_import = is_digesting;
-            copy.is_comparing_import = is_comparing;
-        }
-    });
-    let is_heard = async || cluster.host("ash").await.safe_to_power_off != is_digesting;
-    until(async || is_heard().await.then_some(())).await;
-}
-
-async fn a_host_is_safe_and_gets_its_disk_back_once_it_has_read_the_imported_file(
-    mut cluster: Cluster,
-) {
-    cluster.create("db", "ash").await;
-    let id = empty(&cluster, "ash").await;
-    report_reading(&mut cluster, true, false).await;
-    report_reading(&mut cluster, false, true).await;
-
-    let id = start_return(&cluster, &id).await;
-    let is_checking = |it: &Blocked| it.reason.contains("ash is checking");
-    let waiting = evacuation_until(&cluster, &id, |it| it.blocked.iter().any(is_checking)).await;
-    assert!(waiting.moves.is_empty());
-
-    cluster.agent("ash").script(|_| {});
-    evacuation_until(&cluster, &id, |it| it.state == EvacuationState::Completed).await;
-    assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
-}
-
-async fn a_return_does_not_wait_for_the_comparison_of_another_host(mut cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    empty(&cluster, "ash").await;
-    report_reading(&mut cluster, true, false).await;
-    report_reading(&mut cluster, false, true).await;
-
-    let second = cluster.record("db").await.owner.host;
-    let id = empty(&cluster, second.as_str()).await;
-    let id = start_return(&cluster, &id).await;
-    evacuation_until(&cluster, &id, |it| it.state == EvacuationState::Completed).await;
-    assert_eq!(cluster.record("db").await.owner.host, second);
 }

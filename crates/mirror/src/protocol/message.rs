@@ -138,8 +138,7 @@ pub enum Content {
     /// The range is to be zeroed. There is no payload.
     Zeroes,
     /// The payload holds one hash for each block, and the receiver reports the blocks that differ.
-    /// It writes nothing, unless it finds a block in its *seed*, which is an older image of the
-    /// same disk on its host.
+    /// It writes nothing.
     Hashes,
     /// The receiver reports the blocks that are not zeroes, and writes nothing. There is no
     /// payload.

@@ -19,20 +19,8 @@ const PIECE_BYTES: u64 = 1 << 20;
 const BAD_BLOCKS_MAX: u8 = 4;
 /// Keeps the list of differing blocks well within the size limit of one reply.
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
-/// A block of zeroes. The seed is read only where the image has a hole, so this is what the image
-/// holds there.
-static HOLE: [u8; 4096] = [0; 4096];
 
-/// Where the receiver has a block with the sender's hash. The seed is an older image of the disk.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Found {
-    InImage,
-    InSeed,
-    Nowhere,
-}
-
-/// Adds to `differing` the blocks of `bytes` that do not match the sender's hashes. A block that
-/// matches only in the seed is copied from there into the image.
+/// Adds to `differing` the blocks of `bytes` that do not match the sender's hashes.
 pub(crate) fn by_hash(
     replica: &Replica,
     key: &Key,
@@ -42,8 +30,7 @@ pub(crate) fn by_hash(
 ) -> io::Result<()> {
     let mut their_hashes = their_hashes.chunks(HASH_BYTES);
     for piece in pieces(bytes, PIECE_BYTES) {
-        let seed = replica.read_seed(piece.clone());
-        let ours = match seed.clone().map_or_else(|| replica.read(piece.clone()), Ok) {
+        let ours = match replica.read(piece.clone()) {
             Err(error) if is_unreadable(&error) => {
                 let mut tries_left = BAD_BLOCKS_MAX;
                 let blocks = pieces(piece.clone(), BLOCK_BYTES);
@@ -57,31 +44,12 @@ pub(crate) fn by_hash(
             }
             result => result?,
         };
-        let find = |(block, theirs): (&[u8], &[u8])| {
-            let has_hash = |block| hashes(key, block).all(|ours| ours == theirs);
-            match seed {
-                None if has_hash(block) => Found::InImage,
-                Some(_) if has_hash(block) => Found::InSeed,
-                Some(_) if has_hash(&HOLE[..block.len()]) => Found::InImage,
-                _ => Found::Nowhere,
+        let blocks = BlockRange::covering(piece).numbers();
+        let pairs = hashes(key, &ours).zip(&mut their_hashes);
+        for (block, (ours, theirs)) in blocks.zip(pairs) {
+            if ours != theirs {
+                add(differing, BlockRange::single(block));
             }
-        };
-        let found: Vec<_> = ours
-            .chunks(HOLE.len())
-            .zip(&mut their_hashes)
-            .map(find)
-            .collect();
-        let mut start = 0;
-        for run in found.chunk_by(PartialEq::eq) {
-            let end = ours.len().min(start + run.len() * HOLE.len());
-            let bytes = piece.start + start as u64..piece.start + end as u64;
-            match run[0] {
-                Found::InImage => {}
-                // The hash matches, so this block is the one that the sender would send.
-                Found::InSeed => replica.fill(bytes.start, vec![ours.slice(start..end)])?,
-                Found::Nowhere => add(differing, BlockRange::covering(bytes)),
-            }
-            start = end;
         }
     }
     Ok(())

@@ -108,7 +108,7 @@ impl Inbound {
             point: replica.point(),
             durable: volume.durable_position(),
             open_id: volume.open_id(),
-            has_data: replica.has_seed() || !volume.image().is_hole(&(0..volume.size_bytes()))?,
+            has_data: !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
             early_blocks,
         };

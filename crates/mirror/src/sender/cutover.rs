@@ -17,26 +17,19 @@ pub struct OtherCopies {
     pub standbys: Vec<CopyId>,
     /// The change records of the disk's backups, newest first.
     pub backups: Vec<CopyId>,
-    /// The id that the source's image has after the handoff, if the source is to keep a [`StandbySeed`].
+    /// In a promotion, the standby that the source's image becomes.
     pub successor: Option<CopyId>,
-    /// Whether that image becomes the standby, so that the new owner needs a backlog for it.
-    pub is_promotion: bool,
 }
 
 impl OtherCopies {
-    /// Returns the copies for the handoff that completes `job`. In a promotion the source's image
-    /// becomes the standby. In an evacuation it keeps its id, and the seed is only its final checkpoint.
+    /// Returns the copies for the handoff that completes `job`.
     pub fn of(record: &DiskRecord, job: &Move) -> Self {
         let standbys = record.standby_locations();
         let backups = record.tracked_backups().rev();
         Self {
             standbys: standbys.map(|standby| standby.copy).collect(),
             backups: backups.map(|backup| backup.id.as_peer()).collect(),
-            successor: match record.is_promotion(job) {
-                true => Some(job.successor),
-                false => job.may_be_returned().then_some(record.owner.copy),
-            },
-            is_promotion: record.is_promotion(job),
+            successor: record.is_promotion(job).then_some(job.successor),
         }
     }
 }
@@ -71,7 +64,7 @@ pub struct Cutover {
 
 /// Returns the backlogs of all peers but `destination`, for the cutover message.
 ///
-/// The successor, if there is one, gets a [`StandbySeed`], and in a promotion a matching empty backlog.
+/// The successor, if there is one, gets a [`StandbySeed`] and a matching empty backlog.
 ///
 /// The gate must be drained, and all staged writes applied. Returns `None` if the volume tracks no
 /// writes.
@@ -118,11 +111,7 @@ pub fn export_standby_state(
             durable_cursor: blocks,
             ..ResumeState::new(copy, lineage, false)
         };
-        standbys.extend(
-            others
-                .is_promotion
-                .then(|| (resume_state, PackedBlocks::default())),
-        );
+        standbys.push((resume_state, PackedBlocks::default()));
         let point = RecoveryPoint {
             position,
             taken_at: unix_millis,

@@ -119,10 +119,10 @@ pub struct DiskRecord {
 pub enum Origin {
     /// The disk starts empty.
     Zeroes,
-    /// The first copy uses an existing file in place. Tidewater never deletes that file.
+    /// A file that agents before version 10 use in place, and that later ones copy. Tidewater never deletes
+    /// it. This becomes [`Origin::Raw`] once the copy has an image of its own.
     Import {
-        /// The copy that uses the file. Later copies have images of their own, except the standby
-        /// that succeeds this copy when an evacuation hands the disk over to its standby.
+        /// The copy that may be using the file.
         copy: CopyId,
         /// The file's path on that copy's host.
         path: PathBuf,
@@ -152,6 +152,15 @@ pub enum Origin {
         from: CopyId,
         /// The common point, which that host must be holding open.
         cut: CutId,
+    },
+    /// The data is that of a raw image.
+    Raw {
+        /// The image's path on the first copy's host.
+        path: PathBuf,
+        /// The operator has said that the file is raw, even if it looks like another format.
+        is_declared_raw: bool,
+        /// The operator has given the file up, so that it is taken and not only read.
+        is_moved: bool,
     },
 }
 
@@ -482,7 +491,7 @@ impl DiskRecord {
         })
     }
 
-    /// Returns the path of the imported file, if `copy` is the copy that uses it.
+    /// Returns the path of the imported file, if `copy` may be using it in place.
     pub fn imported_path(&self, copy: CopyId) -> Option<&PathBuf> {
         match &self.origin {
             Origin::Import {
@@ -496,7 +505,13 @@ impl DiskRecord {
 
     /// Returns whether the disk is still being created, from data that takes a while to copy.
     pub fn is_being_filled(&self) -> bool {
-        let is_copied = matches!(self.origin, Origin::Qcow2 { .. } | Origin::Template { .. });
+        let is_copied = matches!(
+            self.origin,
+            Origin::Import { .. }
+                | Origin::Raw { .. }
+                | Origin::Qcow2 { .. }
+                | Origin::Template { .. }
+        );
         is_copied && self.epoch == Epoch::UNINITIALIZED && !self.deleted
     }
 

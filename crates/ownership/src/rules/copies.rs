@@ -45,22 +45,18 @@ impl DiskRecord {
         })
     }
 
-    /// Lets the new replica `to` use the disk's imported file in place, if that file was left on its host
-    /// by a copy that `may_pass_it_on`. The host makes an image of its own if the file has changed since.
-    pub(super) fn offer_imported_file(
-        &mut self,
-        to: &CopyLocation,
-        may_pass_it_on: fn(&Retired) -> bool,
-    ) {
-        let Origin::Import { copy, .. } = &mut self.origin else {
-            return;
-        };
-        let is_left_there = |retired: &Retired| {
-            let is_there = retired.location.copy == *copy && retired.location.host == to.host;
-            is_there && retired.is_tracked && retired.is_expendable() && may_pass_it_on(retired)
-        };
-        if self.retired.iter().any(is_left_there) {
-            *copy = to.copy;
+    pub(super) fn end_import(&mut self) {
+        if let Origin::Import {
+            path,
+            is_declared_raw,
+            ..
+        } = self.origin.clone()
+        {
+            self.origin = Origin::Raw {
+                path,
+                is_declared_raw,
+                is_moved: false,
+            };
         }
     }
 

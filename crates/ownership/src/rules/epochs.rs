@@ -5,9 +5,7 @@
 
 use crate::gaps::Gap;
 use crate::ids::{CopyId, Epoch, MoveId};
-use crate::record::{
-    CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Origin, Outcome, UnixSeconds,
-};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -48,17 +46,8 @@ impl DiskRecord {
 
     /// Records that the new standby may trust the image of `former_owner`, which stopped serving
     /// before it lost the disk. After a failover that is not so.
-    ///
-    /// An evacuation's standby is about to be replaced, and must protect the disk until then. So it
-    /// takes over even an imported file, which any other promotion leaves to its operator.
     fn name_successor(&mut self, former_owner: CopyId, job: &Move) -> Result<(), Refusal> {
         self.retired_mut(former_owner)?.successor = Some(job.successor);
-        if let Origin::Import { copy, .. } = &mut self.origin
-            && *copy == former_owner
-            && job.evacuation.is_some()
-        {
-            *copy = job.successor;
-        }
         Ok(())
     }
 

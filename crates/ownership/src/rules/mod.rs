@@ -146,6 +146,7 @@ impl DiskRecord {
 
             Change::Verified { equal, found } => self.store_verification(equal, found),
             Change::Discard { copy } => self.discard(*copy)?,
+            Change::EndImport => self.end_import(),
             Change::Spare { copy } => self.retired_mut(*copy)?.discard = false,
             Change::Keep {
                 location,

@@ -35,12 +35,7 @@ impl DiskRecord {
     }
 
     pub(super) fn admit(&mut self, id: MoveId) -> Result<(), Refusal> {
-        let job = self.move_mut(id)?;
-        job.admitted = true;
-        if job.is_return {
-            let to = job.to.clone();
-            self.offer_imported_file(&to, |_| true);
-        }
+        self.move_mut(id)?.admitted = true;
         Ok(())
     }
 

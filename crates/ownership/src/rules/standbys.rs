@@ -74,8 +74,6 @@ impl DiskRecord {
         }
         if let Some(to) = to {
             self.expect_room_for(to)?;
-            // A standby goes back into an imported file only if a standby has had that file before.
-            self.offer_imported_file(to, |retired| retired.owned.is_none());
         }
         self.standby_mut()?.replacement = to.cloned();
         Ok(())

@@ -33,17 +33,23 @@ pub(crate) enum DiskCommand {
         #[arg(long, value_name = "DISK")]
         from: Option<DiskName>,
     },
-    /// Adopt a raw image that is already on a host in place, or convert a qcow2 image there
+    /// Make a disk of a raw or qcow2 image that is on a host, by copying it
     Import {
         /// The disk's name
         disk: DiskName,
         /// The image, under one of that agent's --allow-import directories
         #[arg(long, value_name = "FILE")]
         path: PathBuf,
-        /// `qcow2` converts the file into a new image, and leaves the file as it is. `raw` adopts it even
+        /// `qcow2` copies the disk inside the file. `raw` takes the file as it is even
         /// if it looks like another format, because a guest has written such a header to its own disk
         #[arg(long, value_parser = ["raw", "qcow2"])]
         format: Option<String>,
+        // Off by default. It saves the time and the space of a copy. It is off because the file is gone afterwards.
+        // Turn it on for a large image that nothing else needs. See journal/own-images.md.
+        /// Take the raw file itself, so that it is gone afterwards. This is instant if the file is on
+        /// the file system of one of the host's drives
+        #[arg(long = "move")]
+        is_moved: bool,
         /// The host that has the file, and is to own the disk
         #[arg(long)]
         host: HostName,
@@ -123,7 +129,7 @@ pub(crate) enum DiskCommand {
     Limit(disk_io::Limit),
     /// Show the reads, writes and flushes that a disk has served, and their latency
     Stats(disk_io::Stats),
-    /// Delete a disk and its copies. An imported image is left where it is
+    /// Delete a disk and its copies
     Delete {
         /// The disk's name
         disk: DiskName,
@@ -211,6 +217,7 @@ impl DiskCommand {
                 disk,
                 path,
                 format,
+                is_moved,
                 host,
                 label: VmLabel { vm },
             } => {
@@ -221,9 +228,17 @@ impl DiskCommand {
                     vm,
                     is_declared_raw: format.as_deref() == Some("raw"),
                     is_qcow2: format.as_deref() == Some("qcow2"),
+                    is_moved,
                 };
                 let import = client.import_disk(&request);
-                output.show(&until_created(client, &request.name, import).await?)
+                let disk = until_created(client, &request.name, import).await?;
+                if disk.copies.iter().any(|copy| copy.path == request.path) {
+                    eprintln!(
+                        "Keep the file, and leave it alone. {} has yet to be upgraded, and so serves it in place.",
+                        request.host
+                    );
+                }
+                output.show(&disk)
             }
             Self::Show { disk } => output.show(&client.disk(&disk).await?),
             Self::List {

@@ -113,8 +113,7 @@ pub(crate) enum EvacuationCommand {
     /// Uncordon an ended evacuation's hosts, and bring back the disks and standbys that left them
     ///
     /// Only what has changed is sent. The return is a new evacuation with an id of its own, which can be
-    /// shown, paused and cancelled. A disk that was imported goes back into its file, unless that file
-    /// has been changed since.
+    /// shown, paused and cancelled.
     Return {
         /// The evacuation's id, as `evacuation list` shows it
         id: String,

@@ -106,7 +106,7 @@ impl Image {
         if blocks.is_empty() {
             return Ok(());
         }
-        let result = self.file.punch(blocks);
+        let result = self.punch(blocks);
         self.write_count.fetch_add(1, Ordering::Release);
         result
     }
@@ -127,7 +127,7 @@ impl Image {
         if matches!(shared, Some(Ok(()))) {
             return Ok(());
         }
-        (self.reserve).spend(0, || self.file.punch(offset..offset + BLOCK_BYTES))?;
+        (self.reserve).spend(0, || self.punch(offset..offset + BLOCK_BYTES))?;
         self.apply_from_reserve(&WriteOp::Data { offset, data })
     }
 
@@ -144,6 +144,7 @@ impl Image {
         (trial.write_at(&[data], offset).and_then(|()| trial.sync()))
             .inspect_err(|error| set_aside_if_bad(directory, name, error))?;
         let shared = (self.file).share_from(&*trial, offset..offset + data.len() as u64);
+        self.note_change(offset..offset + data.len() as u64);
         self.write_count.fetch_add(1, Ordering::Release);
         shared
     }

@@ -17,9 +17,7 @@ use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
-use crate::storage::{
-    Borrower, Directory, EditWatch, File, Operation, block_on, may_have_lost_writes,
-};
+use crate::storage::{Borrower, Directory, File, Operation, block_on, may_have_lost_writes};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, overlap, pieces, within,
 };
@@ -48,8 +46,6 @@ const TRIMMED: &str = "the guest has trimmed much of it";
 pub struct SnapshotReader {
     point: RecoveryPoint,
     image: Arc<Image>,
-    /// The image's [`EditWatch::edits`] when the reader was opened.
-    edits: Option<u64>,
     directory: Arc<dyn Directory>,
     /// The disk's size at the recovery point. The image may grow past this.
     size_bytes: u64,
@@ -164,7 +160,6 @@ impl SnapshotReader {
         let reader = Arc::new(Self {
             point,
             image: Arc::clone(image),
-            edits: image.file().edit_watch().map(EditWatch::edits),
             directory: Arc::clone(directory),
             size_bytes,
             file,
@@ -524,10 +519,8 @@ impl SnapshotReader {
 
     /// Fails unless all that has been read from the image so far is from this reader's instant. It blocks.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        // The disk may have left an imported file, and its operator may have put that to another use.
-        if self.image.file().edit_watch().map(EditWatch::edits) != self.edits {
-            (self.disconnected)
-                .get_or_init(|| "another program has changed its imported file".to_owned());
+        if self.image.is_given_back() {
+            (self.disconnected).get_or_init(|| "the disk has left its imported file".to_owned());
         }
         self.failure().map_or(Ok(()), |why| {
             let why = format!("the snapshot has been given up: {why}");

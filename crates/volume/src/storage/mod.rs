@@ -41,7 +41,7 @@ pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
-pub use local::{EditWatch, ImportedFile, LocalDirectory, OtherUsers, sync_plain};
+pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
 pub use local::{forget_earlier_flushes, record_flushes};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
@@ -151,11 +151,6 @@ pub trait File: Debug + Send + Sync {
     /// may have been lost, even if a later sync succeeds. It also fails if the drive has failed a flush
     /// for another file while this one had unsynced writes.
     fn sync(&self) -> io::Result<()>;
-
-    /// Returns what can notice other programs' changes, if any of them can reach the file.
-    fn edit_watch(&self) -> Option<&EditWatch> {
-        None
-    }
 
     /// Returns the account of this file's writes that may be only in its drive's cache.
     fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
@@ -278,7 +273,7 @@ impl Allocation {
 
 /// The directory that holds one copy's files. Every method may block.
 pub trait Directory: Debug + Send + Sync {
-    /// Opens a file in the directory, or an imported image by its absolute path.
+    /// Opens a file in the directory, or an image that is in place by its absolute path.
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>>;
 
     /// Makes an empty file, in place of any that has the name.
@@ -301,7 +296,7 @@ pub trait Directory: Debug + Send + Sync {
         Arc::default()
     }
 
-    /// Whether the file `name` is on this directory's file system. An imported image may not be.
+    /// Whether the file `name` is on this directory's file system. An image that is in place may not be.
     fn shares_space_with(&self, _name: &Path) -> io::Result<bool> {
         Ok(true)
     }

@@ -44,7 +44,7 @@ pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker};
-pub(crate) use recovery::{discard_logs, last_logged};
+pub(crate) use recovery::discard_logs;
 pub(crate) use samples::lacks_durable_write;
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};

@@ -15,8 +15,8 @@ use super::replayed_bitmap::ReplayedBitmap;
 use super::staging_log::Batch;
 use crate::error::Corruption;
 use crate::image::Image;
-use crate::state::{COUNT_MAX, Cache, State, StateFile};
-use crate::storage::{Directory, FileTime, Reader, Writer, is_media_error, sync_and_evict};
+use crate::state::{COUNT_MAX, Cache, StateFile};
+use crate::storage::{Directory, Reader, Writer, is_media_error, sync_and_evict};
 use crate::units::{BLOCK_BYTES, BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
@@ -224,25 +224,6 @@ pub(crate) fn discard_logs(directory: &dyn Directory, state: &StateFile) -> io::
         state.commits = None;
         state.sequence = last;
     })
-}
-
-/// Returns when the intent log was last written, and whether every batch in it had reached the image by
-/// then. Returns `None` if that cannot be told. Call this before recovery.
-pub(crate) fn last_logged(directory: &dyn Directory, state: &State) -> Option<(FileTime, bool)> {
-    let salt = state.intents?;
-    let modified = directory.metadata(&file_name(salt))?.modified;
-    let mut reader = Reader::new(directory.open(&file_name(salt)).ok()??, salt);
-    let (mut logged, mut synced) = (None, None);
-    while let Some((entry, _)) = reader.read().ok()? {
-        match entry {
-            Entry::Begin { sequence, .. } | Entry::Batch { sequence, .. } => {
-                logged = Some(sequence);
-            }
-            Entry::Synced { sequence } => synced = Some(sequence),
-            _ => {}
-        }
-    }
-    Some((modified, synced >= logged))
 }
 
 impl Replay {

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use tidewater_ownership::{Epoch, Validity};
 
 use super::closed_image::{self, Edit};
+use super::in_place::sync_counter::{ROLLED_BACK, SyncCounter};
+use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
-use super::succession::may_be_out_of_step;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
@@ -20,14 +21,7 @@ use crate::image::Image;
 use crate::replica::remove_pins;
 use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
 use crate::storage::{Directory, File};
-use crate::sync_counter::{ROLLED_BACK, SyncCounter};
-use crate::tracking::{discard_logs, lacks_durable_write, last_logged};
-
-/// How much later than its log an image may have been written by the agent itself. The value is a judgement.
-const LATE_WRITE_SECONDS: i64 = 3;
-/// The same for an image on another file system, whose times may come from a file server's clock. This too
-/// is a judgement.
-const LATE_REMOTE_WRITE_SECONDS: i64 = 60;
+use crate::tracking::{discard_logs, lacks_durable_write};
 
 /// Whether an image fits the copy's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +47,7 @@ pub(super) fn open(
 ) -> io::Result<(Arc<Image>, Fit)> {
     let files = doubt.evidence();
     let directory = &**shared_directory;
-    let is_imported = identity.image.is_absolute();
+    let is_in_place = identity.is_in_place();
     let stored = state.get();
     let missing = || VolumeError::ImageMissing {
         image: identity.image.clone(),
@@ -77,7 +71,7 @@ pub(super) fn open(
     let edit = edit.filter(|_| !is_as_closed);
     let is_counter_ahead = (sync_counter.as_ref()).is_some_and(SyncCounter::is_image_ahead);
     // A replica is simply compared with its owner. An operator may edit the imported file of an owner.
-    let may_edit = is_imported && stored.epochs.validity == Validity::Live;
+    let may_edit = is_in_place && stored.epochs.validity == Validity::Live;
     let is_overwritten = stored.epochs.won > Epoch::UNINITIALIZED
         && edit.is_some_and(|edit| edit == Edit::Older || !may_edit);
     // Logs that were put back themselves say nothing about the image.
@@ -89,7 +83,7 @@ pub(super) fn open(
         let image = Image::new(Arc::clone(&file), stored.size_bytes, None);
         // An operator may overwrite the last write of an imported file, but that changes the file's time.
         let is_refused = sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
-        let must_hold_last_write = !is_imported || (is_refused && is_as_closed);
+        let must_hold_last_write = !is_in_place || (is_refused && is_as_closed);
         lacks_durable_write(directory, &state.get(), &image)?
             || (must_hold_last_write && last_write::is_lacking(directory, &image)?)
     };
@@ -132,16 +126,8 @@ pub(super) fn open(
     let may_have_flushes = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
         && stored.intents.is_some()
         && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
-    // A power cut can undo a file's times and keep the write, so they count only within one mount.
-    let may_be_edited = may_edit
-        && !doubt.is_new()
-        && match files {
-            FileEvidence::Untouched if is_as_closed => false,
-            FileEvidence::Untouched if is_live_owner => {
-                is_later_than_logs(directory, identity, &stored, shares_space)
-            }
-            _ => true,
-        };
+    // Only an orderly close leaves a time to compare with, and a power cut can undo a later one.
+    let may_be_edited = may_edit && !(files == FileEvidence::Untouched && is_as_closed);
     let fit = if is_rolled_back {
         Fit::RolledBack
     } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
@@ -177,14 +163,14 @@ pub(super) fn open(
 
     // A copy that will never serve again leaves its operator's file as it is.
     let is_live = state.get().epochs.validity == Validity::Live;
-    if is_imported && !is_live {
+    if is_in_place && !is_live {
         discard_logs(directory, state)?;
     }
     let sync_counter = sync_counter.filter(|_| is_live);
     let allocation = directory.allocation(&identity.image, &*file);
     let mut image = Image::new(file, stored.size_bytes, Some(Arc::clone(state)))
         .with_allocation(allocation)
-        .with_import(is_imported)
+        .with_place(is_in_place)
         .with_sync_counter(sync_counter);
     if shares_space {
         image = image.with_reserve(directory.reserve());
@@ -201,34 +187,6 @@ pub(super) fn open(
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;
     Ok((image, fit))
-}
-
-/// Whether a tracked image was written after the agent that crashed can have done so. A wrong clock can
-/// at worst cost a comparison by hash, or hide the edit.
-fn is_later_than_logs(
-    directory: &dyn Directory,
-    identity: &Identity,
-    state: &State,
-    shares_space: bool,
-) -> bool {
-    let Some((image, ((seconds, nanos), is_settled))) =
-        (directory.metadata(&identity.image)).zip(last_logged(directory, state))
-    else {
-        return false;
-    };
-    let slack = match (shares_space, is_settled) {
-        (true, true) => 0,
-        (true, false) => LATE_WRITE_SECONDS,
-        (false, _) => LATE_REMOTE_WRITE_SECONDS,
-    };
-    image.modified > (seconds.saturating_add(slack), nanos)
-}
-
-fn is_open_in_qemu(error: &io::Error) -> bool {
-    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        Some(VolumeError::CannotLock { cause, .. }) => is_open_in_qemu(cause),
-        cause => matches!(cause, Some(VolumeError::OpenInQemu)),
-    }
 }
 
 /// Durably gives up all that the copy's other files say about the contents of its image.
@@ -260,7 +218,7 @@ fn quarantine(state: &mut State) {
 }
 
 /// Combines the identities of the page caches that hold the image and the staging log. They differ
-/// for an imported image on another file system.
+/// for an image that is in place on another file system.
 pub(super) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
     let staging = directory.cache_identity(Path::new(IDENTITY_FILE));
@@ -269,7 +227,7 @@ pub(super) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache 
     })
 }
 
-/// Opens a copy's image. An imported image is also locked, because other programs know its path.
+/// Opens a copy's image, and waits until no write of an earlier process can land in it.
 pub(super) fn open_and_lock(
     directory: &dyn Directory,
     identity: &Identity,
@@ -277,13 +235,7 @@ pub(super) fn open_and_lock(
     let Some(file) = directory.open(&identity.image)? else {
         return Ok(None);
     };
-    if identity.image.is_absolute() {
-        file.lock_for(identity.disk)
-            .map_err(|cause| VolumeError::CannotLock {
-                image: identity.image.clone(),
-                cause,
-            })?;
-    }
+    in_place::lock(&*file, identity)?;
     file.claim()?;
     Ok(Some(file))
 }

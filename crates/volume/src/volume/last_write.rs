@@ -71,7 +71,7 @@ impl Volume {
     pub(super) fn sample_last_write(&self) -> io::Result<()> {
         let (own, image, epochs) = (&self.last_write, &self.image, self.epochs());
         let is_owner = epochs.won > Epoch::UNINITIALIZED && epochs.validity == Validity::Live;
-        let is_useful = self.identity.image.is_relative() || image.has_refused_sync_counter();
+        let is_useful = !self.identity.is_in_place() || image.has_refused_sync_counter();
         if !is_owner || !is_useful || !image.has_synced(image.write_count()) {
             return Ok(());
         }

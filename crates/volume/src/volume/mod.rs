@@ -2,17 +2,15 @@
 
 mod backups;
 mod closed_image;
-mod final_checkpoint;
 mod image_file;
-mod import_digest;
+pub(crate) mod in_place;
 mod interrupted;
 mod last_write;
-mod released_import;
 mod sequence;
 mod succession;
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -20,10 +18,8 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
 
 pub use self::backups::ChangedBlocks;
-pub use self::final_checkpoint::FinalCheckpoint;
 use self::image_file::Fit;
-use self::import_digest::ImportCheck;
-pub use self::import_digest::ImportReading;
+pub use self::in_place::Migration;
 use self::last_write::LastWrite;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
@@ -43,9 +39,6 @@ use crate::tracking::{Backpressure, Tracker};
 use crate::units::{BLOCK_BYTES, block_count};
 use crate::unreadable::UnreadableBlocks;
 use crate::write_op::WriteOp;
-
-/// Holds the path that was given to [`Volume::seed_from`].
-const SEED_FILE: &str = "seed";
 
 /// One open copy of a disk, which is a directory with an image and some small files.
 ///
@@ -74,7 +67,6 @@ pub struct Volume {
     unreadable: UnreadableBlocks,
     differences: DifferencesFile,
     pub(crate) last_write: LastWrite,
-    import_check: ImportCheck,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -96,10 +88,10 @@ pub struct Volume {
     /// Whether the state file recorded a possible loss when the copy was opened, and no stream has
     /// made that good since.
     lost_writes: AtomicBool,
+    /// Whether the copy has won an epoch since it was opened, and so has told the registry of any such loss.
+    has_won: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
-    /// Whether the disk had left this copy before it was opened, so that nothing watched its file meanwhile.
-    was_opened_stale: bool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -146,7 +138,7 @@ impl Volume {
         let size_bytes = state.size_bytes;
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
-            None if identity.image.is_relative() => directory.create(&identity.image)?,
+            None if !identity.is_in_place() => directory.create(&identity.image)?,
             None => return Err(io::ErrorKind::NotFound.into()),
         };
         if image.length()? != size_bytes {
@@ -194,6 +186,7 @@ impl Volume {
             return Ok(None);
         };
         Succession::forget(&*directory)?;
+        in_place::tidy(&*directory);
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
@@ -202,12 +195,6 @@ impl Volume {
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
-        }
-        if replica.point().is_none()
-            && state.get().epochs.won == Epoch::UNINITIALIZED
-            && let Err(error) = open_seed(&*directory, &replica)
-        {
-            tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
@@ -222,16 +209,15 @@ impl Volume {
                 tracker.distrust_backlogs()?;
             }
         }
-        let volume = Self {
+        Ok(Some(Self {
             open_id: directory.salt()?,
             notes,
             unreadable: UnreadableBlocks::open(&directory)?,
             differences: DifferencesFile::open(&directory)?,
             last_write: LastWrite::default(),
-            import_check: ImportCheck::new(doubt.evidence() == FileEvidence::Untouched),
             lost_writes: (state.get().cache == Cache::Lost).into(),
+            has_won: false.into(),
             is_image_rolled_back: fit == Fit::RolledBack,
-            was_opened_stale: state.get().epochs.validity == Validity::Stale,
             tracker: RwLock::new(tracker),
             starts_tasks: false.into(),
             write_barrier: RwLock::new(()),
@@ -254,16 +240,7 @@ impl Volume {
             flushes: 0.into(),
             io_wait: IoWaits::default(),
             thread_shares: ThreadShares::default(),
-        };
-        volume.watch_import();
-        Ok(Some(volume))
-    }
-
-    /// Lets the replica that is about to be created in `directory` take blocks from the imported
-    /// image at `path` wherever they match the sender's hashes, until it has a recovery point or owns
-    /// the disk. The path is stored before the copy exists, so that no crash leaves a copy without it.
-    pub fn seed_from(directory: &dyn Directory, path: &Path) -> io::Result<()> {
-        Slot::create(directory, Path::new(SEED_FILE), &path.to_path_buf()).map(drop)
+        }))
     }
 
     /// Returns which disk and which copy this is.
@@ -372,6 +349,19 @@ impl Volume {
         self.doubt.is_in_doubt(position)
     }
 
+    /// Stops all work on the image of a copy that an evacuation has retired, and makes it durable, so that its
+    /// host may be powered off. Nothing may write to the copy any more. It blocks.
+    pub fn sync_retired(&self) -> io::Result<()> {
+        if let Some(tracker) = self.tracker() {
+            tracker.disconnect_readers("the disk has been evacuated from this host");
+        }
+        self.track_only(&[])?;
+        let _switching = self.switching.lock();
+        self.state.check_open()?;
+        self.replica.reset_to_last_point()?;
+        self.image.sync()
+    }
+
     /// Stores that this stale copy has all that it ever held, if it has owned the disk and is in no doubt. It blocks.
     pub fn note_retirement(&self) -> io::Result<()> {
         let epochs = self.epochs();
@@ -420,7 +410,8 @@ impl Volume {
         if is_replica && epochs.asked > self.epochs().asked && epochs.validity == Validity::Live {
             self.image.check_length()?;
         }
-        if epochs.won > self.epochs().won {
+        let is_win = epochs.won > self.epochs().won;
+        if is_win {
             self.doubt.end_at(Position {
                 epoch: epochs.won,
                 ..Position::default()
@@ -431,7 +422,9 @@ impl Volume {
                 state.cache = self.cache();
             }
             state.epochs = epochs;
-        })
+        })?;
+        self.has_won.fetch_or(is_win, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Stores which page cache will hold unsynced writes. A standby calls this before it
@@ -544,10 +537,6 @@ impl Volume {
         assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
         self.state.check_open()?;
         self.image.lengthen(size_bytes)?;
-        // An imported file that is newer than its log is taken for edited after a crash.
-        if let Some(tracker) = self.tracker().filter(|_| self.identity.image.is_absolute()) {
-            tracker.touch_log()?;
-        }
         let old_bytes = self.size_bytes();
         if size_bytes > old_bytes && !old_bytes.is_multiple_of(BLOCK_BYTES) {
             let last = WriteOp::zero(old_bytes - 1..old_bytes);
@@ -626,7 +615,9 @@ impl Volume {
             tracker.halt();
         }
         // `Cache::Lost` also stands for a cache that has no identity, which a flush makes good.
-        let is_real = self.lost_writes.load(Ordering::Relaxed) || self.cache() != Cache::Lost;
+        let is_untold =
+            self.lost_writes.load(Ordering::Relaxed) && !self.has_won.load(Ordering::Relaxed);
+        let is_real = is_untold || self.cache() != Cache::Lost;
         let unreported = is_real && self.state.get().cache == Cache::Lost;
         if self.image.failure().is_some() || unreported {
             self.state.update(|state| state.cache = Cache::Lost)?;
@@ -656,16 +647,4 @@ impl Volume {
         self.written_bytes
             .fetch_add(write.payload().len() as u64, Ordering::Relaxed);
     }
-}
-
-/// Gives `replica` the image that was named to [`Volume::seed_from`], if there was one and it still
-/// exists. It may have changed since, which is safe because only blocks with the right hash are used.
-fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
-    if let Some((_, path)) = Slot::<PathBuf>::open(directory, Path::new(SEED_FILE))?
-        && let Some(file) = directory.open(&path)?
-    {
-        let size_bytes = file.length()?;
-        replica.set_seed(&Arc::new(Image::new(file, size_bytes, None)));
-    }
-    Ok(())
 }

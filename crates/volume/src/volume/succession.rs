@@ -6,8 +6,8 @@
 //!
 //! 1. It closes the predecessor, which then describes its image in a [`Succession`].
 //! 2. It stores that in the successor's empty directory. After a crash it goes on from here.
-//! 3. It erases the predecessor's identity, and moves the image unless that is an imported file. Any
-//!    pins go with the image, since they may be part of a VM's last common point.
+//! 3. It erases the predecessor's identity, and moves the image. Any pins go with the image, since
+//!    they may be part of a VM's last common point.
 //! 4. It creates the successor, whose state has the recovery point before its identity exists.
 
 use std::io;
@@ -15,10 +15,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Epoch, Position, Sequence, Validity};
+use tidewater_ownership::{CopyId, Epoch, Sequence, Validity};
 
 use super::Volume;
-use crate::fingerprint::FileEvidence;
 use crate::state::{Checkpoint, Identity, RecoveryPoint, State};
 use crate::storage::{Directory, Slot};
 
@@ -69,20 +68,11 @@ impl Volume {
         }
         let is_trusted = self.epochs().won == owned
             && self.epochs().validity != Validity::Quarantined
-            && !self.is_image_rolled_back
-            && !may_be_out_of_step(&self.identity, self.doubt.evidence());
+            && !self.is_image_rolled_back;
         is_trusted.then_some(RecoveryPoint {
             position,
             taken_at: handed_over_at,
         })
-    }
-
-    /// Returns whether a successor may use this copy's imported image in place. The image must share
-    /// a file system with the copy's directory, so that no snapshot reverts one without the other.
-    pub fn may_pass_on_import(&self) -> io::Result<bool> {
-        let image = &self.identity.image;
-        Ok(self.epochs().validity != Validity::Quarantined
-            && self.directory.shares_space_with(image)?)
     }
 
     /// Creates and opens the successor. Its image must already be where `identity` says.
@@ -98,20 +88,6 @@ impl Volume {
             checkpoint: succession.checkpoint,
             ..State::default()
         };
-        let volume = Self::create_with(directory, identity, state)?;
-        if identity.image.is_absolute() {
-            // This stores the fingerprint that `may_be_out_of_step` relies on. The copy stays in
-            // doubt until a stream names a position that it can reach.
-            volume.doubt.end_at(Position {
-                epoch: Epoch(u64::MAX),
-                ..Position::default()
-            })?;
-        }
-        Ok(volume)
+        Self::create_with(directory, identity, state)
     }
-}
-
-/// Whether the image lies outside the copy's directory, and one of the two was put back from a backup.
-pub(super) fn may_be_out_of_step(identity: &Identity, evidence: FileEvidence) -> bool {
-    identity.image.is_absolute() && evidence == FileEvidence::Replaced
 }

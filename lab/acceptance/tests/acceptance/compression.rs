@@ -32,7 +32,7 @@ pub(crate) fn import_log(cluster: &Cluster, host: &str) -> Result<PathBuf> {
         lines.take(DISK_BYTES.try_into()?).collect::<Vec<_>>(),
     )?;
     cluster.cli().disk_import("log", &path, host)?;
-    Ok(path)
+    cluster.image("log", host)
 }
 
 /// Moves that disk to birch, checks every byte, and returns what was sent over the disk's size.

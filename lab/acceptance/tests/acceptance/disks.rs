@@ -11,12 +11,12 @@ use tidewater_rig::{Cluster, MoveState, TIMEOUT, image, wait_until};
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
 
 on_both_registries!(
-    an_image_is_imported_in_place_and_outlives_its_disk,
+    an_import_copies_its_file_with_its_holes_and_leaves_it_alone,
     a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes,
     a_killed_agent_loses_no_acknowledged_write,
 );
 
-fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Result<()> {
+fn an_import_copies_its_file_with_its_holes_and_leaves_it_alone(cluster: &Cluster) -> Result<()> {
     let path = cluster.node("ash").import_dir().join("old.raw");
     let file = File::create(&path)?;
     file.set_len(GIB + 512)?;
@@ -24,23 +24,26 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     drop(file);
 
     let disk = cluster.cli().disk_import("db", &path, "ash")?;
-    assert_eq!((disk.size_bytes, &disk.copies[0].path), (GIB + 512, &path));
-    cluster.refusal(&format!(
-        "disk import twin --path {} --host ash",
-        path.display()
-    ))?;
+    assert_eq!(disk.size_bytes, GIB + 512);
+    let own = cluster.image("db", "ash")?;
+    ensure!(own.starts_with(cluster.node("ash").data_dir()));
+    image::ensure_identical(&path, &own)?;
+    ensure!(image::allocated_bytes(&own)? < MIB);
     let guest = Connection::open(&disk.attach_uri)?;
     assert_eq!(guest.read(GIB - 512, 1024)?, [7; 1024][..]);
     guest.write(4096, &[8; 512])?;
 
     cluster.move_to("db", "birch")?;
     let moved = cluster.image("db", "birch")?;
-    image::ensure_identical(&path, &moved)?;
+    image::ensure_identical(&own, &moved)?;
     cluster.operate("disk delete db --force")?;
     wait_until("the moved image to go", TIMEOUT, || Ok(!moved.exists()))?;
     // A later order to that host has been applied, so the deletion has been too.
     cluster.cli().disk_create("later", GIB, "ash")?;
-    assert_eq!(fs::metadata(&path)?.len(), GIB + 512);
+    let twin = cluster.cli().disk_import("twin", &path, "ash")?;
+    assert_eq!(twin.size_bytes, GIB + 512);
+    let twin = Connection::open(&twin.attach_uri)?;
+    assert_eq!(twin.read(4096, 512)?, [0; 512][..]);
     Ok(())
 }
 
@@ -128,7 +131,6 @@ fn a_trip_back_sends_only_changes_though_its_destination_crashes_while_making_th
             cluster.cli().disk_import("db", &path, "ash")?;
             cluster.move_to("db", "birch")?;
 
-            // The first trip is back to the imported image, and the second to a stale copy.
             for host in ["ash", "birch"] {
                 let destination = cluster.node(host);
                 destination.kill();
@@ -138,9 +140,7 @@ fn a_trip_back_sends_only_changes_though_its_destination_crashes_while_making_th
                 cluster.wait_until_up()?;
                 let back = cluster.cli().move_start("db", &["--to", host])?;
                 wait_until(point, TIMEOUT, || Ok(destination.exit_status().is_some()))?;
-                if host == "birch" {
-                    ensure_every_copy_has_its_image(destination)?;
-                }
+                ensure_every_copy_has_its_image(destination)?;
                 destination.start()?;
                 let back = cluster
                     .cli()

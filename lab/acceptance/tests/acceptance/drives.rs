@@ -65,7 +65,7 @@ pub(crate) fn on_two_file_systems(
     })
 }
 
-/// Imports an image that is full of data, from a new file at `path`.
+/// Imports an image that is full of data, from a new file at `path`. It goes to the drive on that file system.
 pub(crate) fn import(
     cluster: &Cluster,
     disk: &str,
@@ -77,7 +77,8 @@ pub(crate) fn import(
     fastrand::fill(&mut data);
     fs::write(path, data)?;
     fs::File::open(path)?.sync_all()?;
-    Ok(cluster.cli().disk_import(disk, path, host).map(drop)?)
+    let line = crate::imports::import(disk, path, host);
+    cluster.operate(&format!("{line} --move")).map(drop)
 }
 
 #[test]

@@ -8,7 +8,8 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{Cluster, Run, Sandbox, have_root};
 
-use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
+use crate::harness::{ClusterExt, MIB, run_scenario, with_cluster};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 
 const DISK_BYTES: u64 = 64 * MIB;
 
@@ -73,7 +74,7 @@ fn without_io_uring() -> Result<()> {
     })
 }
 
-/// The image is imported from ramfs, which refuses `O_DIRECT` and has no holes.
+/// The image is in place on ramfs, which refuses `O_DIRECT` and has no holes.
 #[test]
 fn without_direct_io() -> Result<()> {
     if !have_root() {
@@ -87,10 +88,11 @@ fn without_direct_io() -> Result<()> {
         .arg(&images)
         .run()?;
     let allowed = ["--allow-import", images.to_str().expect("the path is text")];
-    run_scenario(three_hosts()?.args("ash", &allowed), |cluster| {
+    run_scenario(three_old_hosts()?.args("ash", &allowed), |cluster| {
         let image = images.join("db");
         fs::File::create(&image)?.set_len(DISK_BYTES)?;
         cluster.cli().disk_import("db", &image, "ash")?;
+        upgrade_daemons(cluster)?;
         serves_and_moves(cluster, "no direct I/O")
     })
 }

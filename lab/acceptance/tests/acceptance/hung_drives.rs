@@ -13,47 +13,60 @@ use tidewater_rig::{
 };
 
 use crate::drives::{import, on_two_file_systems, restart_with};
-use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
+use crate::harness::{ClusterExt, MIB, run_scenario};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
 const ON_HUNG_DRIVE: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+/// A write here needs no sync, unlike one to the block that was flushed last.
+const UNSAMPLED: u64 = 4096;
 const ON_SOUND_DRIVE: [&str; 3] = ["x", "y", "z"];
 
 /// Runs `scenario` on ash, with [`ON_SOUND_DRIVE`] under its `--data` and [`ON_HUNG_DRIVE`] on the
 /// drive whose path the scenario gets.
 fn with_disks(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<()> {
     on_two_file_systems("ash", |cluster, drive| {
-        import_and_run(cluster, &drive, scenario)
+        for (disk, path) in images(cluster, &drive) {
+            import(cluster, disk, "ash", &path, MIB)?;
+        }
+        mark_and_run(cluster, &drive, scenario)
     })
 }
 
-/// Like [`with_disks`], but ash has only its `--data`, and just the images are on the other file system.
+/// Like [`with_disks`], but ash has only its `--data`, and just the images are in place on the other file system.
 fn with_imports(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    let builder = three_hosts()?.file_systems(FileSystem::Ext4, 128 * MIB);
+    let builder = three_old_hosts()?.file_systems(FileSystem::Ext4, 128 * MIB);
     run_scenario(builder.import_volumes().faulty_devices(), |cluster| {
-        import_and_run(cluster, &cluster.node("ash").import_dir(), scenario)
+        let volume = cluster.node("ash").import_dir();
+        for (disk, path) in images(cluster, &volume) {
+            fs::write(&path, vec![7; 1 << 20])?;
+            cluster.cli().disk_import(disk, &path, "ash")?;
+        }
+        upgrade_daemons(cluster)?;
+        mark_and_run(cluster, &volume, scenario)
     })
 }
 
-fn import_and_run(
+/// Returns each disk with a path for its image, on the file system of `drive` or of the `--data` of ash.
+fn images(cluster: &Cluster, drive: &Path) -> Vec<(&'static str, std::path::PathBuf)> {
+    let data = cluster.node("ash").data_dir();
+    let on_hung = ON_HUNG_DRIVE.map(|disk| (disk, drive.with_file_name(disk)));
+    let on_sound = ON_SOUND_DRIVE.map(|disk| (disk, data.with_file_name(disk)));
+    on_hung.into_iter().chain(on_sound).collect()
+}
+
+fn mark_and_run(
     cluster: &Cluster,
     drive: &Path,
     scenario: impl FnOnce(&Cluster, &Path) -> Result<()>,
 ) -> Result<()> {
     let ash = cluster.node("ash");
-    let places = [
-        (&ON_HUNG_DRIVE[..], drive.to_owned()),
-        (&ON_SOUND_DRIVE[..], ash.data_dir()),
-    ];
-    for (disks, beside) in places {
-        for disk in disks {
-            import(cluster, disk, "ash", &beside.with_file_name(disk), MIB)?;
-            write_mark(cluster, disk, "ash", 1)?;
-        }
+    for (disk, _) in images(cluster, drive) {
+        write_mark(cluster, disk, "ash", 1)?;
     }
     let result = catch_unwind(AssertUnwindSafe(|| scenario(cluster, drive)));
     // The device is repaired even after a failure, because an agent cannot end while it hangs.
@@ -72,7 +85,7 @@ fn the_disks_on_another_drive_keep_storing_their_positions() -> Result<()> {
     with_disks(|cluster, _| {
         let ash = cluster.node("ash");
         hang_drive(cluster)?;
-        Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?.write(0, &[2; 512])?;
+        Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?.write(UNSAMPLED, &[2; 512])?;
         let read_states = || {
             let mut files = ash.data_files()?;
             files.retain(|file| file.ends_with("state"));
@@ -201,7 +214,7 @@ fn a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers() -> Resul
         let ash = cluster.node("ash");
         hang_drive(cluster)?;
         let guest = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
-        guest.write(0, &[2; 512])?;
+        guest.write(UNSAMPLED, &[2; 512])?;
         // Whether the client waits for long enough makes no difference to the agent's sync.
         std::thread::spawn(move || guest.execute(Request::Flush).is_ok());
         let firing = || {

@@ -1,29 +1,33 @@
-//! What `disk import` refuses, and how an imported image is kept from other programs.
+//! What `disk import` refuses, and what becomes of the file.
 
 use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, Process, Run, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, Process, Run, TIMEOUT, have_root, image, wait_for, wait_until,
+};
 
-use crate::harness::{ClusterExt, MIB, with_cluster, words};
+use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster, words};
 use crate::kept_copies::{await_alert, read_mark, write_mark};
 
-fn empty_image(cluster: &Cluster) -> Result<PathBuf> {
+pub(crate) fn empty_image(cluster: &Cluster) -> Result<PathBuf> {
     let path = cluster.node("ash").import_dir().join("db.raw");
     File::create(&path)?.set_len(4 * MIB)?;
     Ok(path)
 }
 
 /// The command line that imports `path` on `host`.
-fn import(disk: &str, path: &Path, host: &str) -> String {
+pub(crate) fn import(disk: &str, path: &Path, host: &str) -> String {
     format!("disk import {disk} --path {} --host {host}", path.display())
 }
 
 /// Starts a QEMU that holds the image open for writing, as a running VM does.
-fn open_in_qemu(cluster: &Cluster, image: &Path) -> Result<Process> {
+pub(crate) fn open_in_qemu(cluster: &Cluster, image: &Path) -> Result<Process> {
     let ready = cluster.sandbox().path("qemu.pid");
     let mut qemu = Command::new("qemu-nbd");
     qemu.args(["--format=raw", "--persistent", "--socket"])
@@ -35,59 +39,11 @@ fn open_in_qemu(cluster: &Cluster, image: &Path) -> Result<Process> {
     Ok(qemu)
 }
 
-fn write_with_qemu(image: &Path) -> Result<String> {
+pub(crate) fn write_with_qemu(image: &Path) -> Result<String> {
     Command::new("qemu-io")
         .args(["-f", "raw", "-c", "write -P 5 0 512"])
         .arg(image)
         .run()
-}
-
-#[test]
-fn an_image_that_is_deleted_or_replaced_under_its_agent_is_not_lost_in_silence() -> Result<()> {
-    with_cluster(|cluster| {
-        let path = empty_image(cluster)?;
-        let replacement = path.with_extension("new");
-        cluster.operate(&import("deleted", &path, "ash"))?;
-        fs::remove_file(&path)?;
-        write_mark(cluster, "deleted", "ash", 1)?;
-        await_alert(cluster, "copy_error", "deleted or replaced")?;
-        cluster.operate("move start deleted --to birch --wait")?;
-        ensure!(read_mark(cluster, "deleted", "birch")? == 1);
-
-        let path = path.with_extension("second");
-        File::create(&path)?.set_len(1 << 20)?;
-        cluster.operate(&import("replaced", &path, "ash"))?;
-        let mut copy = Command::new("cp");
-        ensure!(
-            copy.arg("-a")
-                .args([&path, &replacement])
-                .status()?
-                .success()
-        );
-        fs::rename(&replacement, &path)?;
-        await_alert(cluster, "copy_error", "of replaced on ash")?;
-        write_mark(cluster, "replaced", "ash", 2)?;
-        cluster.node("ash").stop()?;
-        cluster.node("ash").start()?;
-        await_alert(cluster, "copy_quarantined", "of replaced on ash")
-    })
-}
-
-#[test]
-fn an_image_that_is_renamed_and_replaced_under_its_agent_is_not_served_from_the_replacement()
--> Result<()> {
-    with_cluster(|cluster| {
-        let path = empty_image(cluster)?;
-        let renamed = path.with_extension("old");
-        cluster.operate(&import("renamed", &path, "ash"))?;
-        fs::rename(&path, &renamed)?;
-        fs::copy(&renamed, &path)?;
-        await_alert(cluster, "copy_error", "deleted or replaced")?;
-        write_mark(cluster, "renamed", "ash", 1)?;
-        cluster.node("ash").stop()?;
-        cluster.node("ash").start()?;
-        await_alert(cluster, "copy_quarantined", "of renamed on ash")
-    })
 }
 
 #[test]
@@ -152,75 +108,230 @@ fn a_file_is_refused_for_as_long_as_another_process_has_it_open_for_writing() ->
     })
 }
 
-#[test]
-fn qemu_can_read_an_imported_image_but_not_write_it_until_the_disk_is_deleted() -> Result<()> {
-    with_cluster(|cluster| {
-        let path = empty_image(cluster)?;
-        let uri = cluster.cli().disk_import("db", &path, "ash")?.attach_uri;
-        let ensure_only_readable = || {
-            let refusal = write_with_qemu(&path)
-                .err()
-                .context("QEMU wrote to the image")?;
-            ensure!(refusal.to_string().contains("lock"), "{refusal}");
-            let mut compare = Command::new("qemu-img");
-            compare
-                .args(words("compare -f raw -F raw"))
-                .arg(&path)
-                .arg(&uri)
-                .run()
-                .map(drop)
-        };
-        ensure_only_readable()?;
-
-        cluster.node("ash").restart()?;
-        wait_for("ash to serve", TIMEOUT, || {
-            Connection::open(&uri)?.write(0, &[7; 512])
+/// Runs `scenario` with a durable file that begins with ones, first on the file system of the agent of ash
+/// and then on another.
+fn on_either_file_system(scenario: impl Fn(&Cluster, &Path) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = || anyhow::Ok(three_hosts()?.file_systems(FileSystem::Ext4, 128 * MIB));
+    for hosts in [hosts()?, hosts()?.import_volumes()] {
+        run_scenario(hosts.faulty_devices(), |cluster| {
+            scenario(cluster, &marked_image(cluster)?)
         })?;
-        ensure_only_readable()?;
+    }
+    Ok(())
+}
 
-        cluster.cli().disk_delete("db")?;
-        wait_for("the image to be released", TIMEOUT, || {
-            write_with_qemu(&path)
-        })
-        .map(drop)
+fn marked_image(cluster: &Cluster) -> Result<PathBuf> {
+    let path = empty_image(cluster)?;
+    let file = File::options().write(true).open(&path)?;
+    file.write_all_at(&[1; 4096], 0)?;
+    file.sync_all()?;
+    File::open(cluster.node("ash").import_dir())?.sync_all()?;
+    Ok(path)
+}
+
+fn moving(path: &Path) -> String {
+    import("db", path, "ash") + " --move"
+}
+
+/// Starts `line`, and returns once ash has stalled at `point`.
+fn begin_and_stall(cluster: &Cluster, line: &str, point: &str, stall: Duration) -> Result<Child> {
+    let ash = cluster.node("ash");
+    ash.stall_at(point, stall)?;
+    let command = cluster.begin(line)?;
+    wait_until(point, TIMEOUT, || Ok(!ash.is_stall_pending(point)))?;
+    Ok(command)
+}
+
+/// Waits until the directory of imports on ash has `count` files.
+fn await_files(cluster: &Cluster, count: usize) -> Result<()> {
+    wait_until("the directory to be tidy", TIMEOUT, || {
+        Ok(fs::read_dir(cluster.node("ash").import_dir())?.count() == count)
     })
 }
 
 #[test]
-fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_closed()
--> Result<()> {
+fn nothing_that_is_done_to_the_file_after_its_import_reaches_the_disk() -> Result<()> {
     with_cluster(|cluster| {
-        let path = empty_image(cluster)?;
-        let uri = cluster.cli().disk_import("db", &path, "ash")?.attach_uri;
+        let path = marked_image(cluster)?;
+        cluster.operate(&import("db", &path, "ash"))?;
+        write_mark(cluster, "db", "ash", 2)?;
+        assert_eq!(fs::read(&path)?[0], 1);
+        write_with_qemu(&path)?;
+        assert_eq!(read_mark(cluster, "db", "ash")?, 2);
+
         cluster.node("ash").kill();
-        let qemu = open_in_qemu(cluster, &path)?;
+        fs::write(&path, vec![1; 4 << 20])?;
         cluster.node("ash").start()?;
-        wait_until("an alert that names QEMU", TIMEOUT, || {
-            let alerts = cluster.cli().alerts()?;
-            Ok(alerts
-                .iter()
-                .any(|alert| alert.message.contains("QEMU has it open for writing")))
-        })?;
-
-        drop(qemu);
-        wait_for("ash to serve", TIMEOUT, || {
-            Connection::open(&uri)?.write(0, &[7; 512])
-        })
+        assert_eq!(read_mark(cluster, "db", "ash")?, 2);
+        Ok(())
     })
 }
 
 #[test]
-fn one_file_never_becomes_two_disks_through_another_name_or_another_agent() -> Result<()> {
+fn a_copy_shows_progress_locks_its_file_and_fails_if_that_is_written() -> Result<()> {
     with_cluster(|cluster| {
         let path = empty_image(cluster)?;
-        let other_name = path.with_file_name("link.raw");
-        fs::hard_link(&path, &other_name)?;
-        cluster.cli().disk_import("db", &path, "ash")?;
+        fs::write(&path, vec![1; 32 << 20])?;
+        let line = import("db", &path, "ash");
+        let command = begin_and_stall(cluster, &line, "while-filling", Duration::from_secs(4))?;
+        let file = File::options().write(true).open(&path)?;
+        file.write_all_at(b"late", 0)?;
+        drop(file);
+        ensure!(write_with_qemu(&path).is_err(), "the file is not locked");
+        wait_until("the progress to be shown", TIMEOUT, || {
+            let disk = cluster.operate("disk show db")?;
+            Ok(disk["filling"]["bytes_remaining"].as_u64() > Some(0))
+        })?;
+        let (code, answer) = finish(command)?;
+        assert_eq!(code, Some(1));
+        ensure!(answer.to_string().contains("was written"), answer);
+        cluster.refusal("disk show db").map(drop)
+    })
+}
 
-        let refusal = cluster.refusal(&import("twin", &other_name, "ash"))?;
-        ensure!(refusal.contains("a copy of disk db"), "{refusal}");
-        let refusal = cluster.refusal(&import("twin", &path, "birch"))?;
-        ensure!(refusal.contains("in use"), "{refusal}");
+#[test]
+fn a_file_without_holes_makes_a_disk_without_holes() -> Result<()> {
+    with_cluster(|cluster| {
+        let path = empty_image(cluster)?;
+        fs::write(&path, vec![0; 4 << 20])?;
+        cluster.operate(&import("db", &path, "ash"))?;
+        ensure!(image::allocated_bytes(&cluster.image("db", "ash")?)? >= 4 * MIB);
         Ok(())
+    })
+}
+
+#[test]
+fn a_file_is_cloned_where_its_file_system_can() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.file_systems(FileSystem::Xfs, 512 * MIB);
+    run_scenario(hosts, |cluster| {
+        // There is no room for a second copy of this.
+        let path = empty_image(cluster)?;
+        fs::write(&path, vec![1; 260 << 20])?;
+        File::options()
+            .write(true)
+            .open(&path)?
+            .set_len(300 * MIB)?;
+        cluster.operate(&import("db", &path, "ash"))?;
+        image::ensure_identical(&path, &cluster.image("db", "ash")?)?;
+        write_mark(cluster, "db", "ash", 2)?;
+        assert_eq!(fs::read(&path)?[0], 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_moved_file_is_gone_and_does_not_come_back_with_the_deletion_of_its_disk() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let before = fs::metadata(path)?;
+        cluster.operate(&moving(path))?;
+        ensure!(!path.exists());
+        let own = cluster.image("db", "ash")?;
+        let after = fs::metadata(&own)?;
+        ensure!(after.dev() != before.dev() || after.ino() == before.ino());
+        await_files(cluster, 0)?;
+
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("ash").start()?;
+        assert_eq!(read_mark(cluster, "db", "ash")?, 1);
+        cluster.operate("disk delete db --force")?;
+        wait_until("the image to go", TIMEOUT, || Ok(!own.exists()))?;
+        await_files(cluster, 0)
+    })
+}
+
+#[test]
+fn a_file_that_could_still_be_reached_is_not_moved() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let link = path.with_extension("link");
+        fs::hard_link(path, &link)?;
+        ensure!(cluster.refusal(&moving(path))?.contains("hard links"));
+        fs::remove_file(&link)?;
+        let refusal = cluster.refusal(&(moving(path) + " --format qcow2"))?;
+        ensure!(refusal.contains("only a raw image"), "{refusal}");
+
+        // These come after the first checks, and the second outlives the file's name.
+        for reason in ["hard links", "in use"] {
+            let stall = Duration::from_secs(2);
+            let command = begin_and_stall(cluster, &moving(path), "import-before-taking", stall)?;
+            let _writer = match reason {
+                "in use" => Some(File::options().write(true).open(path)?),
+                _ => fs::hard_link(path, &link).map(|()| None)?,
+            };
+            let (code, answer) = finish(command)?;
+            ensure!(
+                code == Some(1) && answer.to_string().contains(reason),
+                answer
+            );
+            assert_eq!(fs::read(path)?[0], 1);
+            fs::remove_file(&link).ok();
+            await_files(cluster, 1)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_moved_file_is_given_back_if_a_power_cut_ends_its_import() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let ash = cluster.node("ash");
+        for point in [
+            "import-before-taking",
+            "import-after-taking",
+            "copy-after-identity",
+        ] {
+            let command = begin_and_stall(cluster, &moving(path), point, TIMEOUT)?;
+            ash.cut_power(PowerLoss::Total)?;
+            assert_ne!(finish(command)?.0, Some(0));
+            wait_for("the disk to be given up", TIMEOUT, || {
+                cluster.refusal("disk show db")
+            })?;
+            ash.start()?;
+            wait_until("the file to be back", TIMEOUT, || Ok(path.exists()))?;
+            assert_eq!(fs::read(path)?[0], 1);
+            await_files(cluster, 1)?;
+            cluster.wait_until_up()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_file_that_is_given_back_never_replaces_a_new_one() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let command = begin_and_stall(cluster, &moving(path), "import-after-taking", TIMEOUT)?;
+        cluster.node("ash").kill();
+        fs::write(path, "new")?;
+        assert_ne!(finish(command)?.0, Some(0));
+        wait_for("the disk to be given up", TIMEOUT, || {
+            cluster.refusal("disk show db")
+        })?;
+        cluster.node("ash").start()?;
+        cluster.wait_until_up()?;
+        await_files(cluster, 2)?;
+        assert_eq!(fs::read(path)?, b"new");
+        let mut files = fs::read_dir(cluster.node("ash").import_dir())?.flatten();
+        ensure!(files.any(|file| fs::read(file.path()).is_ok_and(|data| data[0] == 1)));
+        Ok(())
+    })
+}
+
+#[test]
+fn an_image_that_is_replaced_under_its_agent_is_not_lost_in_silence() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate(&moving(&empty_image(cluster)?))?;
+        let own = cluster.image("db", "ash")?;
+        fs::rename(&own, own.with_extension("old"))?;
+        fs::copy(own.with_extension("old"), &own)?;
+        await_alert(cluster, "copy_error", "deleted or replaced")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        cluster.node("ash").stop()?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_quarantined", "of db on ash")
     })
 }

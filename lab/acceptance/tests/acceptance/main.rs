@@ -47,6 +47,7 @@ mod host_failover;
 mod hosts;
 mod hung_drives;
 mod imports;
+mod in_place;
 mod kept_copies;
 mod late_tries;
 mod leftovers;

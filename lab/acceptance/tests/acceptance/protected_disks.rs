@@ -3,7 +3,6 @@
 //! The disk `db` starts on `ash` with its standby on `cedar`, so its next standby belongs on `birch`.
 
 use std::fs::File;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
@@ -15,6 +14,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 
 fn layout() -> Layout {
     Layout::scattered(128 * MIB, 16 * MIB)
@@ -30,12 +30,12 @@ fn protected_disk(cluster: &Cluster, flags: &str) -> Result<Guest> {
     protect(cluster, flags).map(|()| guest)
 }
 
-fn protected_import(cluster: &Cluster) -> Result<(Guest, PathBuf)> {
+fn protected_import(cluster: &Cluster) -> Result<Guest> {
     let path = cluster.node("ash").import_dir().join("db.raw");
     File::create(&path)?.set_len(layout().size_bytes)?;
     let disk = cluster.cli().disk_import("db", &path, "ash")?;
     let guest = Guest::install(layout(), &disk.attach_uri)?;
-    protect(cluster, "").map(|()| (guest, path))
+    protect(cluster, "").map(|()| guest)
 }
 
 /// Runs `work`, and fails if the disk is ever shown without a standby that has a recovery point.
@@ -126,7 +126,7 @@ fn a_disk_goes_to_its_synchronous_standby(cluster: &Cluster) -> Result<()> {
 }
 
 fn an_imported_disk_goes_to_its_standby(cluster: &Cluster) -> Result<()> {
-    is_handed_over(cluster, &protected_import(cluster)?.0)
+    is_handed_over(cluster, &protected_import(cluster)?)
 }
 
 #[test]
@@ -229,16 +229,6 @@ crashes! {
 }
 
 #[test]
-fn the_source_of_an_imported_disk_dies_before_it_passes_the_file_on() -> Result<()> {
-    with_cluster(|cluster| {
-        let (guest, path) = protected_import(cluster)?;
-        dies_at(cluster, &guest, "ash", "successor-before-image")?;
-        ensure!(path.exists(), "the operator's file was deleted");
-        Ok(())
-    })
-}
-
-#[test]
 fn a_source_that_loses_power_in_the_handoff_returns_with_its_flushed_writes() -> Result<()> {
     if !have_root() {
         return Ok(());
@@ -318,9 +308,9 @@ fn the_evacuated_host_dies_for_good_while_the_next_standby_is_seeded() -> Result
 }
 
 #[test]
-fn a_cancelled_evacuation_leaves_the_standby_in_the_imported_file() -> Result<()> {
+fn a_cancelled_evacuation_leaves_the_standby_on_the_former_owners_host() -> Result<()> {
     with_cluster(|cluster| {
-        let (guest, path) = protected_import(cluster)?;
+        let guest = protected_disk(cluster, "")?;
         let mut writing = guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Random)?;
         let (id, job) = hold_and_pause(cluster)?;
         always_protected(cluster, || {
@@ -331,7 +321,6 @@ fn a_cancelled_evacuation_leaves_the_standby_in_the_imported_file() -> Result<()
             cluster.node("ash").restart()?;
             ensure_homes(cluster, "cedar", "ash", &guest)
         })?;
-        assert_eq!(cluster.image("db", "ash")?, path);
         cluster.operate("host uncordon ash")?;
         cluster.operate("standby promote db")?;
         ensure_homes(cluster, "ash", "cedar", &guest)
@@ -340,13 +329,14 @@ fn a_cancelled_evacuation_leaves_the_standby_in_the_imported_file() -> Result<()
 
 #[test]
 fn a_standby_in_an_imported_file_gives_up_its_point_if_its_directory_is_restored() -> Result<()> {
-    with_cluster(|cluster| {
-        let (guest, _) = protected_import(cluster)?;
+    run_scenario(three_old_hosts()?, |cluster| {
+        let guest = protected_import(cluster)?;
         let (_, job) = hold_and_pause(cluster)?;
         cluster.cli().move_complete(&job.id, &["--wait"])?;
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
+        upgrade_daemons(cluster)?;
         let ash = cluster.node("ash");
         ash.kill();
         let backup = ash.snapshot()?;
@@ -398,13 +388,11 @@ fn a_disk_is_copied_if_its_standby_has_died() -> Result<()> {
 }
 
 #[test]
-fn a_disk_is_copied_if_its_imported_file_is_on_another_file_system() -> Result<()> {
-    if !have_root() {
-        return Ok(());
-    }
-    let hosts = three_hosts()?.file_systems(FileSystem::Ext4, GIB);
-    run_scenario(hosts.import_volumes(), |cluster| {
-        let (guest, _) = protected_import(cluster)?;
+fn a_disk_is_copied_if_its_image_is_in_place() -> Result<()> {
+    run_scenario(three_old_hosts()?, |cluster| {
+        let guest = protected_import(cluster)?;
+        upgrade_daemons(cluster)?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
         always_protected(cluster, || is_copied(cluster, &guest))
     })
 }

@@ -380,96 +380,19 @@ fn a_return_repairs_an_image_whose_change_a_power_cut_has_hidden() -> Result<()>
     })
 }
 
-/// Stops ash, writes to the file at `path` there, and cuts the power before the file's times are durable.
-fn edit_before_power_cut(cluster: &Cluster, path: &Path) -> Result<()> {
-    cluster.node("ash").stop()?;
-    let file = File::options().write(true).open(path)?;
-    file.sync_all()?;
-    file.write_all_at(b"an operator's own", 0)?;
-    file.sync_data()?;
-    drop(file);
-    cluster.node("ash").cut_power(PowerLoss::Total)?;
-    cluster.node("ash").start()?;
-    cluster.wait_until_up()
-}
-
-/// Imports 4 MiB of ones on ash as the disk `db`, so that an edit needs no new blocks.
-fn import_without_holes(cluster: &Cluster) -> Result<PathBuf> {
-    let path = cluster.node("ash").import_dir().join("db.raw");
-    fs::write(&path, vec![1; 4 << 20])?;
-    File::open(cluster.node("ash").import_dir())?.sync_all()?;
-    cluster.cli().disk_import("db", &path, "ash")?;
-    Ok(path)
-}
-
 #[test]
-fn after_a_power_cut_a_disk_returns_into_its_file_only_if_that_has_the_same_contents() -> Result<()>
+fn an_imported_disk_is_recovered_from_a_host_that_lost_power_as_soon_as_it_was_safe() -> Result<()>
 {
     with_devices(|cluster| {
-        let path = import_without_holes(cluster)?;
-        let evacuate = || -> Result<String> {
-            let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
-            cluster.operate("host wait ash --safe").map(|_| id)
-        };
-        let id = evacuate()?;
-        cluster.node("ash").cut_power(PowerLoss::Total)?;
-        cluster.node("ash").start()?;
-        return_and_wait(cluster, &id)?;
-        assert_eq!(cluster.image("db", "ash")?, path);
-
-        let id = evacuate()?;
-        edit_before_power_cut(cluster, &path)?;
-        return_and_wait(cluster, &id)?;
-        ensure!(
-            fs::read(&path)?.starts_with(b"an operator's own"),
-            "the edit was overwritten"
-        );
-        ensure!(fs::read(cluster.image("db", "ash")?)? == vec![1; 4 << 20]);
-        Ok(())
-    })
-}
-
-#[test]
-fn after_a_power_cut_a_disk_is_recovered_from_its_file_only_if_that_has_the_same_contents()
--> Result<()> {
-    with_devices(|cluster| {
-        let path = import_without_holes(cluster)?;
-        let directory = cluster.node("ash").data_dir().join("copies");
+        let (path, guest) = import(cluster)?;
         cluster.operate("move start db --to birch --wait")?;
-        wait_for("the digest", TIMEOUT, || {
-            let mut copies = fs::read_dir(&directory)?.flatten();
-            ensure!(copies.any(|copy| copy.path().join("digest").exists()));
-            Ok(())
-        })?;
-        cluster.node("ash").stop()?;
+        cluster.operate("host wait ash --safe")?;
         cluster.node("ash").cut_power(PowerLoss::Total)?;
         cluster.node("ash").start()?;
+        fs::write(path, b"an operator's own")?;
         cluster.wait_until_up()?;
-        cluster.operate("disk recover db --as sound --from ash")?;
-        ensure!(fs::read(cluster.image("sound", "ash")?)? == vec![1; 4 << 20]);
-
-        edit_before_power_cut(cluster, &path)?;
-        let refusal = cluster.refusal("disk recover db --as edited --from ash")?;
-        ensure!(refusal.contains("has been changed"), refusal);
-        Ok(())
-    })
-}
-
-#[test]
-fn an_edit_of_an_imported_file_that_a_power_cut_has_hidden_reaches_the_standby() -> Result<()> {
-    with_devices(|cluster| {
-        let path = import_without_holes(cluster)?;
-        cluster.cli().standby_add("db", &["--to", "cedar"])?;
-        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        // This makes a checkpoint, from which a later stream could resume.
-        cluster.operate("disk verify db")?;
-        edit_before_power_cut(cluster, &path)?;
-        wait_for("a promotion", TIMEOUT, || {
-            cluster.operate("standby promote db")
-        })?;
-        let image = fs::read(cluster.image("db", "cedar")?)?;
-        ensure!(image.starts_with(b"an operator's own"), "the edit was lost");
-        Ok(())
+        let disk = cluster.operate("disk recover db --as sound --from ash")?;
+        guest.verify_whole_disk(disk["attach_uri"].as_str().context("no URI")?)
     })
 }
 
@@ -584,99 +507,18 @@ fn an_expired_stale_copy_costs_the_guest_nothing_more() -> Result<()> {
 }
 
 #[test]
-fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()> {
+fn an_imported_disk_returns_with_only_its_changes_whatever_has_become_of_its_file() -> Result<()> {
     with_cluster(|cluster| {
         let (path, guest) = import(cluster)?;
         let id = evacuate(cluster, &guest)?;
-        cluster.node("ash").restart()?;
-        change(cluster, &guest)?;
-        return_with_only_changes(cluster, &id)?;
-        ensure_returned(cluster, &guest)?;
-        assert_eq!(cluster.image("db", "ash")?, path);
-
-        let id = evacuate(cluster, &guest)?;
         let file = File::options().write(true).open(&path)?;
-        let modified = file.metadata()?.modified()?;
         file.write_all_at(b"an operator's own", MIB / 2)?;
-        file.set_modified(modified)?;
         let edited = fs::read(&path)?;
         change(cluster, &guest)?;
         return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)?;
-        assert_ne!(cluster.image("db", "ash")?, path);
         ensure!(fs::read(&path)? == edited, "the changed file was written");
         Ok(())
-    })
-}
-
-#[test]
-fn a_disk_is_recovered_from_its_former_imported_file_unless_that_was_changed() -> Result<()> {
-    for departure in [
-        "evacuate --host ash --wait",
-        "move start db --to birch --wait",
-    ] {
-        with_cluster(|cluster| {
-            let (path, _guest) = import(cluster)?;
-            cluster.operate(departure)?;
-            cluster.operate("host uncordon ash")?;
-            cluster.operate("disk recover db --as db-2 --from ash")?;
-            cluster.node("ash").restart()?;
-            cluster.wait_until_up()?;
-            cluster.operate("disk recover db --as db-3 --from ash")?;
-
-            let file = File::options().write(true).open(&path)?;
-            file.write_all_at(b"another tenant's", 0)?;
-            let refusal = cluster.refusal("disk recover db --as db-4 --from ash")?;
-            ensure!(refusal.contains("has been changed"), "{refusal}");
-            Ok(())
-        })?;
-    }
-    Ok(())
-}
-
-#[test]
-fn nothing_is_recovered_from_an_imported_file_whose_time_was_put_back() -> Result<()> {
-    with_cluster(|cluster| {
-        let (path, _guest) = import(cluster)?;
-        cluster.operate("evacuate --host ash --wait")?;
-        cluster.operate("host uncordon ash")?;
-        cluster.operate("disk recover db --as db-2 --from ash")?;
-
-        let file = File::options().write(true).open(&path)?;
-        let modified = file.metadata()?.modified()?;
-        file.write_all_at(b"another tenant's", 0)?;
-        file.set_modified(modified)?;
-        let refusal = cluster.refusal("disk recover db --as db-3 --from ash")?;
-        ensure!(refusal.contains("has been changed"), "{refusal}");
-        Ok(())
-    })
-}
-
-#[test]
-fn nothing_is_recovered_from_an_imported_file_that_was_left_while_its_agent_was_down() -> Result<()>
-{
-    with_cluster(|cluster| {
-        let ash = cluster.node("ash");
-        ash.kill();
-        ash.start_with(|agent| {
-            agent.env("TIDEWATER_CRASH_AT", "source-before-retire");
-        })?;
-        cluster.wait_until_up()?;
-        let (path, _guest) = import(cluster)?;
-        cluster.operate("move start db --to birch --wait")?;
-        wait_until("ash to crash", TIMEOUT, || Ok(ash.exit_status().is_some()))?;
-
-        let file = File::options().write(true).open(&path)?;
-        file.write_all_at(b"another tenant's", 0)?;
-        drop(file);
-        ash.start()?;
-        let mut tries = 0;
-        // The copy is refused for other reasons until its agent has reported it as stale.
-        wait_until("the file to be refused", TIMEOUT, || {
-            tries += 1;
-            let recover = format!("disk recover db --as db-{tries} --from ash");
-            Ok(cluster.refusal(&recover)?.contains("cannot tell"))
-        })
     })
 }
 
@@ -795,29 +637,6 @@ fn a_recovery_waits_for_a_restarted_agent_to_open_its_source() -> Result<()> {
 }
 
 #[test]
-fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<()> {
-    if !have_root() {
-        return Ok(());
-    }
-    run_scenario(on_devices()?.import_volumes(), |cluster| {
-        let (_, guest) = import(cluster)?;
-        let ash = cluster.node("ash");
-        let id = evacuate(cluster, &guest)?;
-        cluster.reboot_machine("ash")?;
-        return_with_only_changes(cluster, &id)?;
-        ensure_returned(cluster, &guest)?;
-
-        let snapshot = ash.snapshot_import_volume()?;
-        let id = evacuate(cluster, &guest)?;
-        ash.stop()?;
-        ash.roll_back_import_volume(&snapshot)?;
-        ash.start()?;
-        return_with_only_changes(cluster, &id)?;
-        ensure_returned(cluster, &guest)
-    })
-}
-
-#[test]
 fn a_standby_returns_with_only_its_changes() -> Result<()> {
     for flags in [&["--to", "ash"][..], &["--to", "ash", "--sync"]] {
         with_cluster(|cluster| {
@@ -842,7 +661,10 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
 fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
     for is_guest_busy in [false, true] {
         with_cluster(|cluster| {
-            let (image, guest) = import(cluster)?;
+            let (_, guest) = import(cluster)?;
+            // The image is compared through this name, because the standby that takes it over is then replaced.
+            let image = cluster.sandbox().path("image");
+            fs::hard_link(cluster.image("db", "ash")?, &image)?;
             cluster.cli().standby_add("db", &["--to", "cedar"])?;
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             let id = match is_guest_busy {
@@ -978,23 +800,5 @@ fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() 
             Ok(job.context("the return has no move")?.bytes_sent)
         })?;
         ensure_returned(cluster, &guest)
-    })
-}
-
-#[test]
-fn a_disk_that_was_imported_through_a_symbolic_link_returns_into_its_file() -> Result<()> {
-    with_cluster(|cluster| {
-        let path = cluster.node("ash").import_dir().join("db.raw");
-        let link = path.with_file_name("link");
-        File::create(&path)?.set_len(SIZE_BYTES)?;
-        std::os::unix::fs::symlink(&path, &link)?;
-        let disk = cluster.cli().disk_import("db", &link, "ash")?;
-        let guest = Guest::install(layout(), &disk.attach_uri)?;
-        let id = evacuate(cluster, &guest)?;
-        cluster.node("ash").restart()?;
-        return_with_only_changes(cluster, &id)?;
-        ensure_returned(cluster, &guest)?;
-        assert_eq!(cluster.image("db", "ash")?, link);
-        Ok(())
     })
 }

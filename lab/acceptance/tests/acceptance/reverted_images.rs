@@ -1,4 +1,4 @@
-//! An imported image on a volume of its own, which is reverted to a snapshot while the agent's data
+//! An image that is in place on a volume of its own, which is reverted to a snapshot while the agent's data
 //! directory stays as it is.
 
 use std::fs::File;
@@ -9,7 +9,8 @@ use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for};
 
-use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
+use crate::harness::{ClusterExt, MIB, run_scenario};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 use crate::rollbacks::{NEW, OLD, add_standby, alert, connect, read, write, write_and_flush};
 
 fn imported_image(cluster: &Cluster) -> PathBuf {
@@ -24,13 +25,16 @@ fn with_imported_disk(
     if !have_root() {
         return Ok(());
     }
-    let hosts = three_hosts()?.namespaces().file_systems(kind, 512 * MIB);
+    let hosts = three_old_hosts()?
+        .namespaces()
+        .file_systems(kind, 512 * MIB);
     run_scenario(hosts.import_volumes(), |cluster| {
         let image = imported_image(cluster);
         File::create(&image)?.set_len(16 * MIB)?;
         File::open(cluster.node("ash").import_dir())?.sync_all()?;
         cluster.cli().disk_import("db", &image, "ash")?;
         write_and_flush(cluster, "ash", OLD)?;
+        upgrade_daemons(cluster)?;
         scenario(cluster)
     })
 }
@@ -132,7 +136,11 @@ fn a_reverted_image_with_no_replica_does_not_serve_even_after_another_restart() 
         ensure_quarantined(cluster)?;
         cluster.node("ash").restart()?;
         ensure_quarantined(cluster)?;
-        cluster.operate("disk recover db --as older --from ash")?;
+        let refusal = cluster.refusal("disk recover db --as older --from ash")?;
+        ensure!(refusal.contains("import a copy of it"), "{refusal}");
+        let copy = imported_image(cluster).with_extension("copy");
+        std::fs::copy(imported_image(cluster), &copy)?;
+        cluster.cli().disk_import("older", &copy, "ash")?;
         assert_eq!(read(cluster, "ash", "older")?, OLD);
         Ok(())
     })

@@ -16,6 +16,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 
 /// A template of this many MiB has a counter at the start of each.
 const COUNTERS: u64 = 96;
@@ -260,11 +261,12 @@ fn a_copy_takes_nothing_from_an_imported_file_that_was_reused_after_a_failover()
     if !have_root() {
         return Ok(());
     }
-    run_scenario(three_hosts()?.namespaces(), |cluster| {
+    run_scenario(three_old_hosts()?.namespaces(), |cluster| {
         let path = cluster.node("ash").import_dir().join("base.raw");
         fs::write(&path, vec![1; BYTES])?;
         let shown = path.display();
         cluster.operate(&format!("disk import base --path {shown} --host ash"))?;
+        upgrade_daemons(cluster)?;
         cluster.operate("standby add base --to cedar --sync")?;
         (cluster.cli()).wait_for_standby("base", StandbyState::Current)?;
 

@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{MoveState, Role, TIMEOUT, wait_until};
 
-use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, with_cluster};
+use crate::in_place::{three_old_hosts, upgrade_daemons};
 
 #[test]
 fn a_stalled_destination_does_not_hold_the_guest() -> Result<()> {
@@ -57,12 +58,13 @@ fn a_move_gives_up_on_a_destination_that_stays_away() -> Result<()> {
 fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()> {
     let retention = ["--keep-stale=1s", "--keep-abandoned=1s"];
     run_scenario(
-        three_hosts()?.args(Role::Controller, &retention),
+        three_old_hosts()?.args(Role::Controller, &retention),
         |cluster| {
             let imported = cluster.node("ash").import_dir().join("old.raw");
             File::create(&imported)?.set_len(GIB)?;
             let disk = cluster.cli().disk_import("db", &imported, "ash")?;
             let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &disk.attach_uri)?;
+            upgrade_daemons(cluster)?;
             let expires_on = |host| {
                 let copies = cluster.node(host).data_dir().join("copies");
                 wait_until("the copy to go", TIMEOUT, || {

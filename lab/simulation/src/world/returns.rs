@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_ownership::{Change, CopyId, Event, Mode};
+use tidewater_volume::Volume;
 use tidewater_volume::storage::{Directory, RESERVE_FILE};
-use tidewater_volume::{Checkpoint, Volume};
 
 use super::{Peer, World, new_copy};
 use crate::disk::{Fault, IMAGE};
@@ -13,7 +13,7 @@ use crate::registry::location;
 use crate::tolerate;
 
 impl World {
-    /// Makes every later move part of an evacuation, so that its source stores a final checkpoint.
+    /// Makes every later move part of an evacuation, so that its source keeps its image for a return.
     pub fn record_changes(&mut self) {
         self.registry.is_evacuating = true;
     }
@@ -28,7 +28,7 @@ impl World {
         let record = self.registry.record().clone();
         self.raise(Some(Peer::Standby), Event::RecordReceived(record));
         self.registry.release_retired_copies();
-        self.retire_and_succeed(Peer::Standby, None, successor);
+        self.retire_and_succeed(Peer::Standby, successor);
     }
 
     /// Reverts the device of `peer` to when it last held a retired copy, whose image a new replica then
@@ -46,21 +46,16 @@ impl World {
         }
     }
 
-    /// Has the retired copy on `peer` store its final checkpoint, and replaces it with `successor`. While
+    /// Has the retired copy on `peer` make its image durable, and replaces it with `successor`. While
     /// the faults last, the host may crash at any step, or be rolled back.
-    pub(super) fn retire_and_succeed(
-        &mut self,
-        peer: Peer,
-        handed_over: Option<Checkpoint>,
-        successor: CopyId,
-    ) {
+    pub(super) fn retire_and_succeed(&mut self, peer: Peer, successor: CopyId) {
         let host = &mut self.peers[peer as usize];
         let strikes = |one_in: u8| self.has_faults && fastrand::u8(..one_in) == 0;
         if strikes(4) {
             host.disk.arm(random_fault(), fastrand::u32(..30));
         }
         if !host.disk.is_down() {
-            tolerate(host.volume.store_final_checkpoint(handed_over));
+            tolerate(host.volume.sync_retired());
         }
         let earlier = host.when_retired.replace(host.disk.snapshot());
         match earlier {
@@ -83,10 +78,10 @@ impl World {
         } else {
             Some(Arc::clone(&host.volume))
         };
-        let checkpoint = retired
-            .filter(|volume| volume.close().is_ok())
-            .and_then(|volume| volume.final_checkpoint());
-        trace!("  the {peer:?} takes over an image with the checkpoint {checkpoint:?}");
+        if let Some(volume) = retired {
+            tolerate(volume.close());
+        }
+        trace!("  the {peer:?} takes over an image");
         // A real replica has a directory of its own.
         for (name, _) in host.disk.list() {
             if name != *IMAGE && name != *RESERVE_FILE {

@@ -58,11 +58,9 @@ impl World {
             (Peer::Standby, Some(standby)) => standby.location.copy,
             _ => new_copy(),
         };
-        match self.peers[to as usize].agent.standby_seed {
-            Some(seed) if to == Peer::Destination && self.registry.is_evacuating => {
-                self.retire_and_succeed(to, Some(seed.checkpoint), successor);
-            }
-            _ => self.reuse_old_owners_image(to, successor),
+        match to == Peer::Destination && self.registry.is_evacuating {
+            true => self.retire_and_succeed(to, successor),
+            false => self.reuse_old_owners_image(to, successor),
         }
         self.registry.release_retired_copies();
         self.known_record = self.registry.record().clone();

@@ -192,7 +192,6 @@ async fn an_owners_volume_refuses_replicated_writes() {
     let replica = cluster.ash.copy.volume.replica();
 
     assert!(replica.apply(WriteOp::zero(0..512)).is_err());
-    assert!(replica.fill(0, vec![vec![0xee; 512].into()]).is_err());
     assert_eq!(cluster.ash.read().await, 7);
 }
 

@@ -5,6 +5,7 @@
 //! no copy, and the filling starts again. If it fails, the leader deletes the disk.
 
 mod qcow2;
+mod raw;
 mod template;
 mod transfer;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_api::Filling;
 use tidewater_ownership::{DiskName, DiskRecord};
+use tidewater_volume::Volume;
 use tidewater_volume::storage::is_out_of_space;
 
 use crate::drives::Drive;
@@ -68,6 +70,18 @@ impl Disk {
         drive: Arc<Drive>,
         fill: impl AsyncFnOnce(&Filler) -> Result<u64, StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
+        let create = |store: CopyStore, record: &_, bytes| Ok(store.create_filled(record, bytes)?);
+        self.fill_and(record, drive, fill, create).await
+    }
+
+    /// Like [`Disk::fill`], but `create` turns the filled image into a copy. That step is never given up.
+    async fn fill_and(
+        &self,
+        record: Arc<DiskRecord>,
+        drive: Arc<Drive>,
+        fill: impl AsyncFnOnce(&Filler) -> Result<u64, StoreError> + Send + 'static,
+        create: impl FnOnce(CopyStore, &DiskRecord, u64) -> Result<Volume, StoreError> + Send + 'static,
+    ) -> Result<Stored, StoreError> {
         let filler = Filler {
             record: Arc::clone(&record),
             store: CopyStore::new(&self.context, &drive),
@@ -89,7 +103,7 @@ impl Disk {
         });
         let stored = async {
             let size_bytes = filled.await??;
-            let make = move |store: CopyStore| Ok(store.create_filled(&record, size_bytes)?);
+            let make = move |store| create(store, &record, size_bytes);
             self.make(drive, make).await
         };
         let stored = stored.await;

@@ -28,7 +28,7 @@ impl Disk {
             let file = Arc::new(unblock(open).await?);
             let source = Qcow2Source { file, path };
             let size_bytes = filler.transfer(&source).await?;
-            source.run(Qcow2File::expect_unchanged).await?;
+            source.run(|it| it.file.expect_unchanged()).await?;
             Ok(size_bytes)
         };
         self.fill(record, drive, convert).await

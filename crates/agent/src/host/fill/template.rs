@@ -121,7 +121,7 @@ impl Template {
         }
     }
 
-    /// Fails unless `lender` still owns the template. An imported file is its operator's again once the disk has
+    /// Fails unless `lender` still owns the template. A file that is in place is its operator's again once the disk has
     /// left it, and an owner that has not heard of its failover cannot tell that operator's writes from its guest's.
     async fn expect_owner(&self, lender: &CopyLocation) -> Result<(), FillError> {
         let mut backoff = Backoff::up_to(RETRY_MAX);

@@ -35,6 +35,11 @@ pub(super) trait Source {
     async fn share(&self, _bytes: ByteRange, _image: &Arc<NewImage>) -> Result<bool, FillError> {
         Ok(false)
     }
+
+    /// Whether the source has all of its blocks, so that the image must get them too.
+    fn is_thick(&self) -> bool {
+        false
+    }
 }
 
 impl Filler {
@@ -60,7 +65,11 @@ impl Filler {
         };
         let unshared = cut(data_in(source), SHARED_BYTES_MAX).try_filter_map(share);
         self.copy(source, unshared, &image).await?;
+        let is_thick = source.is_thick();
         let sync = move || {
+            if is_thick {
+                image.allocate()?;
+            }
             crash::point("filled-before-sync");
             image.sync()
         };

@@ -1,12 +1,14 @@
-//! Decides whether a file may become a disk's image, or be converted into one. Everything here blocks.
+//! Decides whether a file may be copied or taken for a new disk. Everything here blocks.
 
 mod format;
+pub(crate) mod taken;
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
+use rustix::fs::{Access, AtFlags, accessat};
 use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName};
 use tidewater_volume::Identity;
@@ -46,8 +48,20 @@ pub(crate) enum ImportError {
          it open for writing. Give it to that user with `chown`, and try again"
     )]
     NotOwned,
-    #[error("it was written while it was being converted. Stop the program that uses it")]
+    #[error(
+        "it was written or replaced while it was being imported. Stop the program that uses it"
+    )]
     Changed,
+    #[error(
+        "it has other hard links, through which the disk could be changed. Remove them, or import it \
+         without --move"
+    )]
+    Linked,
+    #[error(
+        "the agent's user must be able to write both the file and its directory ({0}). Allow that, or \
+         import it without --move"
+    )]
+    NotMovable(io::Error),
     #[error(transparent)]
     Qcow2(#[from] tidewater_qcow2::Error),
     #[error(transparent)]
@@ -65,25 +79,39 @@ pub(crate) struct ImportPolicy<'a> {
     pub copies: &'a [Identity],
 }
 
-/// A file that may be imported.
+/// A file that nothing was writing to when it was opened. QEMU cannot write to it while this exists.
 #[derive(Debug)]
-pub(crate) struct CheckedImage {
-    /// The file's absolute path, with every symbolic link resolved.
-    pub path: PathBuf,
-    pub size_bytes: u64,
-}
-
-/// A qcow2 image that may be converted. QEMU cannot write to it while this exists.
-#[derive(Debug)]
-pub(crate) struct Qcow2File {
-    pub image: tidewater_qcow2::Image,
+pub(crate) struct LockedFile {
     file: ImportedFile,
     modified: SystemTime,
 }
 
-impl Qcow2File {
-    /// Fails if a program that ignores locks has written to the file since it was opened.
+/// A raw image that may be imported.
+#[derive(Debug)]
+pub(crate) struct RawFile {
+    /// The file's absolute path, with every symbolic link resolved.
+    pub path: PathBuf,
+    pub size_bytes: u64,
+    pub file: LockedFile,
+    /// Whether the kernel would show a program that has the file open for writing.
+    pub shows_writers: bool,
+}
+
+/// A qcow2 image that may be converted.
+#[derive(Debug)]
+pub(crate) struct Qcow2File {
+    pub image: tidewater_qcow2::Image,
+    pub file: LockedFile,
+}
+
+impl LockedFile {
+    pub(crate) fn opened(&self) -> &ImportedFile {
+        &self.file
+    }
+
+    /// Fails if a program that ignores locks has written to the file since it was opened, or still could.
     pub(crate) fn expect_unchanged(&self) -> Result<(), ImportError> {
+        wait_until_unused(&self.file)?;
         match self.file.file().metadata()?.modified()? == self.modified {
             true => Ok(()),
             false => Err(ImportError::Changed),
@@ -91,42 +119,60 @@ impl Qcow2File {
     }
 }
 
+impl RawFile {
+    /// Fails unless the agent could take the file, and nobody could reach it afterwards. It changes nothing.
+    pub(crate) fn expect_movable(&self) -> Result<(), ImportError> {
+        let (directory, name) = ImportedFile::open_parent(&self.path)?;
+        for name in [name, ".".as_ref()] {
+            accessat(&directory, name, Access::WRITE_OK, AtFlags::empty())
+                .map_err(|error| ImportError::NotMovable(error.into()))?;
+        }
+        self.expect_one_link()
+    }
+
+    fn expect_one_link(&self) -> Result<(), ImportError> {
+        match self.file.file.file().metadata()?.nlink() {
+            ..=1 => Ok(()),
+            _ => Err(ImportError::Linked),
+        }
+    }
+}
+
 impl ImportPolicy<'_> {
-    /// Checks the file at `path`, and changes nothing in it. If the operator has declared that the
-    /// file is raw, its contents are not examined.
-    pub(crate) fn check(
+    /// Opens the raw image at `path` for reading only, to become `disk`. If the operator has declared that
+    /// the file is raw, its contents are not examined.
+    pub(crate) fn open_raw(
         &self,
         path: &Path,
+        disk: DiskId,
         is_declared_raw: bool,
-    ) -> Result<CheckedImage, ImportError> {
+    ) -> Result<RawFile, ImportError> {
         let path = self.resolve(path)?;
-        // The agent must be able to write the file, but must not be a writer while it looks for others.
-        drop(ImportedFile::open(&path)?);
-        let image = self.open_unused(&path)?;
-        // An unseen writer would go on writing to the disk itself.
-        if image.other_users()? == OtherUsers::OwnerOnly {
+        let (file, users) = self.open_unused(&path, disk)?;
+        // The image of a VM that is running would make a torn disk.
+        if users == OtherUsers::OwnerOnly {
             return Err(ImportError::NotOwned);
         }
+        let image = &file.file;
         let size_bytes = image.file().metadata()?.len();
         if !is_declared_raw && let Some(format) = detect_format(image.file(), size_bytes)? {
             return Err(ImportError::NotRaw(format));
         }
         check_size(size_bytes)?;
-        Ok(CheckedImage { path, size_bytes })
+        Ok(RawFile {
+            path,
+            size_bytes,
+            file,
+            shows_writers: users == OtherUsers::None,
+        })
     }
 
     /// Opens the qcow2 image at `path` for reading only, to be converted into `disk`.
     pub(crate) fn open_qcow2(&self, path: &Path, disk: DiskId) -> Result<Qcow2File, ImportError> {
-        let file = self.open_unused(&self.resolve(path)?)?;
-        file.lock_for(disk)?;
-        let modified = file.file().metadata()?.modified()?;
-        let image = tidewater_qcow2::Image::open(file.file().try_clone()?)?;
+        let (file, _) = self.open_unused(&self.resolve(path)?, disk)?;
+        let image = tidewater_qcow2::Image::open(file.file.file().try_clone()?)?;
         check_size(image.size_bytes())?;
-        Ok(Qcow2File {
-            image,
-            file,
-            modified,
-        })
+        Ok(Qcow2File { image, file })
     }
 
     /// Resolves the symbolic links in `path`, and checks that it may be imported from.
@@ -144,12 +190,27 @@ impl ImportPolicy<'_> {
         Ok(path)
     }
 
-    fn open_unused(&self, path: &Path) -> Result<ImportedFile, ImportError> {
-        let image = ImportedFile::open_read_only(path)?;
-        if let Some(copy) = self.copy_in(&image.file().metadata()?) {
+    /// Opens and locks a file. Also returns how sure it is that nothing else is writing to that.
+    fn open_unused(
+        &self,
+        path: &Path,
+        disk: DiskId,
+    ) -> Result<(LockedFile, OtherUsers), ImportError> {
+        let file = ImportedFile::open_read_only(path)?;
+        if let Some(copy) = self.copy_in(&file.file().metadata()?) {
             return Err(ImportError::AlreadyImported(copy.name.clone()));
         }
-        wait_until_unused(&image, path).map(|()| image)
+        let users = wait_until_unused(&file)?;
+        if users != OtherUsers::None {
+            tracing::warn!(
+                path = %path.display(),
+                "QEMU is not using this image, but the agent cannot tell whether another \
+                 program is writing to it. It can only for a local file that its own user owns"
+            );
+        }
+        file.lock_for(disk)?;
+        let modified = file.file().metadata()?.modified()?;
+        Ok((LockedFile { file, modified }, users))
     }
 
     fn allows(&self, path: &Path) -> bool {
@@ -159,10 +220,10 @@ impl ImportPolicy<'_> {
             .is_none_or(|directories| directories.iter().any(contains_it))
     }
 
-    /// Finds the copy whose imported image is this file, under any of the file's names.
+    /// Finds the copy that is in place in this file, under any of the file's names.
     fn copy_in(&self, file: &fs::Metadata) -> Option<&Identity> {
         let is_same = |other: fs::Metadata| other.dev() == file.dev() && other.ino() == file.ino();
-        let mut imported = self.copies.iter().filter(|copy| copy.image.is_absolute());
+        let mut imported = self.copies.iter().filter(|copy| copy.is_in_place());
         imported.find(|copy| fs::metadata(&copy.image).is_ok_and(is_same))
     }
 }
@@ -174,21 +235,13 @@ fn check_size(size_bytes: u64) -> Result<(), ImportError> {
     Ok(())
 }
 
-fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportError> {
+fn wait_until_unused(image: &ImportedFile) -> Result<OtherUsers, ImportError> {
     let deadline = Instant::now() + CLOSE_TIMEOUT;
     loop {
         match image.other_users()? {
-            OtherUsers::None => return Ok(()),
-            OtherUsers::OwnerOnly | OtherUsers::Unknown => {
-                tracing::warn!(
-                    path = %path.display(),
-                    "QEMU is not using this image, but the agent cannot tell whether another \
-                     program is writing to it. It can only for a local file that its own user owns"
-                );
-                return Ok(());
-            }
             OtherUsers::Some if Instant::now() >= deadline => return Err(ImportError::InUse),
             OtherUsers::Some => thread::sleep(CLOSE_POLL_INTERVAL),
+            users => return Ok(users),
         }
     }
 }
@@ -226,7 +279,7 @@ mod tests {
                 own_copies: &[],
                 copies: &[],
             };
-            policy.check(file.path(), true)
+            policy.open_raw(file.path(), DiskId::nil(), true)
         };
         let checked = thread::scope(|scope| scope.spawn(check).join().unwrap());
         assert!(matches!(checked, Err(ImportError::NotOwned)), "{checked:?}");

@@ -11,7 +11,8 @@ use axum::{Extension, Json};
 use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
-use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
+use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
+use tidewater_version::Version;
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
@@ -66,8 +67,8 @@ async fn create_disk(
         .map(Json)
 }
 
-/// Adopts a raw image on a host in place, or converts a qcow2 image there. While the answer is awaited,
-/// the disk's `filling` shows the progress of a conversion.
+/// Makes a disk of a raw or qcow2 image on a host. While the answer is awaited, the disk's `filling` shows
+/// the progress of the copy.
 #[utoipa::path(post, path = "/v1/imports", tag = "disks", responses((status = OK, body = Disk)))]
 async fn import_disk(
     State(controller): Shared,
@@ -75,42 +76,58 @@ async fn import_disk(
     Json(request): Json<ImportDisk>,
 ) -> Reply<Disk> {
     let ImportDisk {
-        name,
-        path,
-        host,
-        vm,
-        is_declared_raw,
-        is_qcow2,
-    } = request;
+        name, path, host, ..
+    } = &request;
     if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
         return Err(ApiError::invalid(format!(
             "give the image's absolute path on {host}"
         )));
     }
-    let owner = new_copy_on(&host);
-    let origin = match (is_qcow2, is_declared_raw) {
-        (true, true) => return Err(ApiError::invalid("an image is either raw or qcow2")),
-        (true, false) => Origin::Qcow2 { path },
-        (false, _) => Origin::Import {
+    if request.is_qcow2 && request.is_declared_raw {
+        return Err(ApiError::invalid("an image is either raw or qcow2"));
+    } else if request.is_qcow2 && request.is_moved {
+        return Err(ApiError::invalid(
+            "only a raw image can be moved. Import a qcow2 image without --move, and then delete it",
+        ));
+    }
+    let owner = new_copy_on(host);
+    controller.await_hosts().await;
+    let id = controller.decide(&caller, |cluster| {
+        let (origin, vm) = (origin_of(cluster, &request, &owner)?, request.vm.clone());
+        let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
+        decide::expect_usable(cluster, host)?;
+        Ok((insertion(cluster, &record)?, record.id))
+    });
+    await_created(&controller, id.await?, name).await.map(Json)
+}
+
+/// Returns the origin of an import, in a form that every daemon of the cluster can read.
+fn origin_of(cluster: &Cluster, request: &ImportDisk, owner: &CopyLocation) -> ApiResult<Origin> {
+    let (path, host) = (request.path.clone(), &owner.host);
+    let (is_declared_raw, is_moved) = (request.is_declared_raw, request.is_moved);
+    if is_moved {
+        decide::expect_version(cluster, Version::OWN_IMAGES, "`disk import --move`")?;
+    }
+    if request.is_qcow2 {
+        Ok(Origin::Qcow2 { path })
+    } else if cluster.catalog.cluster_version() >= Version::OWN_IMAGES {
+        Ok(Origin::Raw {
+            path,
+            is_declared_raw,
+            is_moved,
+        })
+    } else if cluster.host_entry(host)?.protocol_version >= Version::OWN_IMAGES {
+        Ok(Origin::Import {
             copy: owner.copy,
             path,
             is_declared_raw,
-        },
-    };
-    controller.await_hosts().await;
-    let id = controller.decide(&caller, |cluster| {
-        let record = new_record(
-            cluster,
-            name.clone(),
-            0,
-            origin.clone(),
-            owner.clone(),
-            vm.clone(),
-        )?;
-        decide::expect_usable(cluster, &host)?;
-        Ok((insertion(cluster, &record)?, record.id))
-    });
-    await_created(&controller, id.await?, &name).await.map(Json)
+        })
+    } else {
+        Err(ApiError::conflict(format!(
+            "the agent of {host} would serve the file in place instead of copying it. Upgrade that \
+             agent, and try again"
+        )))
+    }
 }
 
 /// Refuses a size that no disk can have.
@@ -123,8 +140,7 @@ pub(in crate::http) fn check_size(size_bytes: u64) -> ApiResult<()> {
     Ok(())
 }
 
-/// Decides the update that stores a new record, provided that its name and any imported image are
-/// not in use.
+/// Decides the update that stores a new record, provided that its name is not in use.
 pub(in crate::http) fn insertion(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -135,24 +151,6 @@ pub(in crate::http) fn insertion(
         return Err(ApiError::conflict(format!(
             "disk {name} already exists. Choose another name, or delete that disk first"
         )));
-    }
-    if let Some(path) = record.imported_path(record.owner.copy) {
-        let uses_path = |other: &DiskRecord| {
-            other.copies().any(|(location, _)| {
-                location.host == *host && other.imported_path(location.copy) == Some(path)
-            })
-        };
-        if let Some(other) = cluster
-            .catalog
-            .on_host(host)
-            .find(|other| !other.deleted && uses_path(other))
-        {
-            let path = path.display();
-            let other = &other.name;
-            return Err(ApiError::conflict(format!(
-                "{path} is a copy of disk {other}. Import another file"
-            )));
-        }
     }
     Ok(cluster
         .new_update()
@@ -180,7 +178,9 @@ pub(in crate::http) async fn await_created(
             .err()
             .or_else(|| assess::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {
-                let is_quick = matches!(record.origin, Origin::Zeroes | Origin::Import { .. });
+                let is_raw = matches!(record.origin, Origin::Import { .. } | Origin::Raw { .. });
+                let is_quick = record.origin == Origin::Zeroes
+                    || (is_raw && cluster.filling(record).is_none());
                 (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;
                 assess::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
             })

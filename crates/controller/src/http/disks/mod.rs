@@ -84,7 +84,7 @@ async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Rep
     controller.disk_after_role_change(&disk).await.map(Json)
 }
 
-/// Deletes a disk and its copies. An imported image stays, and so does a kept copy, such as the
+/// Deletes a disk and its copies. A file that an earlier version imported in place stays, and so does a kept copy, such as the
 /// owner's if its host is down. Answers with the disk as it was.
 /// Refused, without `force`, while the disk is attached or a guest is connected to it.
 #[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks",

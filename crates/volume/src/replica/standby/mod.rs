@@ -78,9 +78,6 @@ pub struct Replica {
     place: Mutex<Place>,
     /// Whether there may be a file that lists early writes.
     has_early_file: AtomicBool,
-    /// An older image of the disk, from which this copy may read matching blocks. It is never
-    /// written.
-    seed: Mutex<Option<Arc<Image>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -178,7 +175,6 @@ impl Replica {
             has_dropped_damage: false.into(),
             place: Mutex::default(),
             has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
-            seed: Mutex::default(),
         };
         replica.begin_stream()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
@@ -350,22 +346,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Like [`Replica::apply`], for consecutive `parts` of copied data from `offset` on.
-    pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
-        if self.point().is_none() {
-            return self.run_step(|inner| {
-                self.admit_write(inner, parts.iter().map(|part| part.len() as u64).sum())?;
-                self.image.fill(offset, parts)
-            });
-        }
-        let writes = parts.into_iter().map(|data| {
-            let write = WriteOp::Data { offset, data };
-            offset = write.bytes().end;
-            write
-        });
-        self.apply_all(writes.collect())
-    }
-
     /// Reads the disk as the stream has made it so far, including a staged catch-up. Other
     /// staged writes are seen only once they have been sealed.
     ///
@@ -401,35 +381,6 @@ impl Replica {
             Ok(Ok(buffer.into()))
         });
         self.or_start_over(0, read)?
-    }
-
-    pub(crate) fn set_seed(&self, seed: &Arc<Image>) {
-        *self.seed.lock() = Some(Arc::clone(seed));
-    }
-
-    /// Whether [`Replica::read_seed`] has an older image to read from.
-    pub fn has_seed(&self) -> bool {
-        self.seed.lock().is_some()
-    }
-
-    /// Returns what the seed image has at `bytes`, if this copy has nothing there yet and the seed
-    /// can be read. The caller must check the data against the sender's hashes.
-    pub fn read_seed(&self, bytes: ByteRange) -> Option<Bytes> {
-        // Once there is a recovery point, a hole in the image may have staged data over it.
-        if self.point().is_some() {
-            return None;
-        }
-        let seed = self.seed.lock().clone()?;
-        // A seed only saves traffic: the sender sends whatever the seed does not supply. A broken
-        // seed fails for every range, so its errors are logged at the debug level.
-        let read = self
-            .image
-            .is_hole(&bytes)
-            .and_then(|is_hole| is_hole.then(|| seed.read_shared(bytes)).transpose());
-        read.unwrap_or_else(|error| {
-            tracing::debug!(%error, "cannot use the seed image for a range");
-            None
-        })
     }
 
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
@@ -496,9 +447,8 @@ impl Replica {
         })
     }
 
-    /// Disconnects every snapshot reader, refuses new ones, and lets go of the seed image.
+    /// Disconnects every snapshot reader, and refuses new ones.
     pub(crate) fn disconnect_readers(&self) {
-        *self.seed.lock() = None;
         let folder = &mut *self.folder.lock();
         folder
             .image

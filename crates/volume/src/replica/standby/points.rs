@@ -164,7 +164,6 @@ impl Replica {
             state.point = Some(point);
             state.staging = staging;
         })?;
-        *self.seed.lock() = None;
         *self.points.lock() = Points {
             newest: Some(point),
             durable: Some(point),

@@ -15,7 +15,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
-use super::{EditWatch, Flusher, Receipt, drives, extent_map, imported};
+use super::{Flusher, Receipt, drives, extent_map, imported};
 use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all, write_all};
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
@@ -40,7 +40,6 @@ pub(super) struct LocalFile {
     /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
     has_failed_sync: AtomicBool,
     unsynced: Arc<UnsyncedWrites>,
-    edits: EditWatch,
     flusher: Flusher,
     records_writes: bool,
 }
@@ -48,13 +47,11 @@ pub(super) struct LocalFile {
 impl LocalFile {
     pub(super) fn new(file: fs::File) -> io::Result<Self> {
         let drive = drives::drive_under(&file)?;
-        let plain = Arc::new(file);
         Ok(Self {
             unsynced: UnsyncedWrites::new(drive.cache),
             flusher: drive.flusher,
             records_writes: drive.records_writes,
-            edits: EditWatch::new(&plain),
-            plain,
+            plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
             has_failed_sync: false.into(),
@@ -101,7 +98,6 @@ impl LocalFile {
         let guard = direct.lock(&bytes, Access::Write);
         Ok(Box::pin(async move {
             guard.granted().await;
-            let _change = self.edits.begin_change();
             let direct = self.direct()?;
             let mut transfer = if direct.widen(&bytes) == bytes {
                 direct.write(&bytes, parts, durably, guard)
@@ -265,7 +261,6 @@ impl File for LocalFile {
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
         let bytes = offset..offset + length;
         if self.is_huge_on_ext4() {
@@ -278,7 +273,6 @@ impl File for LocalFile {
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         let guard = self.direct()?.lock(&bytes, Access::Write);
         block_on(guard.granted());
-        let _change = self.edits.begin_change();
         let _write = self.unsynced.begin_write();
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
@@ -288,7 +282,6 @@ impl File for LocalFile {
     }
 
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         let length = bytes.end - bytes.start;
         Ok(rustix::io::retry_on_intr(|| {
             rustix::fs::fallocate(&self.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
@@ -296,7 +289,6 @@ impl File for LocalFile {
     }
 
     fn share_from(&self, source: &dyn File, bytes: ByteRange) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         let source = source.descriptor().ok_or(io::ErrorKind::Unsupported)?;
         let range = libc::file_clone_range {
             src_fd: source.as_raw_fd().into(),
@@ -316,7 +308,6 @@ impl File for LocalFile {
     }
 
     fn unshare(&self, bytes: ByteRange) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         // The file's data is copied to new blocks.
         let _write = self.unsynced.begin_write();
         let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
@@ -340,16 +331,11 @@ impl File for LocalFile {
         Some(&self.unsynced)
     }
 
-    fn edit_watch(&self) -> Option<&EditWatch> {
-        Some(&self.edits)
-    }
-
     fn length(&self) -> io::Result<u64> {
         Ok(self.plain.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         self.plain.set_len(length)
     }
 
@@ -389,7 +375,6 @@ impl File for LocalFile {
     }
 
     fn set_sync_counter(&self, value: u64) -> io::Result<()> {
-        let _change = self.edits.begin_change();
         Ok(rustix::fs::fsetxattr(
             &self.plain,
             SYNC_COUNTER_ATTRIBUTE,

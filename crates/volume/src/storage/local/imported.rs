@@ -1,4 +1,4 @@
-//! Opens and locks an imported image, which is a file that other programs can reach too.
+//! Opens and locks a file that is being imported or is served in place, and that other programs can reach too.
 //!
 //! The locks follow QEMU's convention, so that QEMU and Tidewater keep out of each other's way.
 //! QEMU takes shared open-file-description locks on single bytes of an image. Byte `100 + N` says
@@ -6,16 +6,20 @@
 //! use it. Each program first takes its own locks and then looks for conflicting ones, so two
 //! programs that start at the same moment cannot both succeed.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Component, Path};
+use std::sync::Arc;
 
 use rustix::fs::{CWD, Mode, OFlags, openat};
 use tidewater_ownership::DiskId;
 
+use super::file::LocalFile;
 use crate::error::VolumeError;
+use crate::storage::File;
 
 // These numbers are from QEMU's block/file-posix.c and its `BLK_PERM_*` flags.
 const USES: i64 = 100;
@@ -67,6 +71,13 @@ impl ImportedFile {
     }
 
     fn open_with(path: &Path, access: OFlags) -> io::Result<Self> {
+        let (directory, name) = Self::open_parent(path)?;
+        let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC | access;
+        Ok(Self(openat(&directory, name, flags, Mode::empty())?.into()))
+    }
+
+    /// Opens the directory of `path` as [`ImportedFile::open`] does, and returns it with the file's name.
+    pub fn open_parent(path: &Path) -> io::Result<(OwnedFd, &OsStr)> {
         let is_resolved = |part| matches!(part, Component::RootDir | Component::Normal(_));
         let (true, Some(parent), Some(name)) = (
             path.is_absolute() && path.components().all(is_resolved),
@@ -76,15 +87,17 @@ impl ImportedFile {
             let path = path.to_owned();
             return Err(VolumeError::UnresolvedPath { path }.into());
         };
-        let no_links = OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let directory_flags = no_links | OFlags::PATH | OFlags::DIRECTORY;
+        let directory_flags = OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::PATH | OFlags::DIRECTORY;
         let mut directory = openat(CWD, "/", directory_flags, Mode::empty())?;
         for part in parent.iter().skip(1) {
             directory = openat(&directory, part, directory_flags, Mode::empty())?;
         }
-        Ok(Self(
-            openat(&directory, name, no_links | access, Mode::empty())?.into(),
-        ))
+        Ok((directory, name))
+    }
+
+    /// Returns the file for its blocking reads, its holes, and the sharing of its blocks.
+    pub fn as_source(&self) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(LocalFile::new(self.0.try_clone()?)?))
     }
 
     /// The open file.

@@ -3,7 +3,6 @@
 mod allocation;
 mod direct;
 mod drives;
-mod edit_watch;
 mod extent_map;
 mod file;
 mod flush_record;
@@ -20,7 +19,6 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, StatxFlags};
 
 pub use self::drives::sync_plain;
-pub use self::edit_watch::EditWatch;
 use self::file::LocalFile;
 pub(super) use self::flush_record::{Flusher, Receipt};
 pub use self::flush_record::{forget_earlier_flushes, record_flushes};

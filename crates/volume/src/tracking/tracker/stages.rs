@@ -41,12 +41,6 @@ impl Tracker {
         block_on(self.log_sync())
     }
 
-    /// Writes to the intent log, so that its time is no earlier than the image's. It blocks.
-    pub(crate) fn touch_log(&self) -> io::Result<()> {
-        let mut logs = block_on(self.lock_logs_between_batches())?;
-        self.record(&mut logs, [])
-    }
-
     /// Logs every staged write. This never blocks.
     pub(crate) async fn log_staged(self: &Arc<Self>) -> io::Result<()> {
         let wanted = self.newest_sequence();

@@ -70,8 +70,6 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
-        is_digesting_import: false,
-        is_comparing_import: false,
         was_retired_whole: false,
         holds_instant: None,
         cannot_open: false,
@@ -90,7 +88,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         copy,
         size_bytes: record.size_bytes,
         imported_path: None,
-        is_image_apart: false,
+        in_place_problem: None,
         standby_lacks_attachments: false,
         state: CopyState::Serving,
         epochs: DurableEpochs {

@@ -1,0 +1,180 @@
+//! Takes a file from its operator for `disk import --move`, and gives it back unless the disk comes to exist.
+//!
+//! Before the file loses its name, that name is made durable in the copy's directory, in the file `taken`.
+//! For as long as `taken` exists, whatever deletes the directory first gives the file back. It is removed
+//! once the registry has given the disk its first epoch. Everything here blocks.
+
+use std::ffi::{OsStr, OsString};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tidewater_api::agent::IMAGE_FILE;
+use tidewater_ownership::CopyId;
+use tidewater_volume::crash;
+use tidewater_volume::storage::{Directory, ImportedFile, LocalDirectory, Slot, sync_plain};
+
+use super::{ImportError, RawFile};
+
+const TAKEN_FILE: &str = "taken";
+
+#[derive(Debug, Serialize, Deserialize)]
+struct TakenFile {
+    /// Where the operator had the file.
+    path: PathBuf,
+    /// The copy that it was taken for.
+    copy: CopyId,
+    /// Whether the file is that copy's image. Otherwise it has been copied, and has its spare name.
+    is_image: bool,
+}
+
+/// Makes `file` the image in the empty `directory` of `copy`. Returns false if that would need a copy.
+pub(crate) fn take_as_image(
+    file: &RawFile,
+    directory: &Path,
+    copy: CopyId,
+) -> Result<bool, ImportError> {
+    match take(file, directory, copy, true) {
+        Err(ImportError::Io(error)) if error.kind() == io::ErrorKind::CrossesDevices => Ok(false),
+        taken => taken.map(|()| true),
+    }
+}
+
+/// Takes the name from a `file` that has been copied into the `directory` of `copy`. [`keep`] removes the file.
+pub(crate) fn set_aside(file: &RawFile, directory: &Path, copy: CopyId) -> Result<(), ImportError> {
+    take(file, directory, copy, false)
+}
+
+fn take(file: &RawFile, directory: &Path, copy: CopyId, is_image: bool) -> Result<(), ImportError> {
+    let taken = TakenFile {
+        path: file.path.clone(),
+        copy,
+        is_image,
+    };
+    let own = LocalDirectory(directory.to_owned());
+    Slot::create(&own, Path::new(TAKEN_FILE), &taken)?;
+    crash::point("import-before-taking");
+    let (parent, name) = ImportedFile::open_parent(&file.path)?;
+    let held = taken.held_at(directory)?;
+    rustix::fs::renameat(&parent, name, &parent, &held).map_err(io::Error::from)?;
+    own.sync()?;
+    sync_parent(&parent)?;
+    crash::point("import-after-taking");
+
+    // A descriptor or a link outlives a rename, so only now is it certain that none can be added.
+    let opened = file.file.opened().file().metadata()?;
+    let found = rustix::fs::statat(&parent, &held, AtFlags::SYMLINK_NOFOLLOW);
+    if found.map_err(io::Error::from)?.st_ino != opened.ino() {
+        return Err(ImportError::Changed);
+    }
+    file.expect_one_link()?;
+    file.file.expect_unchanged()
+}
+
+/// Fails if the file that was taken for the copy in `directory` has been given back.
+pub(crate) fn expect_taken(directory: &Path) -> io::Result<()> {
+    let taken = TakenFile::load(directory)?.map(drop);
+    taken.ok_or_else(|| io::Error::other("its drive was attached anew meanwhile; try again"))
+}
+
+/// Gives back the file that was taken for the copy in `directory`, if any. If another file has its name by
+/// now, it gets its spare name. After an error the directory must not be deleted.
+pub(crate) fn give_back(directory: &Path) -> io::Result<()> {
+    let Some(taken) = TakenFile::load(directory)? else {
+        return Ok(());
+    };
+    // No caller may take this error for that of a directory which is gone.
+    taken.give_back(directory).map_err(|error| {
+        let (held, path) = (directory.display(), taken.path.display());
+        io::Error::other(format!("cannot give {path} back, so {held} stays: {error}"))
+    })?;
+    forget(directory)
+}
+
+/// Gives up the right to give back the file that was taken for the copy in `directory`, if any.
+pub(crate) fn keep(directory: &Path) -> io::Result<()> {
+    let Some(taken) = TakenFile::load(directory)? else {
+        return Ok(());
+    };
+    if !taken.is_image {
+        let (parent, _) = ImportedFile::open_parent(&taken.path)?;
+        match rustix::fs::unlinkat(&parent, taken.spare_name()?, AtFlags::empty()) {
+            Ok(()) | Err(Errno::NOENT) => sync_parent(&parent)?,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    forget(directory)
+}
+
+fn forget(directory: &Path) -> io::Result<()> {
+    let directory = LocalDirectory(directory.to_owned());
+    directory.remove(Path::new(TAKEN_FILE))?;
+    directory.sync()
+}
+
+impl TakenFile {
+    fn load(directory: &Path) -> io::Result<Option<Self>> {
+        let stored = Slot::open(&LocalDirectory(directory.to_owned()), Path::new(TAKEN_FILE))?;
+        Ok(stored.map(|(_, taken)| taken))
+    }
+
+    /// Returns a second name for the file in its own directory.
+    fn spare_name(&self) -> io::Result<OsString> {
+        let name = self.path.file_name().ok_or(io::ErrorKind::InvalidData)?;
+        Ok([name, self.copy.to_string().as_ref()].join(OsStr::new(".")))
+    }
+
+    /// Returns where the file is once it has been taken, either absolutely or within its own directory.
+    fn held_at(&self, directory: &Path) -> io::Result<PathBuf> {
+        match self.is_image {
+            true => Ok(directory.join(IMAGE_FILE)),
+            false => self.spare_name().map(PathBuf::from),
+        }
+    }
+
+    fn give_back(&self, directory: &Path) -> io::Result<()> {
+        let held = self.held_at(directory)?;
+        if !exists(CWD, &self.path.with_file_name("").join(&held))? {
+            return Ok(());
+        }
+        let (parent, name) = ImportedFile::open_parent(&self.path)?;
+        if !rename_unless_taken(&parent, &held, name)? {
+            let spare = self.spare_name()?;
+            if self.is_image && !rename_unless_taken(&parent, &held, &spare)? {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            let (path, name) = (self.path.display(), spare.display());
+            tracing::warn!(%path, %name, "another file has that path, so this one is given back beside it");
+        }
+        sync_parent(&parent)
+    }
+}
+
+/// Renames `from` to `name` in `parent`. Returns false if that name is in use.
+fn rename_unless_taken(parent: &OwnedFd, from: &Path, name: &OsStr) -> io::Result<bool> {
+    match rustix::fs::renameat_with(parent, from, parent, name, RenameFlags::NOREPLACE) {
+        Ok(()) => Ok(true),
+        Err(Errno::EXIST) => Ok(false),
+        // NFS lacks that flag.
+        Err(Errno::INVAL) if exists(parent, name.as_ref())? => Ok(false),
+        Err(Errno::INVAL) => Ok(rustix::fs::renameat(parent, from, parent, name).map(|()| true)?),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn exists(directory: impl std::os::fd::AsFd, path: &Path) -> io::Result<bool> {
+    match rustix::fs::statat(directory, path, AtFlags::SYMLINK_NOFOLLOW) {
+        Ok(_) => Ok(true),
+        Err(Errno::NOENT) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn sync_parent(parent: &OwnedFd) -> io::Result<()> {
+    let readable = rustix::fs::openat(parent, ".", OFlags::CLOEXEC, Mode::empty())?;
+    sync_plain(&fs::File::from(readable))
+}

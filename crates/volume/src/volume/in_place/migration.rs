@@ -1,0 +1,184 @@
+//! Gives a copy that is in place an image of its own, while the copy is in use.
+//!
+//! The file is copied to a draft in rounds. The first has all of its data, and each later one has the
+//! blocks that were written during the one before. The last round runs once the copy has been closed.
+//! Replacing the identity file then ends the migration in one step. A crash before that step leaves the
+//! copy in place with every write in its file, and the migration starts again.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::sync_counter;
+use crate::crash;
+use crate::drive_queue::DriveQueue;
+use crate::error::VolumeError;
+use crate::new_image::NewImage;
+use crate::state::{IDENTITY_FILE, Identity};
+use crate::storage::{Slot, block_on};
+use crate::units::{BlockBitmap, ByteRange, block_count};
+use crate::volume::Volume;
+use crate::write_op::WriteOp;
+
+/// The new image, until it is complete.
+pub(super) const DRAFT_FILE: &str = "image.new";
+/// The most that one step copies, and so holds in memory. The constants here are judgements.
+const STEP_BYTES_MAX: u64 = 8 << 20;
+const STEP_PIECES_MAX: usize = 1024;
+const PIECE_BYTES_MAX: u64 = 1 << 20;
+
+/// A migration that is under way. Every method blocks, and so does dropping it, which gives it up.
+#[derive(Debug)]
+pub struct Migration {
+    volume: Arc<Volume>,
+    draft: NewImage,
+    size_bytes: u64,
+    /// Whether the file has all of its blocks, so that the draft must get them too.
+    is_thick: bool,
+    /// What this round has yet to copy is `run`, and then the blocks in `later`.
+    run: ByteRange,
+    later: BlockBitmap,
+}
+
+impl Migration {
+    /// Starts the first round. The copy must not be in doubt. The draft's writes give way to the guests of
+    /// `drive`, and the finished image will be called `name`.
+    pub fn begin(volume: &Arc<Volume>, name: &Path, drive: &Arc<DriveQueue>) -> io::Result<Self> {
+        assert!(volume.identity.is_in_place(), "the image is not its own");
+        let (directory, size_bytes) = (&volume.directory, volume.size_bytes());
+        // An earlier migration may have crashed just before its end.
+        directory.remove(name)?;
+        // Guests need room too, so a copy that would only just fit is not begun.
+        let data_bytes = volume.image.allocated_bytes();
+        let needed_bytes = data_bytes + data_bytes / 8 + directory.reserve().wanted_bytes();
+        let free_bytes = directory.free_bytes()?;
+        if free_bytes < needed_bytes {
+            return Err(VolumeError::NoRoomForImage {
+                needed_bytes,
+                free_bytes,
+            }
+            .into());
+        }
+        let draft_name = Path::new(DRAFT_FILE);
+        let mut migration = Self {
+            volume: Arc::clone(volume),
+            draft: NewImage::create(Arc::clone(directory), draft_name, size_bytes, drive)?,
+            size_bytes,
+            is_thick: data_bytes == size_bytes,
+            run: 0..0,
+            later: BlockBitmap::new(0),
+        };
+        if migration.is_thick {
+            migration.draft.allocate()?;
+        }
+        migration.begin_round()?;
+        migration.run = 0..size_bytes;
+        Ok(migration)
+    }
+
+    /// Copies a little. Returns true if that has ended a round, which is then durable, and begun the next.
+    pub fn step(&mut self) -> io::Result<bool> {
+        if self.copy_some()? {
+            return Ok(false);
+        }
+        self.draft.sync()?;
+        self.begin_round().map(|()| true)
+    }
+
+    /// Copies the rest, and makes the draft the image, as `name`. [`Volume::close`] must have succeeded, and
+    /// the copy is to be opened anew whether this succeeds or not.
+    pub fn finish(mut self, name: &Path) -> io::Result<Identity> {
+        let volume = Arc::clone(&self.volume);
+        assert!(
+            volume.state.check_open().is_err(),
+            "nothing writes any more"
+        );
+        while self.copy_some()? {}
+        self.begin_round()?;
+        while self.copy_some()? {}
+        volume.image.check_readable()?;
+        volume.image.check_length()?;
+        self.draft.sync()?;
+
+        let directory = &*volume.directory;
+        crash::point("migration-before-rename");
+        directory.rename(Path::new(DRAFT_FILE), name)?;
+        // From here on, the time that the close has stored shows a revert of the file.
+        sync_counter::forget(&volume.directory)?;
+        directory.sync()?;
+        crash::point("migration-before-identity");
+        let identity = Identity {
+            image: name.to_owned(),
+            ..volume.identity.clone()
+        };
+        Slot::create(directory, Path::new(IDENTITY_FILE), &identity)?;
+        // Without this the copy is taken for one that was put back from a backup, which only costs time.
+        crash::point("migration-before-fingerprint");
+        if let Err(error) = volume.doubt.carry_over(&identity) {
+            tracing::warn!(%error, "the copy will be compared with the disk's others");
+        }
+        Ok(identity)
+    }
+
+    /// Makes the blocks that have been written since the last round began the next one's work.
+    fn begin_round(&mut self) -> io::Result<()> {
+        let image = &self.volume.image;
+        let none = || BlockBitmap::new(block_count(self.size_bytes));
+        self.later = image.swap_changes(Some(none())).unwrap_or_else(none);
+        if image.size_bytes() != self.size_bytes {
+            return Err(VolumeError::GrewDuringMigration.into());
+        }
+        // A write that is still in flight could land in what was taken for a hole.
+        block_on(image.drained())
+    }
+
+    /// Copies the next part of this round. Returns false if nothing was left of it.
+    fn copy_some(&mut self) -> io::Result<bool> {
+        let image = &self.volume.image;
+        let (mut writes, mut reads, mut read_bytes) = (Vec::new(), Vec::new(), 0);
+        while read_bytes < STEP_BYTES_MAX && writes.len() + reads.len() < STEP_PIECES_MAX {
+            if self.run.is_empty() {
+                let Some(blocks) = self.later.take_run(self.later.whole_disk(), u64::MAX) else {
+                    break;
+                };
+                self.run = blocks.to_bytes(self.size_bytes);
+            }
+            let ByteRange { start, end } = self.run;
+            let data_start = (image.file().seek_data(start)?).map_or(end, |at| at.min(end));
+            let window = data_start..end.min(data_start + PIECE_BYTES_MAX);
+            let data = image.data_in(window.clone()).next().transpose()?;
+            let data = data.unwrap_or(window.end..window.end);
+            if start < data.start {
+                writes.push(WriteOp::zero(start..data.start));
+            }
+            self.run.start = data.end;
+            if !data.is_empty() {
+                read_bytes += data.end - data.start;
+                reads.push(data);
+            }
+        }
+        for (bytes, data) in reads.iter().zip(image.read_all(&reads)?) {
+            let offset = bytes.start;
+            match self.is_thick {
+                true => writes.push(WriteOp::Data { offset, data }),
+                // Some file systems call their holes data.
+                false => writes.extend(WriteOp::sparse(offset, &data)),
+            }
+        }
+        if writes.is_empty() {
+            return Ok(false);
+        }
+        self.draft.write(&writes)?;
+        crash::point("while-migrating");
+        Ok(true)
+    }
+}
+
+impl Drop for Migration {
+    fn drop(&mut self) {
+        self.volume.image.swap_changes(None);
+        if let Err(error) = self.volume.directory.remove(Path::new(DRAFT_FILE)) {
+            tracing::warn!(%error, "cannot remove the draft of an image");
+        }
+    }
+}

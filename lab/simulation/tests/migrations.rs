@@ -1,0 +1,139 @@
+//! An image that is in place becomes the copy's own while a guest writes, with a fault at any operation.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
+use tidewater_simulation::{Disk, Fault, new_identity, seeds};
+use tidewater_volume::storage::Directory;
+use tidewater_volume::{Identity, Migration, Volume, WriteOp};
+
+const BLOCKS: usize = 24;
+const FILE: &str = "/images/db.raw";
+
+/// For each block, the values that it may hold. The last is the newest.
+struct Guest([Vec<u8>; BLOCKS]);
+
+impl Guest {
+    fn write(&mut self, volume: &Arc<Volume>) -> io::Result<()> {
+        let (block, value) = (
+            fastrand::usize(..BLOCKS),
+            fastrand::u8(..4) * fastrand::u8(..64),
+        );
+        let offset = block as u64 * 4096;
+        self.0[block].push(value);
+        volume.write_blocking(&match value {
+            0 => WriteOp::zero(offset..offset + 4096),
+            _ => WriteOp::Data {
+                offset,
+                data: vec![value; 4096].into(),
+            },
+        })
+    }
+
+    fn note_flush(&mut self) {
+        for values in &mut self.0 {
+            values.drain(..values.len() - 1);
+        }
+    }
+
+    /// Checks every sector, and then gives each block one known value again.
+    fn check(&mut self, volume: &Arc<Volume>) {
+        assert_eq!(volume.epochs().validity, Validity::Live);
+        volume.apply_staged().unwrap();
+        for (values, offset) in self.0.iter_mut().zip((0..).step_by(4096)) {
+            let data = volume.image().read(offset..offset + 4096).unwrap();
+            let is_known = data.iter().all(|byte| values.contains(byte));
+            assert!(is_known, "a migration keeps every flushed write");
+            if data.iter().any(|byte| *byte != data[0]) {
+                let data = vec![data[0]; 4096].into();
+                (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+            }
+            *values = vec![data[0]];
+        }
+        volume.flush().unwrap();
+    }
+}
+
+fn win_next_epoch(volume: &Volume) {
+    let next = volume.epochs().won.next();
+    let epochs = DurableEpochs {
+        won: next,
+        asked: next,
+        ..volume.epochs()
+    };
+    volume.persist_epochs(epochs).unwrap();
+}
+
+fn create_in_place() -> (Disk, Arc<Volume>) {
+    let disk = Disk::default();
+    disk.create(Path::new(FILE)).unwrap();
+    let identity = Identity {
+        image: FILE.into(),
+        ..new_identity(CopyId(1))
+    };
+    let volume = Volume::create(Arc::new(disk.clone()), &identity, BLOCKS as u64 * 4096).unwrap();
+    assert_eq!(volume.epochs().won, Epoch::UNINITIALIZED);
+    win_next_epoch(&volume);
+    (disk, Arc::new(volume))
+}
+
+fn open(disk: &Disk) -> Arc<Volume> {
+    Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap())
+}
+
+fn migrate(volume: &Arc<Volume>, guest: &mut Guest) -> io::Result<()> {
+    let name = new_identity(CopyId(1)).image;
+    let mut migration = Migration::begin(volume, &name, &Arc::default())?;
+    for _ in 0..fastrand::u8(..16) {
+        match fastrand::u8(..8) {
+            0 => volume.flush().map(|()| guest.note_flush())?,
+            1..4 => migration.step().map(drop)?,
+            _ => guest.write(volume)?,
+        }
+    }
+    volume.close().map(|()| guest.note_flush())?;
+    migration.finish(&name).map(drop)
+}
+
+#[test]
+fn no_fault_at_any_operation_of_a_migration_loses_a_flushed_write() {
+    seeds(0..2000, || {
+        let (disk, mut volume) = create_in_place();
+        let mut guest = Guest(std::array::from_fn(|_| vec![0]));
+        if fastrand::bool() {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        (0..12).for_each(|_| guest.write(&volume).unwrap());
+        while volume.identity().is_in_place() {
+            let faults = [Fault::Kill, Fault::PowerCut, Fault::Error, Fault::Full];
+            disk.arm(fastrand::choice(faults).unwrap(), fastrand::u32(..400));
+            let is_migrated = migrate(&volume, &mut guest).is_ok();
+            disk.crash(fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap());
+            disk.restart();
+            disk.heal();
+            volume = open(&disk);
+            assert!(!is_migrated || !volume.identity().is_in_place());
+            guest.check(&volume);
+        }
+        let file = disk.open(Path::new(FILE)).unwrap();
+        assert!(file.is_some(), "the operator's file stays");
+    });
+}
+
+/// Such a kernel cannot tell a crash from a power cut, so the first start must admit a loss.
+#[test]
+fn a_migration_on_an_old_kernel_does_not_report_an_earlier_loss_again() {
+    let (disk, volume) = create_in_place();
+    disk.hide_cache_identity();
+    win_next_epoch(&volume);
+    disk.crash(Fault::Kill);
+    disk.restart();
+    let volume = open(&disk);
+    assert!(volume.lost_writes());
+    win_next_epoch(&volume);
+
+    migrate(&volume, &mut Guest(std::array::from_fn(|_| vec![0]))).unwrap();
+    assert!(!open(&disk).lost_writes());
+}
