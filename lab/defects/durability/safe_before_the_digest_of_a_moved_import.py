@@ -1,6 +1,5 @@
-"""An imported disk leaves its file by a plain move, on a host whose drive takes 200 ms for each request. docs/disks.md says that `host wait --safe` waits for the file's digest.
-The host is shut down in good order a moment after that command has ended. Nothing touches the file, so `disk recover` must work after the reboot.
-With `control` the operator waits for the digest too."""
+"""An imported disk leaves its file by a plain move, on a host whose drive takes 200 ms for each request. The operator runs `host wait --safe`.
+The host is shut down in good order a moment after that command has ended. Nothing touches the file, so `disk recover` must work after the reboot."""
 from drive import *
 from rig import *
 MIB = 1 << 20
@@ -12,11 +11,7 @@ tw(f'disk import db --path {path} --host ash'); tw('host cordon ash')
 moving = tw('move start db --to birch --hold')['id']; assert until(lambda: tw(f'move show {moving}')['state'] == 'ready', 60)
 ash['delay_micros'] = 200_000
 tw(f'move complete {moving}'); tw('host wait ash --safe')
-assert until(lambda: glob.glob(f'{ash.dir}/copies/*/released'), 60)
-def has_digest(): return bool(glob.glob(f'{ash.dir}/copies/*/digest'))
-if 'control' in sys.argv: ash['delay_micros'] = 0; assert until(has_digest, 120)
-had_digest = has_digest()
 agents['ash']['p'].terminate(); agents['ash']['p'].wait(60); ash['delay_micros'] = 0; ash.unmount()
 ash.mount(); agent('ash'); assert until(lambda: all(host['up'] for host in tw('host list')), 20); tw('host uncordon ash', check=False); time.sleep(2)
 r = sp.run([BIN, *'disk recover db --as db-2 --from ash --json'.split()], env=ENV, capture_output=True, text=True, timeout=60)
-verdict(r.returncode, f'the host was called safe (digest stored: {had_digest}), and its untouched file is now refused: {r.stderr.strip()}', f'the disk is recovered (digest stored: {had_digest})')
+verdict(r.returncode, f'the host was called safe, and its untouched copy is now refused: {r.stderr.strip()}', 'the disk is recovered')

@@ -2,13 +2,16 @@
 its backlog, so the standby is shown as current without it. A promotion changes the disk. With `control` the file system is unmounted in good order instead.
 With `killed` the agent is killed before the edit, so it has stored no time, and there is no power cut. With `busy` it is killed just after a guest's write, and the edit
 follows 5 s later, or `at-once`. Needs qemu-utils."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from drive import *
 from rig import *
 MIB = 1 << 20
 ash = Drive('ash', '512M', 'xfs'); start()
 path = f'{ash.dir}/db.raw'
 with open(path, 'wb') as f: f.write(b'\x11' * (16 * MIB))
-tw(f'disk import db --path {path} --host ash'); tw('standby add db --to birch'); current('db'); time.sleep(6)
+tw(f'disk import db --path {path} --host ash'); in_place.upgrade(tw); tw('standby add db --to birch'); current('db'); time.sleep(6)
 is_killed = 'killed' in sys.argv or 'busy' in sys.argv
 if 'busy' in sys.argv: h = conn('ash', 'db'); h.pwrite(b'\x22' * 4096, 0); h.flush(); h.pwrite(b'\x22' * 4096, 4096); h.flush()
 agents['ash']['p'].send_signal(9 if is_killed else 15); agents['ash']['p'].wait(20)

@@ -6,7 +6,7 @@ spawn([BIN, 'controller', '--listen', f'{IP}:7400', '--store', f'{ROOT}/ctl'], '
 assert until(lambda: json.dumps(tw('host list')).count('"up": true') == 2, 20)
 path = f'{ROOT}/ash/db.raw'
 with open(path, 'wb') as f: f.write(os.urandom(16 * MIB))
-tw(f'disk import db --path {path} --host ash'); make_unreadable(drive, path, 2 * MIB)
+tw(f'disk import db --path {path} --host ash --move'); make_unreadable(drive, tw('disk show db')['copies'][0]['path'], 2 * MIB)
 job = tw('move start db --to birch --give-up 5s')['id']
 assert until(lambda: tw(f'move show {job}')['state'] == 'failed', 60)
 error = tw(f'move show {job}')['error']

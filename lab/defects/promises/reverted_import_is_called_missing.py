@@ -2,11 +2,14 @@
 which the runbook lists for this very case, ends within a second. A roll call has replaced the owner by a copy that never existed, so from then on
 `copy_missing` and `disk show` say that the copy's directory is gone, and give a path that was never used. The real image is listed as kept, because it
 "may hold flushed writes that no other copy has". Nothing tells the operator any more that it came back older than it was."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from hosts import *
 ctl, ash = Host('ctl', 'controller'), Host('ash')
 volume = f'{ash.dir}/imports'
 sh(f'truncate -s 32M {ROOT}/volume; mkfs.ext4 -q -b 4096 {ROOT}/volume; mount -o loop {ROOT}/volume {volume}; truncate -s 4M {volume}/image')
-start_all(); tw(f'disk import db --host ash --path {volume}/image'); assert ash.write(OLD)
+start_all(); tw(f'disk import db --host ash --path {volume}/image'); in_place.upgrade(tw); assert ash.write(OLD)
 sh(f'fsfreeze -f {volume}; cp {ROOT}/volume {ROOT}/old; fsfreeze -u {volume}')
 for _ in range(4): assert ash.write(NEW); time.sleep(0.5)
 ash.signal(signal.SIGTERM); ash.running['agent'].wait(); sh(f'umount {volume}; mount -o loop {ROOT}/old {volume}'); ash.start()

@@ -3,10 +3,13 @@
 An operator deletes a raw image that has been imported. The agent goes on with the open file, so a move would still save the disk, but nothing says so.
 With `replace`, a copy of the file is put in its place, as a tool does that makes files sparse. After an orderly restart the disk then serves old data.
 With `control`, the file is left alone."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from operator_rig import *
 begin('ash'); path = f'{ROOT}/db.raw'
 with open(path, 'wb') as f: f.write(b'\1' * (4 << 20))
-tw(f'disk import db --path {path} --host ash')
+tw(f'disk import db --path {path} --host ash'); in_place.upgrade(tw)
 if 'replace' in sys.argv: sp.run(['cp', '-a', path, f'{path}.new'], check=True); os.rename(f'{path}.new', path)
 elif not CONTROL: os.unlink(path)
 time.sleep(0.1); assert writes(connect('ash', 'follow/db'), 2)

@@ -2,11 +2,14 @@
 the copy have rewritten the state file, so the edit seems older than the crash. The standby is shown as current without it, and a promotion changes the disk.
 With `control` the file is put back before the agent starts."""
 import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
+import os, sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '..', 'history'))
 from common import *
 begin('ash', 'birch'); path = f'{ROOT}/ash/db.raw'
 with open(path, 'wb') as f: f.write(b'\x11' * (16 << 20))
-tw(f'disk import db --path {path} --host ash'); tw('standby add db --to birch'); current('db'); time.sleep(6)
+tw(f'disk import db --path {path} --host ash'); in_place.upgrade(tw); tw('standby add db --to birch'); current('db'); time.sleep(6)
 kill('ash'); time.sleep(0.1); os.rename(path, path + '.repair')
 with open(path + '.repair', 'r+b') as f: f.seek(5 << 20); f.write(b'\x66' * 4096); f.flush(); os.fsync(f.fileno())
 time.sleep(0.1)

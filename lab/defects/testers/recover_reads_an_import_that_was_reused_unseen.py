@@ -1,13 +1,16 @@
 """An imported disk moves away, and its old host's agent is killed before it has stored that. The operator changes the file, and the agent starts again.
 `disk recover --from` then exits 0 with bytes that the disk never had. With `time`, the agent stays up, and the file is written in place and given its old time back.
 With `control`, the agent stays up and the file is left alone."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from operator_rig import *
 is_killed = not CONTROL and 'time' not in sys.argv
 begin('birch')
 if is_killed: ENV['TIDEWATER_CRASH_AT'] = 'source-before-retire'
 start_agent('ash'); ENV.pop('TIDEWATER_CRASH_AT', None); hosts_up('ash')
 file = f'{ROOT}/db.raw'; open(file, 'wb').write(b'1' * (4 << 20))
-tw(f'disk import db --path {file} --host ash'); tw('move start db --to birch --wait')
+tw(f'disk import db --path {file} --host ash'); in_place.upgrade(tw); tw('move start db --to birch --wait')
 agents['ash']['p'].wait(20) if is_killed else time.sleep(3)
 if not CONTROL:
     before = os.stat(file)

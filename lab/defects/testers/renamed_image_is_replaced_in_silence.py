@@ -1,10 +1,13 @@
 """An image that is renamed under its running agent, with a copy put in its place, raises no alert. After an orderly restart the disk serves old data (P1, P7).
 
 With `control`, the file is left alone."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from operator_rig import *
 begin('ash'); path = f'{ROOT}/db.raw'
 with open(path, 'wb') as f: f.write(b'\1' * (4 << 20))
-tw(f'disk import db --path {path} --host ash')
+tw(f'disk import db --path {path} --host ash'); in_place.upgrade(tw)
 if not CONTROL: os.rename(path, f'{path}.old'); sp.run(['cp', '--sparse=always', f'{path}.old', path], check=True)
 time.sleep(0.1); assert writes(connect('ash', 'follow/db'), 2)
 is_told = until(lambda: 'copy_error' in alerts(), 15, 0.2)

@@ -1,8 +1,11 @@
 """A new disk is being filled from an imported one. That one's owner loses the controller, and the disk fails over to its sync standby. The former owner
 goes on serving the template's instant from the imported file, which the operator overwrites because the disk has left it. `disk create --from` exits 0 with
 a mix of both. With `control`, the file is left alone."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 from operator_rig import *
-begin('ash', 'birch', 'cedar'); file, SIZE = f'{ROOT}/db.raw', 80 << 20; open(file, 'wb').write(b'1' * SIZE); tw(f'disk import db --path {file} --host ash')
+begin('ash', 'birch', 'cedar'); file, SIZE = f'{ROOT}/db.raw', 80 << 20; open(file, 'wb').write(b'1' * SIZE); tw(f'disk import db --path {file} --host ash'); in_place.upgrade(tw)
 protect('db', 'birch', '--sync'); tw('rack set rash --uplink 3MB'); time.sleep(1)
 creation = background('disk', 'create', 'new', '--from', 'db', '--host', 'cedar'); procs.append(creation)
 assert until(lambda: (show('new').get('filling') or {}).get('bytes_copied'))

@@ -1,6 +1,9 @@
 """An imported image is on a volume of its own, and its standby is down. The agent's device is snapshotted, the guest writes, and the agent is killed
 before it has synced the image, so the sync counter has not risen. The device is then reverted. The old intent log does not list the write, which the
 image has. The guest reads it back and flushes. The standby resumes and is shown as current, and its promotion loses the write."""
+import os, sys
+sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+import in_place
 import drive, os, re, rig, time
 from drive import connect, flush, read, sh, write
 OLD, NEW, BLOCK = 1, 2, 7
@@ -8,7 +11,7 @@ ash = drive.Drive('ash', '256M')
 sh(f'mkdir {rig.ROOT}/images'); path, OPTIONS = f'{rig.ROOT}/images/db.raw', ['--allow-import', f'{rig.ROOT}/images']
 rig.start(*OPTIONS, names=('ash', 'birch', 'cedar'))
 open(path, 'wb').write(bytes([OLD]) * (8 << 20))
-rig.tw(f'disk import db --path {path} --host ash'); rig.tw('standby add db --to birch'); rig.current('db')
+rig.tw(f'disk import db --path {path} --host ash'); in_place.upgrade(rig.tw); rig.tw('standby add db --to birch'); rig.current('db')
 h = connect('cedar', 'follow/db'); assert write(h, OLD, 0) and flush(h); time.sleep(6)
 rig.agents['birch']['p'].terminate(); rig.agents['birch']['p'].wait()
 

@@ -76,9 +76,15 @@ def imports(disk):
     for path in outside, f'{IMPORTS}/../{disk}.raw', f'{IMPORTS}-{disk}.raw', f'{inside}.link', f'{inside}.directory/{disk}.raw', f'{inside}.fifo', IMPORTS:
         if not judge(97, command(f'disk import {disk} --host ash --path {path}').code == 1, f'{path} was imported'): tw(f'disk delete {disk} --force')
     sp.run(f'qemu-img create -f qcow2 {inside}.qcow2 {SIZE}; qemu-img create -f qcow2 -F raw -b {outside} {inside}.backed', shell=True, check=True, capture_output=True)
-    tw(f'disk import {disk} --host ash --path {inside}.raw')
+    tw(f'disk import {disk} --host ash --path {inside}.raw'); writer = open(f'{inside}.raw', 'r+b')
+    sp.run(f'tar -cf {inside}.tar -C {ROOT} {disk}.raw', shell=True, check=True)
+    judge(141, command(f'disk import {disk}-2 --host ash --path {inside}.tar').code == 1, 'an archive was imported')
     for options in f'{inside}.raw', f'{inside}.qcow2', f'{inside}.backed --format qcow2': judge(66, command(f'disk import {disk}-2 --host ash --path {options}').code == 1, f'{options} was imported')
-    judge(113, sp.run(['qemu-io', '-f', 'raw', '-c', 'write 0 512', f'{inside}.raw'], capture_output=True).returncode, 'QEMU wrote to an imported file'); tw(f'disk delete {disk} --force')
+    def is_refused(): return command(f'disk import {disk}-2 --host ash --path {inside}.raw --move').code == 1 and os.path.exists(f'{inside}.raw')
+    judge(139, is_refused(), 'a file that is open for writing was taken'); writer.close(); os.link(f'{inside}.raw', f'{inside}.other')
+    judge(139, is_refused(), 'a file with another link was taken'); os.remove(f'{inside}.other')
+    tw(f'disk import {disk}-2 --host ash --path {inside}.raw --move'); judge(139, not os.path.exists(f'{inside}.raw'), 'a moved file is still there')
+    tw(f'disk delete {disk} --force'); tw(f'disk delete {disk}-2 --force')
 
 def revocation(disk):
     stolen = issue('guest', disk); tw(f'disk create {disk} --size {SIZE} --host birch'); viewer = issue('viewer', disk)

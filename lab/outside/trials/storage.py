@@ -95,14 +95,11 @@ def imported_volume_is_reverted(disk):
     drive.sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
     rig.mounts.append(volume); tw(f'disk import {disk} --host ash --path {volume}/image'); guest = Guest(disk, follow(disk)); guest.goes_on()
     drive.sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); guest.goes_on(); guest.end()
-    agents['ash']['p'].send_signal(draw.choice((9, 15))); agents['ash']['p'].wait(); cursor = tw('events --once')['cursor']
+    agents['ash']['p'].send_signal(draw.choice((9, 15))); agents['ash']['p'].wait()
     assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); drive.sh(f'mount -o loop {volume}.old {volume}'); rig.agent('ash')
-    def was_announced(): return any(e['disk'] == disk and e['message'].startswith('copy_quarantined') for e in tw(f'events --once --after {cursor}')['events'])
-    judge(114, eventually(lambda: 'copy_quarantined' in alerts(disk) or was_announced(), 10), lambda: f'the alerts about a reverted image are {alerts(disk)}')
-    try: Nbd(uri('ash', disk), 1).request('read', 0, count=1, seconds=1); is_served = True
-    except Failed: is_served = False
-    judge((7, 114), not is_served, 'a reverted image is served'); time.sleep(3)
-    judge(87, 'copy_quarantined' in alerts(disk), lambda: f'`copy_quarantined` has ended for a reverted image, and the alerts are {alerts(disk)}'); end(disk)
+    image = eventually(lambda: read_whole(follow(disk)), 30)
+    if judge(138, image, lambda: f'the disk is not served after a revert of its file, and the alerts are {alerts(disk)}'): guest.ledger.check((1, 138), image, disk)
+    end(disk)
 
 def marked(export, since):
     extents = json.loads(sp.run(['nbdinfo', '--json', f'--map=qemu:dirty-bitmap:{since}', export], capture_output=True, timeout=20, check=True).stdout)

@@ -43,8 +43,6 @@ pub(crate) struct Harness<'a> {
     pub(crate) phase: Mutex<Phase>,
     /// The disks that are in use now.
     pub(crate) subjects: Mutex<Vec<Arc<Subject>>>,
-    /// An image that the nemesis wants a disk to be made of. The first operator to see it takes it.
-    pub(crate) image_to_import: Mutex<Option<Image>>,
     /// Operators hold this for reading while they give commands, so that the nemesis can wait for
     /// them.
     operating: RwLock<()>,
@@ -79,20 +77,12 @@ pub(crate) struct Aftermath {
     /// The disks that may stay unavailable, because their owner's storage was destroyed while they
     /// had no current sync standby.
     pub(crate) lost_disks: BTreeSet<String>,
-    /// Whether the registry, a whole machine or an import volume was lost or rolled back. Otherwise
+    /// Whether the registry or a whole machine was lost or rolled back. Otherwise
     /// only a disk whose owner was destroyed may wait for an operator.
     pub(crate) may_need_operator: bool,
     /// Whether the registry may have started cold in the round. A replica that was on a destroyed
     /// host may then have taken its disk over, for all that the registry can tell.
     pub(crate) may_have_started_cold: bool,
-}
-
-/// An empty raw image in a host's import directory.
-#[derive(Clone, Debug)]
-pub(crate) struct Image {
-    pub(crate) host: String,
-    pub(crate) path: PathBuf,
-    pub(crate) size_bytes: u64,
 }
 
 /// A handoff or promotion that an operator is about to start, at which a fault can be aimed.
@@ -130,8 +120,6 @@ pub(crate) struct Subject {
     pub(crate) quiet: RwLock<()>,
     /// Set when the disk is about to be deleted, which tells its guests to stop.
     pub(crate) retired: AtomicBool,
-    /// Set while the disk must stay on the image that it was imported from.
-    pub(crate) is_pinned: AtomicBool,
     /// Held during each command about its attachments, so that those never overlap.
     pub(crate) attaching: Mutex<()>,
     /// The honest guests on this host hang up, so that it can be detached.
@@ -161,7 +149,6 @@ impl<'a> Harness<'a> {
             history: Mutex::default(),
             phase: Mutex::new(Phase::Working),
             subjects: Mutex::default(),
-            image_to_import: Mutex::default(),
             operating: RwLock::default(),
             began_at: SystemTime::now(),
             began: Instant::now(),

@@ -200,8 +200,6 @@ pub enum FaultKind {
     MachineRolledBack,
     /// A machine loses power, and boots with empty devices.
     MachineEmptied,
-    /// The volume that holds an agent's imported images is reverted, and its data directory is not.
-    ImportVolumeRolledBack,
     /// A machine stays down until an operator has done without it. An empty one then takes its name.
     HostGone,
     /// The files of one etcd member go back in time.
@@ -230,7 +228,6 @@ impl FaultKind {
                 | Self::DeviceRolledBack
                 | Self::MachineRolledBack
                 | Self::MachineEmptied
-                | Self::ImportVolumeRolledBack
                 | Self::HostGone
         )
     }
@@ -245,7 +242,6 @@ impl FaultKind {
                 | Self::FailingDevice
                 | Self::MachineRolledBack
                 | Self::MachineEmptied
-                | Self::ImportVolumeRolledBack
                 | Self::HostGone
         )
     }

@@ -31,11 +31,10 @@ const NOT_WITH_FAILOVERS: [FaultKind; 6] = [
 /// These assume that an agent's storage holds no part of the registry.
 const ONLY_USUAL: [FaultKind; 3] = [Emptied, RolledBack, DeviceRolledBack];
 
-const ONLY_ROLLBACKS: [FaultKind; 9] = [
+const ONLY_ROLLBACKS: [FaultKind; 8] = [
     Reboot,
     MachineRolledBack,
     MachineEmptied,
-    ImportVolumeRolledBack,
     HostGone,
     EtcdMemberRolledBack,
     EtcdMemberEmptied,

@@ -324,8 +324,7 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         builder = builder
             .machine("ash", &["controller-0", "etcd-0"])
             .machine("birch", &["controller-1", "etcd-1"])
-            .machine("cedar", &["etcd-2"])
-            .import_volumes();
+            .machine("cedar", &["etcd-2"]);
     }
     // Stalls are aimed at handoffs with the help of slow flushes, and only such a device loses
     // direct writes in a power cut.

@@ -1,4 +1,4 @@
-//! Takes one machine back in time with everything on it, empties it, or reverts its import volume.
+//! Takes one machine back in time with everything on it, or empties it.
 //!
 //! The promises leave out a rollback of writes that no other device holds. The checker excuses no
 //! loss for that. Instead this module makes sure that every disk on the machine has a witness, which
@@ -8,23 +8,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
-    sync::atomic::Ordering,
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use tidewater_rig::{
-    DeviceSnapshot, Disk, ImportVolumeSnapshot, Node, Role, StandbyMode, StandbyState, wait_for,
-};
+use tidewater_rig::{DeviceSnapshot, Disk, Node, Role, StandbyMode, StandbyState, wait_for};
 
 use super::{Nemesis, outage::Outage, rollback::WITNESS_TIME_MS};
 use crate::{
-    harness::{Aftermath, Image, may_fail, sleep_ms},
+    harness::{Aftermath, may_fail, sleep_ms},
     history::{Action, FaultKind, Order, SECTORS},
-    operator::SIZES,
     session,
 };
 
@@ -35,7 +30,6 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 enum Loss {
     Reverted(DeviceSnapshot),
     Emptied,
-    ImportVolumeReverted(ImportVolumeSnapshot),
 }
 
 impl Loss {
@@ -43,18 +37,7 @@ impl Loss {
         match self {
             Self::Reverted(_) => FaultKind::MachineRolledBack,
             Self::Emptied => FaultKind::MachineEmptied,
-            Self::ImportVolumeReverted(_) => FaultKind::ImportVolumeRolledBack,
         }
-    }
-
-    /// Whether it takes the image of the disk's owner with it.
-    fn hits(&self, node: &Node, disk: &Disk) -> bool {
-        let is_imported = || {
-            let mut copies = disk.copies.iter();
-            copies.any(|copy| copy.host == disk.owner && copy.path.starts_with(node.import_dir()))
-        };
-        disk.owner == node.name()
-            && (!matches!(self, Self::ImportVolumeReverted(_)) || is_imported())
     }
 }
 
@@ -81,39 +64,6 @@ impl<'a> Nemesis<'a> {
         self.lose_storage(self.any_machine(random), &Loss::Emptied, random)
     }
 
-    /// Has an operator replace its disk with an imported image, and then reverts that image's volume.
-    pub(super) fn roll_back_import_volume(&self, random: &mut Rng) -> Result<Aftermath> {
-        let node = self.any_agent(random);
-        let image = Image {
-            host: node.name().into(),
-            path: node.import_dir().join(format!("{:x}.raw", random.u64(..))),
-            size_bytes: SIZES[random.usize(..SIZES.len())],
-        };
-        let file = File::create(&image.path)?;
-        file.set_len(image.size_bytes)?;
-        file.sync_all()?;
-        drop(file);
-        *self.harness.image_to_import.lock() = Some(image);
-        let imported = wait_for("the import", PREPARATION_TIMEOUT, || {
-            let mut subjects = self.harness.subjects().into_iter();
-            let pinned = subjects.find(|subject| subject.is_pinned.load(Ordering::Relaxed));
-            pinned.context("no operator has made it")
-        });
-        let aftermath = if let Err(why) = imported {
-            self.call_off(&why)
-        } else {
-            sleep_ms(random.u64(500..2000));
-            let loss = Loss::ImportVolumeReverted(node.snapshot_import_volume()?);
-            sleep_ms(random.u64(..2000));
-            self.lose_storage(node, &loss, random)
-        };
-        *self.harness.image_to_import.lock() = None;
-        for subject in self.harness.subjects() {
-            subject.is_pinned.store(false, Ordering::Relaxed);
-        }
-        aftermath
-    }
-
     /// The first controller's machine is chosen more often, since it has most to forget.
     fn any_machine(&self, random: &mut Rng) -> &'a Node {
         if random.u8(..3) == 0 {
@@ -128,16 +78,15 @@ impl<'a> Nemesis<'a> {
         // An operator who removed a standby would remove a witness.
         self.harness.stop_operators();
         self.harness.await_stopped_operators();
-        let is_whole_machine = !matches!(loss, Loss::ImportVolumeReverted(_));
         let has_controller = self
             .cluster
             .machine(node.name())
             .any(|other| other.role() == Role::Controller);
-        let takes_registry = is_whole_machine && self.holds_whole_registry(node);
+        let takes_registry = self.holds_whole_registry(node);
         let kills_controllers = takes_registry || random.u8(..3) == 0;
         // A controller is told how far a copy has come, and not what its image holds.
-        let needs_standby = kills_controllers || has_controller || !is_whole_machine;
-        let before = match self.arrange_witnesses(node, loss, needs_standby, random) {
+        let needs_standby = kills_controllers || has_controller;
+        let before = match self.arrange_witnesses(node, needs_standby, random) {
             Ok(views) => views,
             Err(why) => return self.call_off(&why),
         };
@@ -151,12 +100,6 @@ impl<'a> Nemesis<'a> {
         match loss {
             Loss::Reverted(snapshot) => node.roll_back_device(snapshot)?,
             Loss::Emptied => node.erase_device()?,
-            Loss::ImportVolumeReverted(snapshot) => {
-                if random.bool() {
-                    node.stop()?;
-                }
-                node.roll_back_import_volume(snapshot)?;
-            }
         }
         let off_since = self.harness.now();
         let late_peers = self.delay_some_peers(node, random)?;
@@ -166,7 +109,7 @@ impl<'a> Nemesis<'a> {
                 controllers = self.kill_controllers(random)?;
             }
         }
-        let lost_disks = self.lost_disks(&before, |disk| loss.hits(node, disk));
+        let lost_disks = self.lost_disks(&before, |disk| disk.owner == node.name());
         controllers
             .into_iter()
             .try_for_each(|outage| self.end_outage(outage))?;
@@ -179,8 +122,7 @@ impl<'a> Nemesis<'a> {
         let aftermath = Aftermath {
             lost_disks,
             may_need_operator: true,
-            may_have_started_cold: kills_controllers
-                || (is_whole_machine && self.shares_machine_with_registry(node)),
+            may_have_started_cold: kills_controllers || self.shares_machine_with_registry(node),
             ..self.aftermath(None)
         };
         if takes_registry {
@@ -196,12 +138,11 @@ impl<'a> Nemesis<'a> {
             && self.cluster.node("controller-0").machine_name() == node.machine_name()
     }
 
-    /// Gives each disk that `loss` will hit a standby if `needs_standby`, flushes a write to it, and
+    /// Gives each disk that `node` owns a standby if `needs_standby`, flushes a write to it, and
     /// lets the witnesses hear of that. Returns the last view of every disk, by its name.
     fn arrange_witnesses(
         &self,
         node: &Node,
-        loss: &Loss,
         needs_standby: bool,
         random: &mut Rng,
     ) -> Result<BTreeMap<String, Disk>> {
@@ -213,7 +154,7 @@ impl<'a> Nemesis<'a> {
             for view in self
                 .view_all()?
                 .values()
-                .filter(|view| loss.hits(node, view))
+                .filter(|view| view.owner == node.name())
             {
                 if view.standby.is_none() && needs_standby {
                     self.add_standby(view, random)?;
@@ -225,7 +166,7 @@ impl<'a> Nemesis<'a> {
         let mut epochs = BTreeMap::new();
         for subject in self.harness.subjects() {
             let view = self.harness.view(&subject.name)?;
-            if loss.hits(node, &view) {
+            if view.owner == node.name() {
                 let sector = random.u32(..SECTORS);
                 self.submit(
                     node,
@@ -238,7 +179,7 @@ impl<'a> Nemesis<'a> {
         }
         sleep_ms(WITNESS_TIME_MS);
         let views = self.view_all()?;
-        for view in views.values().filter(|view| loss.hits(node, view)) {
+        for view in views.values().filter(|view| view.owner == node.name()) {
             let witness_time = Duration::from_millis(WITNESS_TIME_MS).as_secs_f64();
             let has_the_flush = view
                 .standby

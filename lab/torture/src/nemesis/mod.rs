@@ -66,7 +66,6 @@ enum Round {
     ReplaceRegistry(FaultKind),
     RollBackMachine,
     EmptyMachine,
-    RollBackImportVolume,
     LoseEtcdMember(FaultKind),
     RollBackEtcdMajority(FaultKind),
     FillRegistry,
@@ -79,7 +78,7 @@ enum Round {
 /// Each kind of round, the kind of fault that it is there for, and its weights in the usual mix and
 /// in the mix of rollbacks. `journal/torture-faults.md` and `journal/torture-rollbacks.md` explain
 /// the weights.
-const ROUNDS: [(Round, Option<FaultKind>, usize, usize); 17] = {
+const ROUNDS: [(Round, Option<FaultKind>, usize, usize); 16] = {
     use FaultKind::*;
     [
         (Round::Storm, None, 20, 16),
@@ -100,12 +99,6 @@ const ROUNDS: [(Round, Option<FaultKind>, usize, usize); 17] = {
         ),
         (Round::RollBackMachine, Some(MachineRolledBack), 0, 12),
         (Round::EmptyMachine, Some(MachineEmptied), 0, 3),
-        (
-            Round::RollBackImportVolume,
-            Some(ImportVolumeRolledBack),
-            0,
-            4,
-        ),
         (
             Round::LoseEtcdMember(EtcdMemberRolledBack),
             Some(EtcdMemberRolledBack),
@@ -185,7 +178,6 @@ impl<'a> Nemesis<'a> {
             Round::ReplaceRegistry(kind) => self.replace_registry(kind, random),
             Round::RollBackMachine => self.roll_back_machine(random),
             Round::EmptyMachine => self.empty_machine(random),
-            Round::RollBackImportVolume => self.roll_back_import_volume(random),
             Round::LoseEtcdMember(kind) => self.lose_etcd_member(kind, random),
             Round::RollBackEtcdMajority(kind) => self.roll_back_etcd_majority(kind, random),
             Round::FillRegistry => self.fill_registry(random),

@@ -23,7 +23,7 @@ use tidewater_rig::{
 
 use crate::{
     backups, guest,
-    harness::{Aim, Harness, Image, Phase, Subject, may_fail, sleep_ms},
+    harness::{Aim, Harness, Phase, Subject, may_fail, sleep_ms},
     history::{Command, Export, Order, Outcome, RECOVERY, Seen, Time},
     nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
@@ -46,33 +46,25 @@ pub(crate) fn operate(
     mut random: Rng,
 ) -> Result<()> {
     let mut recovered_since = None;
-    let mut next_image: Option<Image> = None;
     for number in 0.. {
         let (phase, permit) = harness.await_permit();
         if phase == Phase::Over {
             break;
         }
-        let image = next_image.take();
-        let any_size = SIZES[random.usize(..SIZES.len())];
-        let size_bytes = image.as_ref().map_or(any_size, |image| image.size_bytes);
+        let size_bytes = SIZES[random.usize(..SIZES.len())];
         let layout = Layout {
             size_bytes,
             salt: random.u64(..),
         };
         let subject = Arc::new(subject(harness, format!("{prefix}-{number}"), layout)?);
-        let any_host = harness.any_host(&mut random);
-        let host = image.as_ref().map_or(any_host, |image| &image.host);
+        let host = harness.any_host(&mut random);
         uncordon(harness, host);
-        let made = harness.ask(|cli| match &image {
-            Some(image) => cli.disk_import(&subject.name, &image.path, host),
-            None => cli.disk_create(&subject.name, size_bytes, host),
-        });
+        let made = harness.ask(|cli| cli.disk_create(&subject.name, size_bytes, host));
         if made.value.is_err() {
             sleep_ms(300);
             continue;
         }
         harness.record(&subject.name, |history| history.size_bytes = size_bytes);
-        subject.is_pinned.store(image.is_some(), Ordering::Relaxed);
         harness.subjects.lock().push(Arc::clone(&subject));
         drop(permit);
         let mut operator = Operator {
@@ -92,7 +84,7 @@ pub(crate) fn operate(
                 let backup_random = random.fork();
                 scope.spawn(|| backups::keep_backing_up(harness, &subject, backup_random));
             }
-            next_image = operator.work(&mut recovered_since);
+            operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);
         });
         let _permit = harness.await_permit();
@@ -120,7 +112,6 @@ fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
         next_stamp: AtomicU32::new(0),
         quiet: RwLock::default(),
         retired: AtomicBool::new(false),
-        is_pinned: AtomicBool::new(false),
         attaching: Mutex::default(),
         host_being_detached: Mutex::default(),
     })
@@ -135,22 +126,18 @@ struct Operator<'a> {
 }
 
 impl Operator<'_> {
-    /// Gives random commands, and returns when the disk should be deleted. If that is to make way
-    /// for an imported image, it returns the image.
-    fn work(&mut self, recovered_since: &mut Option<Time>) -> Option<Image> {
+    /// Gives random commands, and returns when the disk should be deleted.
+    fn work(&mut self, recovered_since: &mut Option<Time>) {
         loop {
             let (phase, _permit) = self.harness.await_permit();
             match phase {
-                Phase::Over => return None,
+                Phase::Over => return,
                 Phase::Recovering(aftermath) if *recovered_since != Some(aftermath.ended) => {
                     *recovered_since = Some(aftermath.ended);
                     // Now and then a healthy disk makes way, so that new ones meet faults too.
                     if !self.prove_recovery(&aftermath) || self.random.u8(..12) == 0 {
-                        return None;
+                        return;
                     }
-                }
-                Phase::Working if let Some(image) = self.harness.image_to_import.lock().take() => {
-                    return Some(image);
                 }
                 // Any command may fail under faults. Its outcome is in the history.
                 _ => {
@@ -176,7 +163,6 @@ impl Operator<'_> {
                 arguments.extend(["--to", host].iter().filter(|_| host != view.owner));
                 self.run(&arguments)
             }
-            _ if self.subject.is_pinned.load(Ordering::Relaxed) => Ok(()),
             (0..4, Some(_)) => self.run(&["standby", "remove", name]),
             (4..30, Some(standby)) => {
                 let owner = view.owner.clone();

@@ -27,7 +27,6 @@ fn no_fault_may_lose_a_flushed_write_and_only_a_power_cut_or_a_failed_sync_may_l
             FailingDevice,
             MachineRolledBack,
             MachineEmptied,
-            ImportVolumeRolledBack,
             HostGone,
         ]
         .contains(&kind);

@@ -19,7 +19,7 @@ fn after_a_loss(then: impl FnOnce(&mut Scenario), image: [Content; 3]) -> Vec<Br
             scenario.write(0, sector, Stamp(sector));
             scenario.flush(0);
         }
-        scenario.fault(FaultKind::ImportVolumeRolledBack);
+        scenario.fault(FaultKind::MachineRolledBack);
         scenario.disk().written_off = Some(scenario.tick().end);
         then(scenario);
         scenario.read_afresh("cedar", Recovered, &image);
