@@ -89,6 +89,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [own-images](own-images.md) | an import copies or takes its file, and disks that were served in place are migrated under their guests |
 | [import](import.md) | what `disk import` refuses, the locks that keep QEMU out, and the reader of qcow2 |
 | [templates](templates.md) | a new disk is filled from a snapshot of its template before it is a copy; sharing blocks |
 | [resize](resize.md) | growing a disk under its guests |

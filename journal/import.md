@@ -1,6 +1,6 @@
 # What `disk import` refuses, and how it keeps other programs out
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: in force, but a raw image is [no longer served in place](own-images.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Noticing that an imported image was reverted without its state
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: in force only for [images that are still in place](own-images.md).
 
 ## The problem
 
