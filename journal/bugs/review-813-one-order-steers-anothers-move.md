@@ -22,6 +22,7 @@ One function of [precedence](../precedence.md) chooses each disk's order. An eva
 | old check | new check |
 | --- | --- |
 | `a_move_is_no_obstacle_only_until_it_is_activated`: the record refuses to withdraw an activated move. | A failover must withdraw any move. `a_move_that_is_withdrawn_can_no_longer_commit` checks the record, and the table of precedence that no other order does so. |
+| Torture's `has_given_way`: only a background move may end for another command. | So may an order's move that was never seen to begin, if `move start`, a return, a preparation or an evacuation of its source was ordered. Any move that has begun is judged as before. |
 
 ## Cost
 

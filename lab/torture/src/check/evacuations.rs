@@ -1,7 +1,7 @@
 //! Checks evacuations. One that is prepared hands no disk over until it is started, and moves end early
 //! only if something has asked for that. A host that owns a disk is never called safe to power off.
 
-use tidewater_rig::Move;
+use tidewater_rig::{Move, MoveState};
 
 use super::{
     handoffs::Handoffs,
@@ -59,9 +59,10 @@ pub(super) fn is_only_prepared(end: &Seen<Move>, history: &History, handoffs: &H
 }
 
 /// Whether a move that was aborted during `life` names a cause that an operator has given. Any move may
-/// end with its evacuation, and a return's move ends if its destination is evacuated again. Only a
-/// background move gives way to other commands.
+/// end with its evacuation, and a return's move ends if its destination is evacuated again. Only an
+/// evacuation's move that is queued or in the background gives way to other commands.
 pub(super) fn has_given_way(
+    sightings: &[&Seen<Move>],
     end: &Seen<Move>,
     life: Span,
     disk: &DiskHistory,
@@ -103,11 +104,25 @@ pub(super) fn has_given_way(
             && says(&format!("{host} is no longer to be filled"))
             && (handoffs.first_evacuation(host, Span { start, ..life })).is_some()
     };
-    if job.other.get("background").is_none_or(|it| it != true) {
-        return evacuation_id(job).is_some() && returns.iter().any(is_emptied_again);
+    // A move that is given another destination is queued again.
+    let has_begun = sightings
+        .iter()
+        .map(|seen| &seen.value)
+        .any(|seen| seen.to == job.to && seen.state != MoveState::Queued && !seen.state.is_final());
+    let is_background = job.other.get("background").is_some_and(|it| it == true);
+    let is_queued = !is_background && !has_begun && evacuation_id(job).is_some();
+    if evacuation_id(job).is_some() && returns.iter().any(is_emptied_again) {
+        return true;
+    } else if !is_background && !is_queued {
+        return false;
     }
     let is_returning = returns.iter().any(|(host, _)| **host != job.from);
-    says("took its place") && (was_ordered("move start") || is_returning)
+    let is_prepared =
+        |it: &Command| matches!(it.order, Order::Prepare(_)) && it.span.start < life.end;
+    let is_leaving = is_queued
+        && (handoffs.first_evacuation(&job.from, until_end).is_some()
+            || commands(history).any(is_prepared));
+    says("took its place") && (was_ordered("move start") || is_returning || is_leaving)
         || says("was chosen for the disk's standby") && was_ordered("standby add")
         || says("the disk's standby is returning") && !returns.is_empty()
         || job.to.as_ref().is_some_and(is_evacuated)

@@ -274,7 +274,7 @@ fn find_contradiction<'a>(
                 || blames_deletion
                     && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
                 || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
-                || has_given_way(end, life, disk, history, handoffs)
+                || has_given_way(sightings, end, life, disk, history, handoffs)
                 || destroyed
                     .chain(disk.promotions())
                     .any(|cause| cause.overlaps(life));

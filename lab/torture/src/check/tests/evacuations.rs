@@ -96,6 +96,20 @@ fn only_a_prepared_move_gives_way_to_a_return_and_only_to_one_that_was_ordered()
 }
 
 #[test]
+fn a_queued_move_gives_way_only_to_an_evacuation_of_its_source() {
+    let abort = |state, evacuated| {
+        breaches(|scenario| {
+            show_prepared(scenario, state, None, false);
+            scenario.evacuate(evacuated);
+            show_prepared(scenario, "aborted", Some("move 7 took its place"), false);
+        })
+    };
+    assert_eq!(abort("queued", "ash"), []);
+    assert_eq!(abort("queued", "cedar"), [MoveFaked]);
+    assert_eq!(abort("copying", "ash"), [MoveFaked]);
+}
+
+#[test]
 fn a_host_that_owns_a_disk_is_never_called_safe() {
     let wait_for = |host: &str| {
         breaches(|scenario| {
