@@ -68,3 +68,7 @@ A leader of version 9 does not admit an operator's queued promotion, which then 
 `comparisons.rs` in the controller's API tests, and `an_evacuation_does_not_hand_a_disk_to_a_damaged_standby` in the acceptance tests.
 All the API tests but that of the bad sector failed without the fix.
 In one run by hand, a new controller evacuated two disks from agents of 14f354d1. The sound standby was promoted, and the disk with the damaged one was copied.
+
+| old check | new check |
+| --- | --- |
+| Torture: no move may fail, and only an operator's verification under failing reads may leave a standby that cannot be promoted. | The comparison counts as such a verification. A move may fail only with its finding, and only if reads had just been made to fail on that destination. |

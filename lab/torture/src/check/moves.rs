@@ -110,6 +110,21 @@ fn unreadable_replicas<'a>(span: Span, faults: &[Fault], owners: &Owners<'a>) ->
         .collect()
 }
 
+/// Whether `job` failed `within` this time because its destination differs, and reads had just been made to fail
+/// there. A standby is compared before a move to it, and the finding may take a while to be stored.
+fn is_unreadable_destination(job: &Move, within: Span, faults: &[Fault]) -> bool {
+    let finding = job
+        .to
+        .as_ref()
+        .map(|to| format!("its copy on {to} was found to differ"));
+    job.error == finding
+        && faults.iter().any(|fault| {
+            fault.kind == FaultKind::FailingReads
+                && fault.node == job.to
+                && fault.span.extended(30 * SECOND).overlaps(within)
+        })
+}
+
 /// Whether the promotion during `span` was refused because its standby differs, failing reads
 /// explain that finding, and no verification has succeeded since. `why` is the refusal's message.
 fn is_left_unverified(
@@ -142,17 +157,26 @@ fn is_left_unverified(
         .filter(|command| matches!(command.outcome, Outcome::Done) && command.span.end < span.start)
         .map(|command| command.span.start)
         .max();
-    verifications().any(|command| {
-        let may_have_differed = match &command.outcome {
-            Outcome::Done => false,
-            Outcome::Refused(why) => why.contains("differ"),
-            _ => true,
+    let has_failed_move = disk.moves.iter().any(|seen| {
+        let since_success = Span {
+            start: last_success.unwrap_or(0),
+            end: span.end,
         };
-        may_have_differed
-            && last_success < Some(command.span.end)
-            && (unreadable_replicas(command.span, faults, owners).iter())
-                .any(|replica| blames_standby(replica, command.span))
-    })
+        seen.value.to.as_deref() == Some(standby)
+            && is_unreadable_destination(&seen.value, since_success, faults)
+    });
+    has_failed_move
+        || verifications().any(|command| {
+            let may_have_differed = match &command.outcome {
+                Outcome::Done => false,
+                Outcome::Refused(why) => why.contains("differ"),
+                _ => true,
+            };
+            may_have_differed
+                && last_success < Some(command.span.end)
+                && (unreadable_replicas(command.span, faults, owners).iter())
+                    .any(|replica| blames_standby(replica, command.span))
+        })
 }
 
 /// Checks that a move which was shown to have ended is never shown otherwise, by any registry. One
@@ -259,6 +283,7 @@ fn find_contradiction<'a>(
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
             (is_held && !was_promoted).then_some("it was held")?
         }
+        MoveState::Failed if is_unreadable_destination(&end.value, life, faults) => return None,
         MoveState::Failed => "no fault lasts as long as `--give-up`",
         _ if restores.may_have_ended(life, end.span) => return None,
         _ => {

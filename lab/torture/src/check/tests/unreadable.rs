@@ -136,3 +136,20 @@ fn a_finding_passes_to_the_former_owner_if_a_handoff_may_have_overtaken_the_veri
     assert!(!is_blamed(false));
     assert!(is_blamed(true));
 }
+
+#[test]
+fn a_move_may_fail_for_a_difference_only_if_reads_have_failed_on_its_destination() {
+    let fail = |kind, host: &str, error| {
+        breaches(|scenario| {
+            scenario.show_move_to("cedar", "queued", None);
+            scenario.fault(kind);
+            scenario.history.faults.last_mut().unwrap().node = Some(host.into());
+            scenario.show_move_to("cedar", "failed", Some(error));
+        })
+    };
+    let differs = "its copy on cedar was found to differ";
+    assert_eq!(fail(FailingReads, "cedar", differs), []);
+    assert_eq!(fail(FailingReads, "ash", differs), [MoveFaked]);
+    assert_eq!(fail(SlowReads, "cedar", differs), [MoveFaked]);
+    assert_eq!(fail(FailingReads, "cedar", "gave up"), [MoveFaked]);
+}
