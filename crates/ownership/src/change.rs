@@ -229,6 +229,8 @@ pub enum Change {
         /// The retired standby.
         copy: CopyId,
     },
+    /// Records that no copy uses the imported file in place any more.
+    EndImport,
     /// Adds a successor on the host, for memory that was saved from this run. The run must be the holder's
     /// latest, and its process must have gone.
     Resume(HostName, RunName),

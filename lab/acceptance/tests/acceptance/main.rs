@@ -49,6 +49,7 @@ mod hosts;
 mod hung_drives;
 mod hypervisor;
 mod imports;
+mod in_place;
 mod kept_copies;
 mod late_tries;
 mod leftovers;
