@@ -54,7 +54,7 @@ impl Disk {
                 .cloned();
             match due {
                 None => copies.changed().await.expect("the disk keeps the sender"),
-                Some(_) if *versions.borrow_and_update() < Version::OWN_IMAGES => {
+                Some(_) if *versions.borrow_and_update() < Some(Version::OWN_IMAGES) => {
                     drop(due);
                     versions
                         .changed()
