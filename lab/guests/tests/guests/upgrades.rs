@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{
-    Cluster, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for, wait_until,
+    Cluster, StandbyState, TIMEOUT, built_binary, http, previous_binary, wait_for, wait_until,
 };
 
 use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario};
@@ -88,9 +88,10 @@ fn requests_that_the_old_agent_has_taken_are_answered_by_the_new_one() -> Result
         wait_for("the upgrade to finish", TIMEOUT, || {
             Ok(cluster.cli().run(&["upgrade", "finish"])?)
         })?;
+        // The cluster's command line is the old one, which leaves the holder out.
+        let controller = cluster.node("controller-0").listen_address();
         wait_until("the guest's run to be recorded", TIMEOUT, || {
-            let disk: Value = cluster.cli().json(&["disk", "show", DISK])?;
-            Ok(!disk["holder"]["process"].is_null())
+            Ok(http(controller, "GET /v1/disks/db", "", TIMEOUT)?.contains(r#""process":""#))
         })?;
         guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)
