@@ -17,7 +17,8 @@ The image was its operator's file. [It is now the agent's own](../own-images.md)
 ## Tests
 
 `imports::nothing_that_is_done_to_the_file_after_its_import_reaches_the_disk` covers 141 and 303, and `returns::an_imported_disk_is_recovered_from_a_host_that_lost_power_as_soon_as_it_was_safe`
-covers 811. Both fail on 14f354d1. `in_place::an_edit_just_after_a_crash_reaches_the_standby` covers 706.
+covers 811. Both fail on 14f354d1, the second because its recovery depends on the file at all. `in_place::an_edit_just_after_a_crash_reaches_the_standby` covers 706. It needs
+an upgrade, so it cannot be run on 14f354d1, where the story of 706 shows the defect.
 
 ## Tests and stories that were replaced or retired
 
