@@ -22,7 +22,7 @@ pub enum BadQuantity {
     #[error("write a whole number above zero, such as 500 or 10k")]
     Count,
     /// A rate's unit does not say whether it counts bits or bytes.
-    #[error("that could be bits or bytes a second. Write a unit such as Mbit or MB")]
+    #[error("that could be bits or bytes a second. Write its unit, as in 25Gbit or 300MB")]
     BitsOrBytes,
     /// A time has the unit `M`.
     #[error("M could be minutes or months. Write m for minutes, or d for days")]
