@@ -31,6 +31,13 @@ Six open defects came from those guesses: review 650, 780, 781, 784, 814 and 815
 
 A boot also ends the run of a client on TCP. The agent cannot tell such clients apart, but libvirt runs only one for each domain.
 
+## What was run
+
+Real guests boot from their disks in all four pairings of SeaBIOS and OVMF with vhost-user and NBD. Each is migrated by hand with no service running, saved and restored around a killed agent, a truncated file and stopped controllers,
+and evacuated while both agents are killed. Second boots are tried at each step. A pair of guests takes about 85 s on a busy machine. Three more guests go through an upgrade from 14f354d1.
+
+With the comparison of stamps and the check for a save taken out, nine tests in `saved_memory.rs` fail.
+
 ## What it costs
 
 - If the last reply is lost, the source is always kept. Before, a new guest that had written was. After a plain `virsh migrate`, its network peers may thus see the VM go back by those seconds.

@@ -52,12 +52,20 @@ impl Site {
     ///
     /// `TIDEWATER_LIBVIRT_ROOT=libvirt-stock` selects the Debian release's own libvirt and QEMU.
     pub fn run(scenario: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
+        Self::run_with(built_binary, scenario)
+    }
+
+    /// Like [`Site::run`], but the hosts and the operator begin with the executable that `binary` returns.
+    pub fn run_with(
+        binary: fn() -> Result<PathBuf>,
+        scenario: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
         if !have_root() {
             return Ok(());
         }
         let root = env::var("TIDEWATER_LIBVIRT_ROOT");
         let containers = Containers::with_root(root.as_deref().unwrap_or("libvirt"))?;
-        let started = start(&containers);
+        let started = start(&containers, binary()?);
         let (hosts, cli, authority) = containers.sandbox().explain(started)?;
         let site = Self {
             hosts,
@@ -189,7 +197,7 @@ impl Site {
         let text = |field| attachment[field].as_str().map(str::to_owned).context(field);
         Ok(match is_on_nbd {
             true => Storage::Nbd {
-                socket: text("nbd_socket")?,
+                socket: text("socket")?.replace(".sock", ".nbd"),
                 export: text("nbd_export")?,
             },
             false => Storage::Socket(text("socket")?),
@@ -314,8 +322,7 @@ impl Site {
 }
 
 /// Boots the hosts while the package is built, and then installs it on all of them.
-fn start(containers: &Containers) -> Result<(Vec<Container>, Cli, Authority)> {
-    let binary = built_binary()?;
+fn start(containers: &Containers, binary: PathBuf) -> Result<(Vec<Container>, Cli, Authority)> {
     let shared = containers.shared_directory();
     let mut package = Command::new(repository().join("scripts/package"));
     package.arg(&binary).arg(shared.join("tidewater.deb"));

@@ -1,5 +1,7 @@
 //! What the scenarios expect of a VM once Tidewater has finished with it.
 
+use std::thread;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_hypervisors::{HOSTS, Site, Vm};
@@ -69,4 +71,30 @@ pub(crate) fn is_migrating(site: &Site, source: &str, vm: &str) -> bool {
 pub(crate) fn limit_links(site: &Site, mbit: u64) -> Result<()> {
     let network = site.containers().network();
     (HOSTS.iter()).try_for_each(|host| network.limit_ingress(site.host(host).place(), mbit))
+}
+
+/// Runs `work` for all `items` at once.
+pub(crate) fn each<I: Sync, T: Send>(
+    items: &[I],
+    work: impl Fn(&I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| work(item))));
+        let join = |thread: thread::ScopedJoinHandle<_>| thread.join().expect("it has panicked");
+        threads.into_iter().map(join).collect()
+    })
+}
+
+/// Fails unless `script` fails on `host`, with `reason` in its message.
+pub(crate) fn ensure_refused(site: &Site, host: &str, script: &str, reason: &str) -> Result<()> {
+    let refusal = site.host(host).shell(script).err();
+    let refusal = refusal.with_context(|| format!("`{script}` has succeeded on {host}"))?;
+    ensure!(format!("{refusal:#}").contains(reason), refusal);
+    Ok(())
+}
+
+/// Waits until the running domain names a run of the disk that has the VM's name.
+pub(crate) fn await_stamp(site: &Site, vm: &Vm, host: &str) -> Result<()> {
+    let look = format!("virsh dumpxml {0} | grep '[> ]{0}='", vm.name());
+    wait_for("the stamp", TIMEOUT, || site.host(host).shell(&look)).map(drop)
 }

@@ -3,15 +3,14 @@
 //! Every guest of a VM prints to one log. A guest that wrote from an outdated cache would sync a lower version than
 //! the one before it, or leave files that the last boot finds older than they were. Each look at the log checks that.
 
-use std::thread;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tidewater_guests::Firmware;
 use tidewater_hypervisors::{Site, Vm};
 use tidewater_rig::{TIMEOUT, wait_for, wait_until};
 
 use crate::checks::{
-    FAST_MBIT, SLOW_MBIT, await_home, evacuation, is_migrating, limit_links, operate,
+    FAST_MBIT, SLOW_MBIT, await_home, await_stamp, each, ensure_refused, evacuation, is_migrating,
+    limit_links, operate,
 };
 
 const KILL_AGENT: &str = "systemctl kill --signal=KILL tidewater-agent";
@@ -38,22 +37,6 @@ fn move_memory_amid_faults(on_vhost_user: Firmware, on_nbd: Firmware) -> Result<
         evacuate(site, &vms)?;
         each(&vms, |vm| refuse_memory_after_a_boot(site, vm)).map(drop)
     })
-}
-
-/// Runs `work` for all `items` at once.
-fn each<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> Result<T> + Sync) -> Result<Vec<T>> {
-    thread::scope(|scope| {
-        let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| work(item))));
-        let join = |thread: thread::ScopedJoinHandle<_>| thread.join().expect("it has panicked");
-        threads.into_iter().map(join).collect()
-    })
-}
-
-fn ensure_refused(site: &Site, host: &str, script: &str, reason: &str) -> Result<()> {
-    let refusal = site.host(host).shell(script).err();
-    let refusal = refusal.with_context(|| format!("`{script}` has succeeded on {host}"))?;
-    ensure!(format!("{refusal:#}").contains(reason), refusal);
-    Ok(())
 }
 
 fn ensure_no_boot(site: &Site, vm: &Vm, host: &str, reason: &str) -> Result<()> {
@@ -93,12 +76,6 @@ fn migrate_without_the_services(site: &Site, vms: &[Vm]) -> Result<()> {
         ensure_only_guest(site, vm, "birch")
     })
     .map(drop)
-}
-
-fn await_stamp(site: &Site, vm: &Vm, host: &str) -> Result<()> {
-    let run = operate(site, &format!("disk show {}", vm.name()))?["holder"]["run"].clone();
-    let look = format!("virsh dumpxml {} | grep {run}", vm.name());
-    wait_for("the stamp", TIMEOUT, || site.host(host).shell(&look)).map(drop)
 }
 
 /// Saves to a file on birch, and restores that once its agent has been killed and a damaged copy has failed to load.

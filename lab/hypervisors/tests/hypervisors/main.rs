@@ -7,3 +7,4 @@ mod evacuations;
 mod handovers;
 mod restarts;
 mod second_boots;
+mod upgrades;
