@@ -3,7 +3,7 @@
 //! Every guest of a VM prints to one log. A guest that wrote from an outdated cache would sync a lower version than
 //! the one before it, or leave files that the last boot finds older than they were. Each look at the log checks that.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_guests::Firmware;
 use tidewater_hypervisors::{Site, Vm};
 use tidewater_rig::{TIMEOUT, wait_for, wait_until};
@@ -23,6 +23,39 @@ fn seabios_on_vhost_user_and_ovmf_on_nbd_never_write_from_an_outdated_cache() ->
 #[test]
 fn ovmf_on_vhost_user_and_seabios_on_nbd_never_write_from_an_outdated_cache() -> Result<()> {
     move_memory_amid_faults(Firmware::Ovmf, Firmware::SeaBios)
+}
+
+/// The hook is not told where a domain comes from, and the VM's real host has it shut off.
+#[test]
+fn a_guest_that_has_been_replaced_cannot_migrate_onto_its_vms_disks() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let db = site.start_vm_from_disk("db", "ash", Firmware::SeaBios, true)?;
+        ash.shell("virsh suspend db; systemctl stop tidewater-libvirt")?;
+        for disk in ["db", "db-boot"] {
+            operate(site, &format!("disk attach {disk} --host birch --force"))?;
+        }
+        birch.shell(
+            "virsh -c qemu+ssh://ash/system dumpxml --inactive db | virsh define /dev/stdin",
+        )?;
+        wait_for("the boot", TIMEOUT, || birch.shell("virsh start db"))?;
+        db.wait_for_boot(2)?;
+        birch.shell("virsh destroy db")?;
+
+        for host in ["birch", "cedar"] {
+            let migrate = format!("virsh migrate --live db qemu+ssh://{host}/system");
+            wait_for("the last check", TIMEOUT, || {
+                let refusal = ash.shell(&migrate).expect_err("the old guest has migrated");
+                ensure!(
+                    format!("{refusal:#}").contains("is being given memory"),
+                    refusal
+                );
+                Ok(())
+            })?;
+        }
+        wait_for("the boot", TIMEOUT, || birch.shell("virsh start db"))?;
+        db.wait_for_boot(3)
+    })
 }
 
 fn move_memory_amid_faults(on_vhost_user: Firmware, on_nbd: Firmware) -> Result<()> {
