@@ -40,7 +40,7 @@ registry through the real roll call, changes of owner and restarts of the agents
 
 | variant | shortest failure |
 | --- | --- |
-| All clients of an attachment are one process, as on TCP. | Two of them write. |
+| All clients of an attachment are one process, as on TCP. | One writes from a cache that another has outdated. |
 | A restore does not check its run. | Memory is restored after a later boot. |
 | The handover follows the source's exit, or the successor's first request. | The source has resumed and written. |
 | The handover names only the successor. | A guest that was fenced migrates to the new holder's successor. |

@@ -94,10 +94,15 @@ fn check_handover(cluster: &Cluster, record: &DiskRecord, firing: &mut Firing) -
     let Some(to) = waiting.map(|successor| &successor.host) else {
         return false;
     };
+    // A detach would end a holder on the same host too, and with it the memory that is being restored.
+    let ending = match record.attachments.holder() {
+        Some(holder) if holder.host == *to => format!("attach {disk} --host {to} --force"),
+        _ => format!("detach {disk} --host {to}"),
+    };
     let message = format!(
         "a guest on {to} is waiting for {disk} to be handed over. If its migration or restore has \
          succeeded, and the old guest has not run since, run `tidewater disk handover {disk} --to {to}`. \
-         Otherwise stop the guest on {to}, and run `tidewater disk detach {disk} --host {to}`"
+         Otherwise stop the guest on {to}, and run `tidewater disk {ending}`"
     );
     firing.about_disk(AlertKind::HandoverPending, record, to, message);
     true
