@@ -55,6 +55,7 @@ mod late_tries;
 mod leftovers;
 mod machines;
 mod mending;
+mod migration_scripts;
 mod missing_drives;
 mod monitoring;
 mod moves;
