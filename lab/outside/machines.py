@@ -169,6 +169,21 @@ def second_start(_):
     plug(host, False); is_refused('just cut off'); time.sleep(10); is_refused('cut off'); plug(host, True); calm()
     judge(122, WEB.writes() and WEB.boots() == boots, 'the refused starts have disturbed web'); WEB.judge_files((89, 122))
 
+def saved_memory(_):
+    host, boots, file = WEB.home(), WEB.boots(), '/var/lib/libvirt/qemu/save/trial'
+    def upset(): kill(host, draw.choice(['tidewater-agent', 'tidewater-libvirt', 'tidewater-controller', 'libvirtd'])); calm()
+    def is_refused(why):
+        judge(132, not attempt(host, f'virsh restore {file}'), f'memory is restored {why}'); shell(host, 'virsh destroy web || true')
+    def start(): await_('the start', lambda: WEB.hosts() or attempt(host, 'virsh start web')); await_('the guest', WEB.writes)
+    shell(host, f'virsh save web {file}; head -c 1M {file} >{file}.cut')
+    assert not attempt(host, f'virsh restore {file}.cut'); upset()
+    is_back = eventually(lambda: attempt(host, f'virsh restore {file}')) and WEB.writes()
+    judge(133, is_back and WEB.boots() == boots, 'sound memory is not restored after a restore that failed')
+    shell(host, 'virsh destroy web'); upset(); is_refused('twice')
+    start(); shell(host, f'virsh save web {file}'); start()
+    shell(host, 'virsh destroy web'); upset(); is_refused('over a later boot')
+    start(); shell(host, f'rm {file} {file}.cut'); WEB.judge_files(132)
+
 def failover(_):
     host, boots = WEB.home(), WEB.boots()
     shell(host, 'virsh autostart web'); must(f'standby add web --to {other(host)} --sync')
@@ -237,4 +252,4 @@ def clean():
     if kept := os.environ.get('KEEP_LOGS'): sp.run(['cp', '-rT', LOGS, kept])
     site.kill(); site.wait()
 
-play([migration, new_mark, old_mark, second_start, failover, stranger, adoption, refused_adoption], clean)
+play([migration, new_mark, old_mark, second_start, saved_memory, failover, stranger, adoption, refused_adoption], clean)

@@ -8,7 +8,7 @@ PROJECT = HERE.parent.parent
 PROMISES = {int(number): (text, re.findall(r'`(\w+)`', claims))
             for number, text, claims in re.findall(r'^\| P(\d+) \| (.*?) \|.*\|(.*)\|$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
 DRILLS = 'moves promotions failovers fences evacuations vm-evacuations standbys vm-standbys old-devices'.split()
-LIBVIRT_STORIES = dict(migrations='migration new_mark second_start failover', adoptions='adoption refused_adoption stranger')
+LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory failover', adoptions='adoption refused_adoption stranger')
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
 
 
