@@ -1,7 +1,7 @@
 """What the stories about runs and handovers share: hypervisors on each protocol, and the operator's steps of docs/guests.md.
 
 Each story is a table of cases. `STORY.py CASE PROTOCOL` plays one in a cluster of its own. Without a protocol it plays
-the case on each of its protocols, and without a case it plays them all."""
+the case on all its protocols side by side, and without a case it plays them all."""
 
 import contextlib
 import copy
@@ -380,9 +380,14 @@ def play(cases: dict[str, tuple[Callable[[], None], tuple[str, ...]]]) -> None:
         verdict(False, "", " on ".join(sys.argv[1:]))
     defects, is_broken = [], False
     for name in sys.argv[1:] or cases:
-        for protocol in cases[name][1]:
-            line = [sys.executable, "-u", sys.argv[0], name, protocol]
-            child = subprocess.Popen(line, stdout=subprocess.PIPE, text=True)
+        line = [sys.executable, "-u", sys.argv[0], name]
+        children = {
+            protocol: subprocess.Popen(
+                [*line, protocol], stdout=subprocess.PIPE, text=True
+            )
+            for protocol in cases[name][1]
+        }
+        for protocol, child in children.items():
             output = child.communicate()[0]
             print(output, end="", flush=True)
             if child.returncode == 1 and "DEFECT: " in output:
