@@ -1,6 +1,6 @@
 # A second boot takes the disk from an idle NBD guest, or writes beside the migrated VM
 
-Date: 2027-01-05. Finding: ownership 18. Status: partly fixed. Found by the review of 7da652d4.
+Date: 2027-01-05. Finding: ownership 18. Status: fixed on 2027-01-08, by [one process for each attachment](one-process-for-each-attachment.md). What follows is from before that. Found by the review of 7da652d4.
 
 ## How it shows
 

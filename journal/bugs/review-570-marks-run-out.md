@@ -1,6 +1,6 @@
 # The marks of vhost-user guests run out
 
-Date: 2027-01-06. Finding: review 570. Status: open. Found by the fixer of review 434, while fixing that.
+Date: 2027-01-06. Finding: review 570. Status: fixed on 2027-01-08, by [one process for each attachment](one-process-for-each-attachment.md). What follows is from before that. Found by the fixer of review 434, while fixing that.
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # A stray start on an abandoned destination fences a sound migration
 
-Date: 2027-01-06. Finding: review 600. Status: open. Found by a tester who read [a change to torture's checker](torture-checker-lacked-new-boots.md), in session 3.
+Date: 2027-01-06. Finding: review 600. Status: fixed on 2027-01-08, by [one process for each attachment](one-process-for-each-attachment.md). What follows is from before that. Found by a tester who read [a change to torture's checker](torture-checker-lacked-new-boots.md), in session 3.
 
 ## How it showed
 

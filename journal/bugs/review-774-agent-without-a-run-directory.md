@@ -1,6 +1,6 @@
 # An agent without a run directory forgets a guest that connects while its data drive is full
 
-Date: 2027-01-06. Finding: review 774. Status: open. Found by the fixer of review 773, in session 4.
+Date: 2027-01-06. Finding: review 774. Status: fixed on 2027-01-08, by [one process for each attachment](one-process-for-each-attachment.md). What follows is from before that. Found by the fixer of review 773, in session 4.
 
 ## How it shows
 

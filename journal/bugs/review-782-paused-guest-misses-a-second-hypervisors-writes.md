@@ -1,6 +1,6 @@
 # A paused guest misses a second hypervisor's writes if it is saved before it runs
 
-Date: 2027-01-06. Finding: review 782. Status: open. Found by a tester of the fixes of review 645 to 650, in session 4.
+Date: 2027-01-06. Finding: review 782. Status: fixed on 2027-01-08, by [one process for each attachment](one-process-for-each-attachment.md). What follows is from before that. Found by a tester of the fixes of review 645 to 650, in session 4.
 
 ## How it showed
 
