@@ -30,7 +30,7 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 ## Wrong guesses
 
 - An agent that was restarted inside a container first took every recorded process for dead, since it saw none of them. A run now says whether its agent was in the machine's own PID namespace.
-- A standby that is in sync stores each run before the owner serves it. But a request that waits at the gate never reaches the standby, so nothing dropped one that could not store that one file. The owner now gives it 3 s.
+- A standby that is in sync stores each run before the owner serves it. But a request that waits at the gate never reaches the standby, so nothing dropped one whose stream was well and that could not be told. The owner now gives it 3 s. A test with a failing drive passed without that, so the test holds the message up instead.
 
 ## What remains
 

@@ -89,7 +89,7 @@ async fn share_with_standby(copy: &LocalCopy, list: &Attachments) {
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     let (gate, began) = (copy.volume.gate(), Instant::now());
     while let Some(standby) = uninformed_standby(copy, list) {
-        // Requests that wait at the gate never reach the standby, so its stream would not notice a drive that hangs.
+        // Requests that wait at the gate never reach the standby, so its stream may notice nothing.
         if began.elapsed() >= SHARING_MAX
             && gate.known_attachments() != gate.enforced_attachments()
             && let Some(mirror) = copy.mirror(standby.copy)

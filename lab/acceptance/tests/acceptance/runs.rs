@@ -3,6 +3,7 @@
 //! `lab/guests` takes the same routes with real QEMU.
 
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread;
@@ -10,8 +11,8 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{
-    Cluster, DeviceFault, FileSystem, Operation, Run, StandbyState, TIMEOUT, built_binary,
-    have_root, http, previous_binary, wait_for, wait_until,
+    Cluster, Run, StandbyState, TIMEOUT, built_binary, have_root, http, previous_binary, wait_for,
+    wait_until,
 };
 
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
@@ -19,6 +20,7 @@ use crate::handovers::migrate;
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::hypervisor::{Attached, Hypervisor, Vm, first_vm, holders_run, shut_down};
 use crate::registries::back_up;
+use crate::relay::relay;
 
 /// What a client is told of the process that has the attachment.
 const IN_USE: &str = "process";
@@ -291,30 +293,23 @@ fn a_restored_registry_does_not_forget_a_boot() -> Result<()> {
 }
 
 #[test]
-fn a_standby_that_cannot_store_a_run_is_dropped_and_holds_no_boot_up() -> Result<()> {
-    if !have_root() {
-        return Ok(());
-    }
-    let hosts = three_hosts()?.file_systems(FileSystem::Ext4, GIB / 2);
-    run_scenario(hosts.faulty_devices(), |cluster| {
+fn a_standby_that_cannot_be_told_of_a_run_is_dropped_and_holds_no_boot_up() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    let hosts = three_hosts()?.args("cedar", &["--advertise", &address]);
+    run_scenario(hosts, |cluster| {
+        // Only a list of attachments names the guest's host, so the stream notices nothing.
+        let _held = relay(listener, cluster.node("cedar").listen_address(), b"birch");
         let (attached, vm) = first_vm(cluster, "birch")?;
         cluster.operate("standby add db --to cedar --sync")?;
         (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        shut_down(cluster, vm)?;
-        // This returns once the standby has stored the end of that run.
-        Attached::new(cluster, "--host birch")?;
-        let cedar = cluster.node("cedar");
-        // Its stream notices nothing.
-        let mut files = cedar.data_files()?;
-        files.retain(|file| file.ends_with("attachments"));
-        ensure!(!files.is_empty(), "the standby has stored no attachments");
-        cedar.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
-        let next = attached.launch(cluster, "nbd")?;
-        let read = next
-            .connect()
-            .and_then(|it| it.read_within(0, 512, TIMEOUT));
-        cedar.repair_device()?;
-        ensure!(read? == OLD[..]);
+        let epoch = cluster.cli().disk("db")?.epoch;
+        drop(vm);
+        attached.start(cluster)?.disk.write(0, &NEW)?;
+        ensure!(
+            cluster.cli().disk("db")?.epoch > epoch,
+            "it is still in sync"
+        );
         Ok(())
     })
 }
