@@ -1,6 +1,7 @@
 //! The load under which clusters are upgraded.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 
 use anyhow::Result;
 use serde_json::Value;
@@ -46,6 +47,18 @@ impl<'a> Guests<'a> {
         self.run(
             disk,
             &attach(self.cluster, disk, &format!("--host {through}"))?,
+            pattern,
+        )
+    }
+
+    /// Like [`Guests::attach`], with a disk that is imported from an empty file.
+    pub(super) fn import(&mut self, disk: &str, owner: &str, pattern: Pattern) -> Result<()> {
+        let file = self.cluster.node(owner).import_dir().join(disk);
+        File::create(&file)?.set_len(GIB)?;
+        self.cluster.cli().disk_import(disk, &file, owner)?;
+        self.run(
+            disk,
+            &attach(self.cluster, disk, &format!("--host {owner}"))?,
             pattern,
         )
     }

@@ -201,6 +201,7 @@ fn upgrade_in_order(order: [&str; 5]) -> Result<()> {
         guests.attach("owned", "ash", "ash", Pattern::FlushHeavy)?;
         guests.attach("standing-by", "cedar", "dogwood", Pattern::FlushHeavy)?;
         guests.attach("unprotected", "ash", "birch", Pattern::Overlapping)?;
+        guests.import("in-place", "ash", Pattern::FlushHeavy)?;
         let standbys = [("owned", "cedar"), ("standing-by", "ash")];
         for (disk, host) in standbys {
             cli.standby_add(disk, &["--to", host, "--sync"])?;

@@ -195,6 +195,16 @@ fn all_opens_whole(old: PathBuf, registry: Registry) -> Result<()> {
             cli.move_complete(&job.id, &["--wait"])?;
         }
         ensure_whole(cluster, &cli, &remains)?;
+        let ash = cluster.node("ash");
+        wait_until(
+            "the imported disk to get an image of its own",
+            TIMEOUT,
+            || {
+                Ok(cluster
+                    .image("imported", "ash")?
+                    .starts_with(ash.data_dir().join("copies")))
+            },
+        )?;
 
         for node in cluster.with_role(Role::Agent) {
             node.restart()?;
