@@ -137,6 +137,15 @@ unknown fields sees a skipped value. `serde_json::Value` worked, but linking it 
 | was | is now |
 | --- | --- |
 | no zstd is sent to an agent of version 8, and the mutant `zstd-to-old-peer` | Both are gone with their subject. No daemon may log a frame that it cannot decode, as before. |
-| `--prepare` and `backup begin` are refused before `upgrade finish` | The features of version 10 are refused at the same steps. |
+| `--prepare` and `backup begin` are refused before `upgrade finish` | `disk attach --successor` is refused at the same steps and at one more. The mutant `feature-before-upgrade` fails there. |
 | the previous build's types equal the golden list of version 8 | The present types extend the golden list of version 9, which a real release wrote. |
 | `restore_undoes_finished_upgrade.py` passed on a failover or on an alert | Version 9 fails over too, so the story requires both the failover and the version. |
+| `guest_paused_without_lineage_migrates.py` migrated three fenced guests of version 8 with `--migrating` | It migrates four with `--successor` and asks for a handover. None may write. A guest of version 9 that nobody has fenced must be able to migrate. |
+
+### What the tests of version 10 cover
+
+`acceptance/upgrades` upgrades in three orders, with each step and the finish during an evacuation that moves an owner and replaces a sync standby. It also opens what both old builds
+left when they were killed, from the store and from a backup, and meets a migration of the old kind at each of its stages. `acceptance/machines/upgrades.rs` upgrades the libvirt services, with a stand-in for
+libvirt. `guests/upgrades.rs` has real VMs on both protocols. No test upgrades real libvirt or the Debian package, and none cuts the power during an upgrade.
+
+Writing them showed that the runbook advised an evacuation for guests that do not reconnect, although no VM migrates until this upgrade is finished. Such guests must be shut down.
