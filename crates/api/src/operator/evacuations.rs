@@ -46,12 +46,12 @@ pub struct Evacuation {
     pub bytes_sent: u64,
     /// How much data its new standbys have been given. Less may have been sent, because of compression or an old
     /// copy. It is not known if the evacuation ended before the cluster had version 10.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bytes_seeded: Option<u64>,
     /// How much is left to send at most, for its moves and for the standbys that replace those on its hosts.
     pub bytes_remaining: u64,
     /// Whether some source has not reported to the leader, so that more may have been sent and less may be left.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
     /// An estimate of the time left. Before the evacuation is started, this is how long it would take
     /// if it were started now. There is none until the links' rates are known, and none while the evacuation is
