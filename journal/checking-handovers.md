@@ -44,3 +44,16 @@ The answer was `--from`, and the refusal of a successor once the holder's run ha
 - A trial expected `disk handover --vm` to be refused if any disk of the VM had no successor. It passes over disks that no process uses, such as one that was added for the next boot. The trial now has guests, and P130 says so.
 - A story restored the registry, killed the owner, and expected to promote the sync standby. That is refused if the standby has seen a later record than the backup's. The story now cuts the standby off from the controller first, which is also the harder case.
 - Two of 152 clusters drew the same loopback address, and one story found the other's disk. The rig now claims its address.
+
+## The first runs
+
+These were on debug builds, on a machine with a load of 50 to 190.
+
+| what ran | result |
+| --- | --- |
+| The 135 stories that attach a disk and need no libvirt, at de6f0b1c | 131 pass, and the limits history 1, history 9 and review 324 show. **Review 256 fails again,** in three runs of three: with no keepalive left, a monitor's connections get a live guest on a plain export disconnected. |
+| Torture's six tests, on the branch and at de6f0b1c | All pass, both times. |
+| The trials `guests`, `storage`, `security` and `operations`, and the drills `fences` and `failovers`, at de6f0b1c | 99 promises held, and none was broken. Of the new ones, P137, P140, P145 and P148 have no check from outside. |
+| The trial `copies`, and four stories under libvirt, on the branch | All held. |
+| The storm, twice with seed 1, on the branch | In the first run the controller vanished while it was paused, and logged nothing. Its exit status was lost, so the storm now reports that earlier. The second run had the same faults, and every promise held. **The cause is unknown.** |
+| Torture with `--upgrade-from`, on the branch | It failed once it had lost the registry, because a new controller on an empty store refuses the old agents. The runbook says to start an older controller first, which torture does not do. A run without that fault passed. |
