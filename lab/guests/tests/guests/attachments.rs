@@ -1,6 +1,5 @@
 //! `disk attach` and `disk detach`, with no VM.
 
-use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
 
@@ -46,7 +45,10 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
         wait_for("the socket", TIMEOUT, || {
             // The guest is away, and must not be forgotten meanwhile.
             assert!(!is_safe_to_power_off(cluster, "cedar")?);
-            Ok(UnixStream::connect(&socket)?)
+            // A connection of this process could be accepted after the hypervisor's end, and begin a run.
+            let mut probe = Command::new("/usr/bin/python3");
+            let connect_once = CONNECT.replace("; signal.pause()", "");
+            probe.args(["-c", &connect_once, &socket]).run()
         })?;
 
         drop(hypervisor);
