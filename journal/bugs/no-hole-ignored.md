@@ -25,3 +25,8 @@ None of these was timed.
 
 Such a request now takes as long as writing its data. A hole in its range is not filled, although NBD's specification asks for that, so a later write there can still fail on a full host. docs/disks.md says so.
 virtio's specification only permits deallocation with its flag `unmap`, and does not forbid it without, so vhost-user is unchanged.
+
+## A refusal half way (review 900)
+
+A tester of this fix moved the disk during such a request. The plain export answered `EPERM`, although the start of the range had been zeroed, which breaks P12. A divided write already closes the connection in that case,
+and so does this request now. The test is `zeroes_that_may_make_no_hole_are_refused_only_if_none_has_landed`.

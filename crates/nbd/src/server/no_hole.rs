@@ -9,6 +9,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use tidewater_device::{BlockDevice, Buffer, Error, Extent, Reply, Request};
 
+use super::transmission::is_refusal;
+
 /// The data of the largest write that is made. All connections share it.
 static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
     let mut buffer = Buffer::new(1 << 20);
@@ -17,10 +19,26 @@ static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
 });
 
 /// Makes `bytes` read as zeroes, by overwriting the parts that hold data.
+///
+/// A refusal would tell the client that nothing has changed, so after the first step it closes the connection.
 pub(super) async fn zero_in_place(
     device: &impl BlockDevice,
     bytes: Range<u64>,
     fua: bool,
+) -> Result<Reply, Error> {
+    let mut has_begun = false;
+    let result = zero_in_steps(device, bytes, fua, &mut has_begun).await;
+    result.map_err(|error| match has_begun && is_refusal(&error) {
+        true => Error::MustDisconnect(format!("a range was zeroed only in part: {error}")),
+        false => error,
+    })
+}
+
+async fn zero_in_steps(
+    device: &impl BlockDevice,
+    bytes: Range<u64>,
+    fua: bool,
+    has_begun: &mut bool,
 ) -> Result<Reply, Error> {
     let mut offset = bytes.start;
     while offset < bytes.end {
@@ -46,6 +64,7 @@ pub(super) async fn zero_in_place(
                     request = Request::Write { offset, data, fua };
                 }
                 device.execute(request).await?;
+                *has_begun = true;
                 offset += length;
             }
         }

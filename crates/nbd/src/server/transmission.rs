@@ -396,9 +396,14 @@ fn encode(
 fn would_mislead(piece: &Piece, error: &Error) -> bool {
     match error {
         Error::MustDisconnect(_) => true,
-        Error::NotOwner | Error::ReadOnly | Error::Fenced | Error::Invalid { .. } => {
-            piece.start > 0
-        }
-        Error::NoSpace | Error::Io(_) => piece.start > 0 && piece.command.kind == command::READ,
+        _ => piece.start > 0 && (is_refusal(error) || piece.command.kind == command::READ),
+    }
+}
+
+/// Whether `error` promises that its request has had no effect.
+pub(super) fn is_refusal(error: &Error) -> bool {
+    match error {
+        Error::NotOwner | Error::ReadOnly | Error::Fenced | Error::Invalid { .. } => true,
+        Error::NoSpace | Error::Io(_) | Error::MustDisconnect(_) => false,
     }
 }

@@ -263,3 +263,25 @@ async fn zeroes_that_may_make_no_hole_overwrite_data_and_leave_holes() {
     let found = disk.execute(Request::Extents { offset, length }).await;
     assert_eq!(found.unwrap(), Reply::Extents(extents.into()));
 }
+
+#[tokio::test]
+async fn zeroes_that_may_make_no_hole_are_refused_only_if_none_has_landed() {
+    use tidewater_device::{BlockDevice, Error};
+    use tokio::io::AsyncReadExt;
+    const WRITE_ZEROES: u16 = 6;
+    const NO_HOLE: u8 = 2;
+
+    for (refused_at, is_answered) in [(0, true), (1 << 20, false)] {
+        let disk = Disk::default();
+        let (offset, data, fua) = (0, vec![7; 2 << 20].into(), false);
+        (disk.execute(Request::Write { offset, data, fua }).await).unwrap();
+        disk.faults.lock().insert(refused_at, Error::NotOwner);
+        let mut served = serve_disk(&disk);
+        let mut command = request(WRITE_ZEROES, 0, 2 << 20);
+        command[5] = NO_HOLE;
+        served.stream.write_all(&command).await.unwrap();
+        let reply = served.stream.read_exact(&mut [0; 16]).await;
+        assert_eq!(reply.is_ok(), is_answered);
+        assert_eq!(disk.read(0, 512) == [7; 512], is_answered);
+    }
+}
