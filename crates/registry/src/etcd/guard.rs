@@ -50,7 +50,8 @@ pub struct Guard {
     connector: Arc<Connector>,
     own: Member,
     others: Vec<Member>,
-    /// This doubles with each stop that brings no quorum, because a member with a long log is slow to start.
+    /// This doubles with each stop that brings no quorum, because a member with a long log is slow to start. It does
+    /// not apply while a stop is the only way to a quorum.
     patience: Duration,
 }
 
@@ -82,7 +83,7 @@ impl Guard {
             })
         });
         let majority_is_down = async {
-            while self.count_down().await < self.others.len().div_ceil(2) {
+            while self.look().await.down < self.others_for_majority() {
                 sleep(HOLD_INTERVAL).await;
             }
             sleep(LINGERING).await;
@@ -109,14 +110,26 @@ impl Guard {
                 continue;
             }
             let reads = self.others.iter().map(|it| ask(it, leader_request()));
-            let (reads, down) = tokio::join!(join_all(reads), self.count_down());
-            if down == 0 || reads.iter().any(Option::is_some) {
+            let (reads, ports) = tokio::join!(join_all(reads), self.look());
+            if ports.down == 0 || reads.iter().any(Option::is_some) {
                 since = None;
-            } else if since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
-                self.patience = self.patience.saturating_mul(2);
+            } else if self.makes_way(since.get_or_insert_with(Instant::now).elapsed(), ports) {
                 return;
             }
         }
+    }
+
+    /// Decides whether the member stops now, after it has `waited` for a quorum while another was down.
+    fn makes_way(&mut self, waited: Duration, Ports { down, open }: Ports) -> bool {
+        // Those that run are too few for a quorum, and those that are down are too few to release each other.
+        if open < self.others_for_majority() && down <= self.others_for_majority() {
+            return waited >= PATIENCE;
+        }
+        let is_due = waited >= self.patience;
+        if is_due {
+            self.patience = self.patience.saturating_mul(2);
+        }
+        is_due
     }
 
     /// The addresses of the other voting members, if all are known and they are not those that this guard has.
@@ -129,17 +142,54 @@ impl Guard {
         known.ne(&others).then_some(others)
     }
 
-    /// How many other members are down, on machines that are up.
-    async fn count_down(&self) -> usize {
+    /// How many other members make a majority together with this one.
+    fn others_for_majority(&self) -> usize {
+        self.others.len().div_ceil(2)
+    }
+
+    async fn look(&self) -> Ports {
         let connect = |other: &Member| timeout(CONNECT_TIMEOUT, TcpStream::connect(other.address));
         let results = join_all(self.others.iter().map(connect)).await;
-        let errors = results.into_iter().flatten().filter_map(Result::err);
-        (errors.filter(|error| error.kind() == ErrorKind::ConnectionRefused)).count()
+        let answers = || results.iter().flatten();
+        let errors = answers().filter_map(|answer| answer.as_ref().err());
+        Ports {
+            down: (errors.filter(|error| error.kind() == ErrorKind::ConnectionRefused)).count(),
+            open: answers().flatten().count(),
+        }
     }
+}
+
+/// How many of the other members' ports are in each state. The rest are silent.
+struct Ports {
+    /// The member is down, on a machine that is up.
+    down: usize,
+    /// The member runs, or is starting.
+    open: usize,
 }
 
 async fn ask<M: Method>(member: &Member, request: M) -> Option<M::Response> {
     let result = timeout(REQUEST_TIMEOUT, member.call(request)).await.ok()?;
     (result.inspect_err(|error| tracing::debug!(?error, "a member of etcd has failed a request")))
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn patience_grows_only_while_a_quorum_could_form_without_a_stop() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let mut guard = Guard::new(address, &[address; 2], None);
+        let (beside_a_slow_one, beside_a_dead_one) = (1, 0);
+        for (open, stops) in [
+            (beside_a_dead_one, true),
+            (beside_a_dead_one, true),
+            (beside_a_slow_one, true),
+            (beside_a_slow_one, false),
+            (beside_a_dead_one, true),
+        ] {
+            assert_eq!(guard.makes_way(PATIENCE, Ports { down: 1, open }), stops);
+        }
+    }
 }

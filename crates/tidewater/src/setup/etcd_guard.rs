@@ -43,6 +43,18 @@ fn address_in(url: &str) -> Result<SocketAddr, &'static str> {
     address.ok_or("give a URL with an IP address and a port, such as https://10.0.0.1:2379")
 }
 
+/// Whether etcd is told to force a new cluster, by its command line or else by its `variable`.
+fn is_forced(command: &[OsString], variable: Option<&str>) -> bool {
+    let words = command.iter().filter_map(|word| word.to_str());
+    let flags = words.filter_map(|word| Some(word.strip_prefix('-')?.trim_start_matches('-')));
+    let mut values = flags.filter_map(|flag| match flag.strip_prefix("force-new-cluster")? {
+        "" => Some("true"),
+        rest => rest.strip_prefix('='),
+    });
+    let value = values.next_back().or(variable);
+    matches!(value, Some("1" | "t" | "T" | "true" | "True" | "TRUE"))
+}
+
 impl EtcdGuard {
     /// Runs etcd until it exits by itself, or until `stop`.
     pub(crate) async fn run(
@@ -97,8 +109,8 @@ impl EtcdGuard {
     /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
     /// a new cluster has given the other members up.
     fn may_have_forgotten(&self) -> bool {
-        self.data_dir.join("member/wal").exists()
-            && !env::var("ETCD_FORCE_NEW_CLUSTER").is_ok_and(|value| value == "true")
+        let variable = env::var("ETCD_FORCE_NEW_CLUSTER").ok();
+        self.data_dir.join("member/wal").exists() && !is_forced(&self.command, variable.as_deref())
     }
 
     /// Where the other members serve clients, as far as this one last knew.
@@ -116,6 +128,30 @@ impl EtcdGuard {
         let json = serde_json::json!(others).to_string();
         if let Err(error) = system::write_public(&self.data_dir.join(OTHERS_FILE), &json) {
             tracing::warn!(%error, "cannot store the addresses of etcd's other members");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_cluster_is_forced_in_every_way_that_etcd_knows() {
+        for (flag, variable, expected) in [
+            ("--force-new-cluster", None, true),
+            ("-force-new-cluster=true", None, true),
+            ("--debug", Some("1"), true),
+            ("--debug", None, false),
+            ("--debug", Some("false"), false),
+            ("--force-new-cluster=false", None, false),
+        ] {
+            let command = ["etcd".into(), flag.into()];
+            assert_eq!(
+                is_forced(&command, variable),
+                expected,
+                "{flag} {variable:?}"
+            );
         }
     }
 }
