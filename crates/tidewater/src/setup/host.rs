@@ -112,15 +112,7 @@ impl HostOptions {
             );
         }
         if let Some(rate) = &self.uplink {
-            let mut options = settings.get("OPTIONS").to_owned();
-            match settings.flag_values("OPTIONS", "--uplink")[..] {
-                [] => options += &format!(" --uplink {rate}"),
-                [old, ..] => {
-                    options =
-                        options.replace(&format!("--uplink {old}"), &format!("--uplink {rate}"))
-                }
-            }
-            settings.set("OPTIONS", &options);
+            settings.set_flag("OPTIONS", "--uplink", rate);
         }
         settings.save()?;
         // A file system that was mounted there after the package was installed belongs to root.

@@ -71,6 +71,21 @@ impl Settings {
         }
     }
 
+    /// Gives `flag` this value in a setting that holds flags, however its old value was written.
+    pub(super) fn set_flag(&mut self, name: &str, flag: &str, value: &str) {
+        let mut words = self.get(name).split_whitespace();
+        let mut kept = Vec::new();
+        while let Some(word) = words.next() {
+            match word.strip_prefix(flag) {
+                Some("") => _ = words.next(),
+                Some(rest) if rest.starts_with('=') => {}
+                _ => kept.push(word),
+            }
+        }
+        kept.extend([flag, value]);
+        self.set(name, &kept.join(" "));
+    }
+
     pub(super) fn save(&self) -> Result<()> {
         system::write_public(&self.path, &(self.lines.join("\n") + "\n"))
     }
@@ -98,5 +113,16 @@ mod tests {
         assert_eq!(fs::read_to_string(&path).unwrap(), expected);
         assert_eq!(settings.flag_values("OPTIONS", "--drive"), ["/a", "/b"]);
         assert!(settings.controllers().is_empty());
+    }
+
+    #[test]
+    fn a_flag_is_replaced_however_it_was_written() {
+        for old in ["", "--uplink 1Gbit", "--uplink=1Gbit", "--uplink  1Gbit"] {
+            let lines = vec![format!("OPTIONS=\"{old} --drive /a\"")];
+            let path = PathBuf::new();
+            let mut settings = Settings { path, lines };
+            settings.set_flag("OPTIONS", "--uplink", "25Gbit");
+            assert_eq!(settings.get("OPTIONS"), "--drive /a --uplink 25Gbit");
+        }
     }
 }
