@@ -43,5 +43,11 @@ The first three tests in `crates/controller/tests/api/power_off.rs`, and `leftov
 
 ## Cost
 
-A paused host cannot be told from a dead one. So a dead host that had guests holds up the hosts that those guests' disks have left, until `host waive`. After a change of leader it holds up every host that has a retired copy.
+A paused host cannot be told from a dead one. So a dead host that had guests holds up the hosts that those guests' disks have left, until `host waive`. After a change of leader it holds up every host that has a retired copy of a disk which is attached to it or not at all.
 A backup that nobody ends keeps its host on. The reason names the command in each case. The leader keeps an index from disks to the hosts of their guests, because a list of hosts would otherwise read every report once for each host.
+
+## An unrelated dead host (review 904)
+
+At first a host that the leader had never heard held up every host with a retired copy. A rolling reboot changes the leader, so one machine that was away for repair stopped it, and the only way on was a waiver, which can cost writes.
+A host that the leader has heard was already left out if the disk is attached elsewhere, and one that it has not heard is now left out too. A disk with no attachment can have a guest on any host, so for that the wait stays.
+The test is `a_host_that_the_leader_has_not_heard_matters_only_if_an_attached_disk_is_attached_there`.

@@ -124,8 +124,11 @@ fn left_behind<'a>(
             && !cluster.is_waived(other)
             && !cluster.is_off_on_purpose(other)
     };
-    let others = retired().take(1).flat_map(|_| cluster.catalog.hosts.keys());
-    let unheard = others.filter(is_unheard);
+    // An attached disk has guests only on the hosts of its attachments. Any other may have them anywhere.
+    let plain = retired().filter(|(record, _)| record.attachments.live().is_empty());
+    let anywhere = plain.take(1).flat_map(|_| cluster.catalog.hosts.keys());
+    let attached = retired().flat_map(|(record, _)| record.attachments.live());
+    let unheard = (anywhere.chain(attached.map(|it| &it.host))).filter(is_unheard);
     lent.chain(uninformed.map(|other| (Obstacle::Uninformed, other.as_str())))
         .chain(unheard.map(|other| (Obstacle::Unheard, other.as_str())))
         .map(|(obstacle, name)| (obstacle, Some(name)))

@@ -60,6 +60,37 @@ async fn a_former_owner_is_needed_by_a_silent_host_under_any_leader_until_that_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_that_the_leader_has_not_heard_matters_only_if_an_attached_disk_is_attached_there() {
+    for guests_host in ["birch", "beech"] {
+        patiently(async {
+            let mut cluster = Cluster::start(Kind::Embedded).await;
+            cluster.create("db", "ash").await;
+            cluster.hand_over("db", "birch").await;
+            let path = format!("/v1/disks/db/attachments/{guests_host}");
+            let attaching = tokio::spawn(cluster.request(reqwest::Method::PUT, &path).send());
+            until(async || {
+                cluster
+                    .record("db")
+                    .await
+                    .attachments
+                    .live()
+                    .first()
+                    .map(drop)
+            })
+            .await;
+            attaching.abort();
+            cluster.stop_until_down("beech").await;
+            cluster.replace_leader().await;
+            match guests_host {
+                "birch" => until_safe(&cluster).await,
+                _ => until_unsafe(&cluster, "nothing has been heard from beech").await,
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_templates_former_owner_is_needed_while_it_holds_the_instant_that_is_being_copied() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
