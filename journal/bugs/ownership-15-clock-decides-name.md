@@ -67,3 +67,11 @@ The story `clock_decides_which_disk_keeps_its_name.py` is unchanged, and now als
 The cost is that a serving disk loses its name until an operator acts, if a forgotten namesake returns after a second cold start. A client that reconnects by that name is refused meanwhile.
 By reading, an open socket keeps its old path through a rename, while its agent reports the new one.
 With no registry left there are no proofs, and a disk that has been settled before its namesake is reported simply keeps the name.
+
+## The sockets stayed behind (review 901)
+
+A tester attached both disks of a dispute to one host, and gave the name to the one that had not had it. `disk attach db` then printed `db.sock`, on which the other disk still listened, and a new guest read that disk.
+The agent kept each socket at the path of the name that its disk had had, but reported the path of the present name.
+
+Reporting the true path would have been wrong too, because the agent's next run listens by the present names. So the agent now closes a renamed disk's listeners and opens new ones. Open connections stay.
+The test is `registries::a_name_that_is_given_back_takes_its_sockets_along` in `lab/acceptance`.

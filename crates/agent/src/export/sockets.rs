@@ -60,13 +60,14 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let mut sockets = HashMap::<DiskId, Socket>::new();
     host.await_first_orders().await;
     loop {
-        let wanted = host.attached.lock().clone();
-        sockets.retain(|id, _| wanted.contains_key(id));
+        let attached = host.attached.lock().clone().into_iter();
+        let known = attached.filter_map(|(id, cache)| Some((id, cache.cached_record()?)));
+        let wanted = BTreeMap::from_iter(known);
+        // A socket follows its disk's name, because another disk may be given the old one. Connections stay open.
+        sockets
+            .retain(|id, socket| (wanted.get(id)).is_some_and(|it| it.record.name == socket.disk));
         let mut states = BTreeMap::new();
-        for (id, record_cache) in wanted {
-            let Some(known) = record_cache.cached_record() else {
-                continue;
-            };
+        for (id, known) in wanted {
             let record = Arc::clone(&known.record);
             let path = directory.join(format!("{}.{EXTENSION}", record.name));
             let mut state = Ok(path.clone());
@@ -75,8 +76,8 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
                     host: Arc::clone(&host),
                     runs: Runs::of(&host, known),
                 });
-                let socket_path = path.clone();
-                match unblock(move || open(disk, &socket_path)).await {
+                let (name, socket_path) = (record.name.clone(), path.clone());
+                match unblock(move || open(disk, name, &socket_path)).await {
                     Ok(socket) => {
                         place.insert(socket);
                     }
@@ -109,9 +110,8 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     }
 }
 
-/// Starts listening on `path`. It blocks.
-fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
-    let name = disk.record().name.clone();
+/// Starts listening on `path`, for the disk that has this `name`. It blocks.
+fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Socket> {
     // A cluster of version 9 records no runs, so only the file says that a hypervisor may be about to reconnect.
     let is_old = *disk.host.context.cluster_version.borrow() == Some(Version::FIRST);
     let mut returning = (is_old && path.exists()).then(|| disk.count_hypervisor());

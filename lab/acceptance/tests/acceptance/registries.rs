@@ -9,7 +9,8 @@ use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster};
-use crate::kept_copies::{await_alert, await_no_alerts};
+use crate::hypervisor::{Attached, first_vm};
+use crate::kept_copies::{await_alert, await_no_alerts, write_mark};
 use crate::waits::Wait;
 
 #[test]
@@ -150,6 +151,32 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     writing.stop()?;
     cluster.ensure_owner("db", "ash", &guest)?;
     cluster.ensure_owner("later", "cedar", &later)
+}
+
+#[test]
+fn a_name_that_is_given_back_takes_its_sockets_along() -> Result<()> {
+    with_cluster(|cluster| {
+        const FORGOTTEN: u8 = 77;
+        let controller = cluster.node("controller-0");
+        let restore = back_up(cluster)?;
+        cluster.small_disk("db", "cedar")?;
+        write_mark(cluster, "db", "cedar", FORGOTTEN)?;
+        let id = cluster.operate("disk show db")?["id"].take();
+        let forgotten = format!("db.{}", id.as_str().context("no id")?.replace('-', ""));
+        cluster.node("cedar").kill();
+        restore()?;
+        controller.start()?;
+        wait_for("a waiver", TIMEOUT, || cluster.operate("host waive cedar"))?;
+        let (_, running) = first_vm(cluster, "birch")?;
+
+        controller.restart()?;
+        cluster.node("cedar").start()?;
+        await_alert(cluster, "disk_waiting", "restore-name")?;
+        cluster.operate(&format!("disk restore-name {forgotten}"))?;
+        let attached = wait_for("db", TIMEOUT, || Attached::new(cluster, "--host birch"))?;
+        ensure!(attached.start(cluster)?.disk.read(0, 512)? == [FORGOTTEN; 512][..]);
+        running.disk.write(512, &[1; 512])
+    })
 }
 
 /// Backs the registry up. Returns a step that restores that backup and leaves the controller
