@@ -45,7 +45,9 @@ def upgrade(tw: Callable[[str], Any]) -> None:
             daemon.terminate()
             daemon.wait(UPGRADE_SECONDS)
             # The rig keeps this object, and goes on using it for the new process.
-            Popen.__init__(daemon, daemon.restart[0], **daemon.restart[1])
+            words, options = daemon.restart
+            vars(daemon).clear()
+            Popen.__init__(daemon, words, **options)
 
     def is_done() -> bool:
         status = tw("upgrade status")
