@@ -42,6 +42,8 @@ as much work as cores, so they show only the order of magnitude. The copy is not
 
 Under 22,000 to 42,000 random writes a second, 512 MiB took 1.7, 2.0 and 2.7 s, and the guest's slowest write took 61, 61 and 150 ms. Those runs were made as above.
 
+[A second reader](bugs/review-920-imports-and-migrations.md) found that migrations could fill a drive, so each now leaves a tenth of it free.
+
 The costs are these. The owner needs a controller to serve again, so the migration asks one first. It claims a new epoch, so a sync standby must enroll again, as after a restart. A guest that outruns
 40 rounds keeps its disk in place, with an alert. Blocks are never shared with the old file, because a guest would then need free space to overwrite them.
 

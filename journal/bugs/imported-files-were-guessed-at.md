@@ -43,3 +43,14 @@ an upgrade, so it cannot be run on 14f354d1, where the story of 706 shows the de
 | The simulation's final checkpoint fits after a power cut (mutant `unsynced-final-checkpoint`) | The evacuated image has its data after a power cut (mutant `unsynced-retired-image`). |
 | Torture's fault `ImportVolumeRolledBack` | Retired. No disk depends on that volume, and `reverted_images` covers those in place. |
 | The outside check's trials of P113 and P114 | They check that a revert of the file changes nothing, and what `--move` refuses. |
+
+## The second reader's verdict
+
+The table was checked against the changes of the stories, the acceptance tests, `parted_images`, torture and the outside trials. Each replacement is as strict as the product's new rules allow.
+
+- **Reviews 761 and 255** are rightly retired. No report has the field that the return waited for, and no path leads a disk back into a file.
+- **`ImportVolumeRolledBack`** is rightly retired, because torture has no version that imports in place. What is lost is that revert at random moments beside other faults. `reverted_images` keeps five fixed cases.
+- **P113 and P114** still hold for a disk in place, and no trial judges them. `in_place` and `reverted_images` test both on disks that 14f354d1 has imported, and the outside check's page now says so.
+- **A kept copy that is in place** was a dead end. Its alert said to run `disk recover`, that said to import a copy, and `disk import`, which now copies, refused the file with no advice. The data was
+  whole, and both messages now name `cp -a`.
+- **No more code for imported files could be proved dead.** What remains is reached by a disk in place, by a record of version 9 or by a stored format.

@@ -366,7 +366,7 @@ fn a_migration_keeps_the_backlog_and_leaves_the_file_as_it_was() {
     let (files, volume) = Files::create(true);
     let name = common::identity().image;
     write_and_flush(&volume, 1);
-    let mut migration = Migration::begin(&volume, &name, &Arc::default()).unwrap();
+    let mut migration = Migration::begin(&volume, &name, &Arc::default(), 0).unwrap();
     while !migration.step().unwrap() {}
     write_and_flush(&volume, 2);
     volume.close().unwrap();

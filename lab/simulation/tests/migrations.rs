@@ -85,7 +85,7 @@ fn open(disk: &Disk) -> Arc<Volume> {
 
 fn migrate(volume: &Arc<Volume>, guest: &mut Guest) -> io::Result<()> {
     let name = new_identity(CopyId(1)).image;
-    let mut migration = Migration::begin(volume, &name, &Arc::default())?;
+    let mut migration = Migration::begin(volume, &name, &Arc::default(), 0)?;
     for _ in 0..fastrand::u8(..16) {
         match fastrand::u8(..8) {
             0 => volume.flush().map(|()| guest.note_flush())?,

@@ -45,7 +45,7 @@ pub(crate) enum StoreError {
     SourceGone,
     #[error(
         "{} is a file that was imported in place, and may have been changed since the disk left it. If \
-         it still holds what you want, import a copy of it",
+         it still holds what you want, import a copy of it, which `cp -a` makes",
         .0.display()
     )]
     SourceGivenBack(PathBuf),

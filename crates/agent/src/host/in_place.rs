@@ -28,6 +28,9 @@ const REST_FACTOR: u32 = 10;
 /// for each round so far, so that a busy guest gets a longer pause instead of none.
 const ROUND_TIME_STEP: Duration = Duration::from_millis(50);
 const ROUNDS_MAX: u32 = 40;
+/// No operator has asked for a migration, so it leaves this fraction of its drive free for the thin disks
+/// there. It is the level of `host_space_low`.
+const SPARE_DIVISOR: u64 = 10;
 
 /// What a copy that is in place shows of its migration.
 #[derive(Debug, Default)]
@@ -101,8 +104,11 @@ impl Disk {
     /// Migrates `copy`, unless something comes up that the migration has to give way to.
     async fn migrate(&self, copy: &Arc<LocalCopy>) -> io::Result<()> {
         let share = self.context.drives.share_of(copy.drive.device);
-        let volume = Arc::clone(&copy.volume);
-        let begin = move || Migration::begin(&volume, Path::new(IMAGE_FILE), &share.queue);
+        let (volume, drive) = (Arc::clone(&copy.volume), Arc::clone(&copy.drive));
+        let begin = move || {
+            let spare_bytes = drive.space().capacity_bytes / SPARE_DIVISOR;
+            Migration::begin(&volume, Path::new(IMAGE_FILE), &share.queue, spare_bytes)
+        };
         // Deleting a copy must not race with the making of a file in its directory.
         let busy = self.busy.lock().await;
         if !self.may_migrate(copy) {

@@ -193,6 +193,35 @@ fn a_copy_shows_progress_locks_its_file_and_fails_if_that_is_written() -> Result
 }
 
 #[test]
+fn a_copy_fails_if_its_file_is_written_and_gets_its_old_time_back() -> Result<()> {
+    with_cluster(|cluster| {
+        let path = marked_image(cluster)?;
+        let line = import("db", &path, "ash");
+        let command = begin_and_stall(cluster, &line, "while-filling", Duration::from_secs(4))?;
+        let file = File::options().write(true).open(&path)?;
+        let before = file.metadata()?.modified()?;
+        file.write_all_at(b"late", 0)?;
+        file.set_modified(before)?;
+        drop(file);
+        let (code, answer) = finish(command)?;
+        assert_eq!(code, Some(1));
+        ensure!(answer.to_string().contains("was written"), answer);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_file_with_the_longest_name_is_moved() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let long = path.with_file_name("x".repeat(255));
+        fs::rename(path, &long)?;
+        cluster.operate(&moving(&long))?;
+        assert_eq!(read_mark(cluster, "db", "ash")?, 1);
+        await_files(cluster, 0)
+    })
+}
+
+#[test]
 fn a_file_without_holes_makes_a_disk_without_holes() -> Result<()> {
     with_cluster(|cluster| {
         let path = empty_image(cluster)?;

@@ -248,6 +248,33 @@ fn without_room_a_disk_stays_in_place_and_raises_an_alert_until_it_has_room_or_m
 }
 
 #[test]
+fn a_migration_leaves_a_tenth_of_its_drive_to_the_guests() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_old_hosts()?.file_systems(FileSystem::Ext4, 2048 * MIB);
+    run_scenario(hosts, |cluster| {
+        let (path, _) = import_in_place(cluster)?;
+        upgrade_daemons(cluster)?;
+        // What stays free would hold the image several times, and is less than a tenth.
+        let ash = cluster.node("ash");
+        let room = ash.import_dir().join("room");
+        let mut allocate = std::process::Command::new("fallocate");
+        ensure!(allocate.arg("-l160M").arg(&room).status()?.success());
+        ash.fill_file_system()?;
+        fs::remove_file(room)?;
+        finish_upgrade(cluster)?;
+        let cli = cluster.cli().with_binary(&built_binary()?);
+        wait_until("the alert", TIMEOUT, || {
+            Ok(cli.alerts()?.iter().any(|it| it.kind == "image_in_place"))
+        })?;
+        assert_eq!(cluster.image("db", "ash")?, path);
+        ash.free_file_system()?;
+        await_own_image(cluster)
+    })
+}
+
+#[test]
 fn a_migration_waits_for_an_open_backup_and_keeps_its_change_record() -> Result<()> {
     run_scenario(three_old_hosts()?, |cluster| {
         let (path, _) = import_in_place(cluster)?;

@@ -67,7 +67,11 @@ impl Disk {
                 raw,
             };
             let size_bytes = filler.transfer(&source).await?;
-            run(&source.raw, |raw| raw.file.expect_unchanged()).await?;
+            let check = move |raw: &RawFile| {
+                is_moved.then(|| raw.expect_movable()).transpose()?;
+                raw.file.expect_unchanged()
+            };
+            run(&source.raw, check).await?;
             Ok(size_bytes)
         };
         let create = move |store: CopyStore, record: &_, size_bytes| match is_moved {

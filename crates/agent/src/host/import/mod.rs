@@ -5,7 +5,7 @@ pub(crate) mod taken;
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use rustix::fs::{Access, AtFlags, accessat};
@@ -29,7 +29,10 @@ pub(crate) enum ImportError {
     NotAllowed,
     #[error("it must be a regular file, and none of the agent's own")]
     NotAnImage,
-    #[error("it already holds a copy of disk {0}")]
+    #[error(
+        "it already holds a copy of disk {0}. If that disk has left it, copy the file with `cp -a`, and \
+         import the new file"
+    )]
     AlreadyImported(DiskName),
     #[error(
         "it looks like {0}. If it is a raw image whose guest wrote that header, leave it as it is, \
@@ -49,7 +52,8 @@ pub(crate) enum ImportError {
     )]
     NotOwned,
     #[error(
-        "it was written or replaced while it was being imported. Stop the program that uses it"
+        "it was written, replaced or given other attributes while it was being imported. Stop the \
+         program that uses it, and try again"
     )]
     Changed,
     #[error(
@@ -58,8 +62,8 @@ pub(crate) enum ImportError {
     )]
     Linked,
     #[error(
-        "the agent's user must be able to write both the file and its directory ({0}). Allow that, or \
-         import it without --move"
+        "the agent's user must be able to read and write both the file and its directory ({0}). Allow \
+         that, or import it without --move"
     )]
     NotMovable(io::Error),
     #[error(transparent)]
@@ -83,7 +87,7 @@ pub(crate) struct ImportPolicy<'a> {
 #[derive(Debug)]
 pub(crate) struct LockedFile {
     file: ImportedFile,
-    modified: SystemTime,
+    opened_as: fs::Metadata,
 }
 
 /// A raw image that may be imported.
@@ -110,9 +114,20 @@ impl LockedFile {
     }
 
     /// Fails if a program that ignores locks has written to the file since it was opened, or still could.
+    /// It goes by the time of the last change, because a program can put that of the last write back.
     pub(crate) fn expect_unchanged(&self) -> Result<(), ImportError> {
+        self.expect_same(|file| (file.ctime(), file.ctime_nsec()))?;
+        self.expect_unwritten()
+    }
+
+    /// Like [`LockedFile::expect_unchanged`], for a file that the agent has changed by renaming it.
+    fn expect_unwritten(&self) -> Result<(), ImportError> {
+        self.expect_same(|file| (file.mtime(), file.mtime_nsec()))
+    }
+
+    fn expect_same(&self, time: fn(&fs::Metadata) -> (i64, i64)) -> Result<(), ImportError> {
         wait_until_unused(&self.file)?;
-        match self.file.file().metadata()?.modified()? == self.modified {
+        match time(&self.file.file().metadata()?) == time(&self.opened_as) {
             true => Ok(()),
             false => Err(ImportError::Changed),
         }
@@ -123,8 +138,9 @@ impl RawFile {
     /// Fails unless the agent could take the file, and nobody could reach it afterwards. It changes nothing.
     pub(crate) fn expect_movable(&self) -> Result<(), ImportError> {
         let (directory, name) = ImportedFile::open_parent(&self.path)?;
+        let access = Access::READ_OK | Access::WRITE_OK;
         for name in [name, ".".as_ref()] {
-            accessat(&directory, name, Access::WRITE_OK, AtFlags::empty())
+            accessat(&directory, name, access, AtFlags::empty())
                 .map_err(|error| ImportError::NotMovable(error.into()))?;
         }
         self.expect_one_link()
@@ -209,8 +225,8 @@ impl ImportPolicy<'_> {
             );
         }
         file.lock_for(disk)?;
-        let modified = file.file().metadata()?.modified()?;
-        Ok((LockedFile { file, modified }, users))
+        let opened_as = file.file().metadata()?;
+        Ok((LockedFile { file, opened_as }, users))
     }
 
     fn allows(&self, path: &Path) -> bool {

@@ -6,6 +6,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -21,6 +22,8 @@ use tidewater_volume::storage::{Directory, ImportedFile, LocalDirectory, Slot, s
 use super::{ImportError, RawFile};
 
 const TAKEN_FILE: &str = "taken";
+/// Linux's `NAME_MAX`.
+const NAME_BYTES_MAX: usize = 255;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct TakenFile {
@@ -72,7 +75,7 @@ fn take(file: &RawFile, directory: &Path, copy: CopyId, is_image: bool) -> Resul
         return Err(ImportError::Changed);
     }
     file.expect_one_link()?;
-    file.file.expect_unchanged()
+    file.file.expect_unwritten()
 }
 
 /// Fails if the file that was taken for the copy in `directory` has been given back.
@@ -125,7 +128,9 @@ impl TakenFile {
     /// Returns a second name for the file in its own directory.
     fn spare_name(&self) -> io::Result<OsString> {
         let name = self.path.file_name().ok_or(io::ErrorKind::InvalidData)?;
-        Ok([name, self.copy.to_string().as_ref()].join(OsStr::new(".")))
+        let suffix = format!(".{}", self.copy);
+        let start = &name.as_bytes()[..name.len().min(NAME_BYTES_MAX - suffix.len())];
+        Ok([OsStr::from_bytes(start), suffix.as_ref()].join(OsStr::new("")))
     }
 
     /// Returns where the file is once it has been taken, either absolutely or within its own directory.

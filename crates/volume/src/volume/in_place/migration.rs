@@ -42,15 +42,20 @@ pub struct Migration {
 
 impl Migration {
     /// Starts the first round. The copy must not be in doubt. The draft's writes give way to the guests of
-    /// `drive`, and the finished image will be called `name`.
-    pub fn begin(volume: &Arc<Volume>, name: &Path, drive: &Arc<DriveQueue>) -> io::Result<Self> {
+    /// `drive`, and the finished image will be called `name`. It fails if that would leave less than
+    /// `spare_bytes` free.
+    pub fn begin(
+        volume: &Arc<Volume>,
+        name: &Path,
+        drive: &Arc<DriveQueue>,
+        spare_bytes: u64,
+    ) -> io::Result<Self> {
         assert!(volume.identity.is_in_place(), "the image is not its own");
         let (directory, size_bytes) = (&volume.directory, volume.size_bytes());
         // An earlier migration may have crashed just before its end.
         directory.remove(name)?;
-        // Guests need room too, so a copy that would only just fit is not begun.
         let data_bytes = volume.image.allocated_bytes();
-        let needed_bytes = data_bytes + data_bytes / 8 + directory.reserve().wanted_bytes();
+        let needed_bytes = data_bytes + spare_bytes + directory.reserve().wanted_bytes();
         let free_bytes = directory.free_bytes()?;
         if free_bytes < needed_bytes {
             return Err(VolumeError::NoRoomForImage {
