@@ -37,6 +37,7 @@ Each ran once, on a debug build, with disks of 4 to 64 MiB that 14f354d1 had imp
 
 - **The switch under six guests at once:** on vhost-user and on the attachment's NBD socket, each local and forwarded, on a plain export, and on `follow/`. It was run alone, with a sync standby that was paused,
   with a protected VM whose disks grew, beside moves, beside promotions, and before a failover. No guest saw an error. The incremental backups across the switch were right, and were not full ones.
+- **Readers beside the switch.** A backup that the standby served stayed right across it, and so did a chain of incremental ones. A `disk verify` that meets it exits 1 without a result, and can be repeated.
 - **A run outlasts the reopening.** A second process was still refused, and a successor that had attached before the switch took the disk by a handover after it.
 - **Other migrations:** 60 disks on one drive, a dead sync standby, no controller, a restored registry, and a file that had been deleted or replaced under its agent.
 - **`--move`,** at four crash points and on both kinds of file system, against `disk delete`, a short and a long death of the agent, a pause, a dead controller and a restore. Either the disk or the file had the data, and
