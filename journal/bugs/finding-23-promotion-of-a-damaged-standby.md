@@ -72,3 +72,11 @@ In one run by hand, a new controller evacuated two disks from agents of 14f354d1
 | old check | new check |
 | --- | --- |
 | Torture: no move may fail, and only an operator's verification under failing reads may leave a standby that cannot be promoted. | The comparison counts as such a verification. A move may fail only with its finding, and only if reads had just been made to fail on that destination. |
+
+A second reader found that check strict enough, but it would have reported three kinds of right behaviour. The first two were seen on real processes outside torture, and the third is from reading. 153 such faults in torture met none.
+
+| right behaviour | what torture does now |
+| --- | --- |
+| A standby whose file system has shut down cannot be read either, and so differs. | Failing writes on the destination excuse the finding, as failing reads do. |
+| A held `move start` whose standby could not be read stays queued, which counted as stuck. | If that host has had such a fault, the operator runs `disk verify`, which must find no difference. The move must then end in time. |
+| A move that is held or was just aborted leaves its finding without failing. | Any move to the standby that may have met the fault excuses a refused promotion, until a verification succeeds. |

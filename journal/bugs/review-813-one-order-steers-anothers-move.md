@@ -24,6 +24,9 @@ One function of [precedence](../precedence.md) chooses each disk's order. An eva
 | `a_move_is_no_obstacle_only_until_it_is_activated`: the record refuses to withdraw an activated move. | A failover must withdraw any move. `a_move_that_is_withdrawn_can_no_longer_commit` checks the record, and the table of precedence that no other order does so. |
 | Torture's `has_given_way`: only a background move may end for another command. | So may an order's move that was never seen to begin, if `move start`, a return, a preparation or an evacuation of its source was ordered. Any move that has begun is judged as before. |
 
+A second reader found the first replacement as strict as the new rule allows. The second was too loose, because an evacuation's own order counted as an evacuation of the source, and so excused each of its queued moves.
+Such a move may now give way only to `move start`, unless its evacuation was cancelled or it may be a return's. Torture does not record which order is a return, so that last excuse remains wider than the rule.
+
 ## Cost
 
 An evacuation waits for another order's hold, and says so.

@@ -154,6 +154,15 @@ pub struct Fault {
     pub detail: String,
 }
 
+impl Fault {
+    /// Whether reads may have failed on `host`. They do so too once failed writes have shut its file system down.
+    pub(crate) fn may_fail_reads_on(&self, host: &str) -> bool {
+        use FaultKind::{FailingDevice, FailingReads, FailingSyncs};
+        matches!(self.kind, FailingReads | FailingSyncs | FailingDevice)
+            && self.node.as_deref() == Some(host)
+    }
+}
+
 /// What went wrong. The methods of this type say everything that each kind of fault excuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[value(rename_all = "verbatim")]

@@ -71,10 +71,11 @@ pub(super) fn has_given_way(
 ) -> bool {
     let job = &end.value;
     let says = |text: &str| job.error.as_ref().is_some_and(|error| error.contains(text));
+    let cancellation = evacuation_id(job).map(Order::Cancel);
+    let was_cancelled = commands(history)
+        .any(|it| Some(&it.order) == cancellation.as_ref() && it.span.start < life.end);
     if says("its evacuation was cancelled") {
-        let cancellation = evacuation_id(job).map(Order::Cancel);
-        return commands(history)
-            .any(|it| Some(&it.order) == cancellation.as_ref() && it.span.start < life.end);
+        return was_cancelled;
     }
     let was_ordered = |prefix: &str| {
         disk.commands.iter().any(|command| {
@@ -122,7 +123,11 @@ pub(super) fn has_given_way(
     let is_leaving = is_queued
         && (handoffs.first_evacuation(&job.from, until_end).is_some()
             || commands(history).any(is_prepared));
-    says("took its place") && (was_ordered("move start") || is_returning || is_leaving)
+    // Of the orders that are given here, only `move start` comes before an evacuation that is running.
+    let may_be_of_a_return = (returns.iter()).any(|(host, _)| job.to.as_ref() == Some(*host));
+    let comes_late = is_background || was_cancelled || may_be_of_a_return;
+    let has_rival = was_ordered("move start") || comes_late && (is_returning || is_leaving);
+    says("took its place") && has_rival
         || says("was chosen for the disk's standby") && was_ordered("standby add")
         || says("the disk's standby is returning") && !returns.is_empty()
         || job.to.as_ref().is_some_and(is_evacuated)

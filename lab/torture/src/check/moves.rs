@@ -110,19 +110,34 @@ fn unreadable_replicas<'a>(span: Span, faults: &[Fault], owners: &Owners<'a>) ->
         .collect()
 }
 
+/// When a comparison may have found that `host` cannot read its standby, which then counts as different. The
+/// finding may take a while to be stored.
+fn times_of_findings(host: &str, faults: &[Fault]) -> impl Iterator<Item = Span> {
+    let failures = faults.iter().filter(move |it| it.may_fail_reads_on(host));
+    failures.map(|fault| fault.span.extended(30 * SECOND))
+}
+
 /// Whether `job` failed `within` this time because its destination differs, and reads had just been made to fail
-/// there. A standby is compared before a move to it, and the finding may take a while to be stored.
+/// there. A standby is compared before a move to it.
 fn is_unreadable_destination(job: &Move, within: Span, faults: &[Fault]) -> bool {
-    let finding = job
-        .to
-        .as_ref()
-        .map(|to| format!("its copy on {to} was found to differ"));
-    job.error == finding
-        && faults.iter().any(|fault| {
-            fault.kind == FaultKind::FailingReads
-                && fault.node == job.to
-                && fault.span.extended(30 * SECOND).overlaps(within)
-        })
+    job.to.as_ref().is_some_and(|to| {
+        job.error == Some(format!("its copy on {to} was found to differ"))
+            && times_of_findings(to, faults).any(|found| found.overlaps(within))
+    })
+}
+
+/// Whether a move to `standby` may have had it compared while its reads failed, `within` this time. The finding
+/// is stored even if that move is held, or has just been aborted.
+fn may_have_compared(disk: &DiskHistory, standby: &str, within: Span, faults: &[Fault]) -> bool {
+    let mut ends = HashMap::new();
+    for seen in (disk.moves.iter()).filter(|seen| seen.value.to.as_deref() == Some(standby)) {
+        let end = ends.entry(&seen.value.id).or_insert(NEVER);
+        if seen.value.state.is_final() {
+            *end = seen.span.extended(SECOND).end.min(*end);
+        }
+    }
+    times_of_findings(standby, faults)
+        .any(|found| found.overlaps(within) && ends.values().any(|end| found.start < *end))
 }
 
 /// Whether the promotion during `span` was refused because its standby differs, failing reads
@@ -157,15 +172,11 @@ fn is_left_unverified(
         .filter(|command| matches!(command.outcome, Outcome::Done) && command.span.end < span.start)
         .map(|command| command.span.start)
         .max();
-    let has_failed_move = disk.moves.iter().any(|seen| {
-        let since_success = Span {
-            start: last_success.unwrap_or(0),
-            end: span.end,
-        };
-        seen.value.to.as_deref() == Some(standby)
-            && is_unreadable_destination(&seen.value, since_success, faults)
-    });
-    has_failed_move
+    let since_success = Span {
+        start: last_success.unwrap_or(0),
+        end: span.end,
+    };
+    may_have_compared(disk, standby, since_success, faults)
         || verifications().any(|command| {
             let may_have_differed = match &command.outcome {
                 Outcome::Done => false,

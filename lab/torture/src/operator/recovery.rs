@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering, thread, time::Duration};
 
 use anyhow::{Error, Result, bail, ensure};
-use tidewater_rig::{Disk, MoveState, StandbyState, wait_for};
+use tidewater_rig::{Disk, Move, MoveState, StandbyState, wait_for};
 
 use super::{Operator, TIMEOUT};
 use crate::{
@@ -93,6 +93,8 @@ impl Operator<'_> {
             };
             if job.state == MoveState::Ready {
                 self.complete(&id)?;
+            } else if self.awaits_verification(&job) {
+                self.order(Order::Verify, |cli| cli.disk_verify(&job.disk))?;
             }
             ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
         }
@@ -107,6 +109,18 @@ impl Operator<'_> {
         let command = waits::alerted_command(self.harness, &view.name)?;
         ensure!(command.is_none(), "an alert still asks for {command:?}");
         self.audit()
+    }
+
+    /// Whether `job` is held, and its comparison met a standby that could not be read. Such a move does not fail,
+    /// but waits until its operator has verified the disk.
+    fn awaits_verification(&self, job: &Move) -> bool {
+        let waiting = job.other.get("waiting").and_then(|it| it.as_str());
+        let history = self.harness.history.lock();
+        job.to.as_ref().is_some_and(|to| {
+            let finding = format!("found that the copy on {to} differs");
+            waiting.is_some_and(|it| it.contains(&finding))
+                && (history.faults.iter()).any(|fault| fault.may_fail_reads_on(to))
+        })
     }
 
     /// Writes and reads through every host. The hosts are tried at the same time, so that the time

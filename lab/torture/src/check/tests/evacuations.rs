@@ -96,17 +96,31 @@ fn only_a_prepared_move_gives_way_to_a_return_and_only_to_one_that_was_ordered()
 }
 
 #[test]
-fn a_queued_move_gives_way_only_to_an_evacuation_of_its_source() {
-    let abort = |state, evacuated| {
+fn a_queued_move_gives_way_only_to_an_order_that_comes_before_its_own() {
+    let abort = |state, order: &Order| {
         breaches(|scenario| {
+            scenario.evacuate("ash");
             show_prepared(scenario, state, None, false);
-            scenario.evacuate(evacuated);
+            scenario.order(order.clone(), Outcome::Done);
             show_prepared(scenario, "aborted", Some("move 7 took its place"), false);
         })
     };
-    assert_eq!(abort("queued", "ash"), []);
-    assert_eq!(abort("queued", "cedar"), [MoveFaked]);
-    assert_eq!(abort("copying", "ash"), [MoveFaked]);
+    // After a return to birch, the move may be that return's.
+    for order in [
+        Order::Other("move start --to cedar".into()),
+        Order::Return("birch".into()),
+        Order::Cancel("first".into()),
+    ] {
+        assert_eq!(abort("queued", &order), []);
+        assert_eq!(abort("copying", &order), [MoveFaked]);
+    }
+    for order in [
+        Order::Other("evacuate ash".into()),
+        Order::Return("cedar".into()),
+        Order::Prepare("second".into()),
+    ] {
+        assert_eq!(abort("queued", &order), [MoveFaked]);
+    }
 }
 
 #[test]

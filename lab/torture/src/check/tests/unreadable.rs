@@ -149,7 +149,29 @@ fn a_move_may_fail_for_a_difference_only_if_reads_have_failed_on_its_destination
     };
     let differs = "its copy on cedar was found to differ";
     assert_eq!(fail(FailingReads, "cedar", differs), []);
+    assert_eq!(fail(FailingDevice, "cedar", differs), []);
     assert_eq!(fail(FailingReads, "ash", differs), [MoveFaked]);
     assert_eq!(fail(SlowReads, "cedar", differs), [MoveFaked]);
     assert_eq!(fail(FailingReads, "cedar", "gave up"), [MoveFaked]);
+}
+
+#[test]
+fn a_move_that_has_not_failed_may_leave_a_finding_only_if_it_met_the_failing_reads() {
+    let refuse = |to, has_ended_before| {
+        breaches(|scenario| {
+            scenario.show_move_to(to, "queued", None);
+            scenario.order(Order::Abort("m".into()), Outcome::Done);
+            if has_ended_before {
+                scenario.show_move_to(to, "aborted", None);
+            }
+            scenario.now += 2 * SECOND;
+            scenario.fault(FailingReads);
+            scenario.history.faults[0].node = Some("cedar".into());
+            scenario.show_move_to(to, "aborted", None);
+            refuse_promotion(scenario, CEDAR_DIFFERS);
+        })
+    };
+    assert_eq!(refuse("cedar", false), []);
+    assert_eq!(refuse("cedar", true), [PromotionRefused]);
+    assert_eq!(refuse("birch", false), [PromotionRefused]);
 }
