@@ -305,12 +305,13 @@ fn an_attempt_ends_its_stream_only_after_a_cutover_and_once_the_source_has_the_d
 #[test]
 fn only_a_live_stream_to_a_moves_destination_may_slow_the_guest() {
     let holder = |rig: &Rig, stream| {
-        rig.machine.may_slow_guest(&Situation {
+        let situation = Situation {
             record: &rig.record,
             streams: &[(BIRCH, stream), (CEDAR, StreamState::CaughtUp)],
             is_controller_in_touch: true,
             is_current_standby: false,
-        })
+        };
+        rig.machine.may_slow_guest(&situation, false)
     };
     let mut rig = Rig::owner(&add_standby(CEDAR, Mode::Async));
     assert_eq!(holder(&rig, StreamState::Behind), None);
@@ -322,6 +323,27 @@ fn only_a_live_stream_to_a_moves_destination_may_slow_the_guest() {
     rig.order(&start_move(FIRST, BIRCH));
     assert_eq!(holder(&rig, StreamState::Behind), Some(BIRCH));
     assert_eq!(holder(&rig, StreamState::Lost), None);
+}
+
+#[test]
+fn a_queued_move_may_slow_the_guest_only_while_the_standby_that_it_goes_to_is_compared() {
+    let holder = |to, is_comparing| {
+        let mut rig = Rig::owner(&add_standby(CEDAR, Mode::Async));
+        rig.order(&Change::StartMove(tidewater_ownership::Move {
+            admitted: false,
+            ..common::job(FIRST, to)
+        }));
+        let situation = Situation {
+            record: &rig.record,
+            streams: &[(BIRCH, StreamState::Behind), (CEDAR, StreamState::Behind)],
+            is_controller_in_touch: true,
+            is_current_standby: false,
+        };
+        rig.machine.may_slow_guest(&situation, is_comparing)
+    };
+    assert_eq!(holder(CEDAR, true), Some(CEDAR));
+    assert_eq!(holder(CEDAR, false), None);
+    assert_eq!(holder(BIRCH, true), None);
 }
 
 #[test]

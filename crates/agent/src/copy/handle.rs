@@ -63,6 +63,8 @@ pub(crate) struct LocalCopy {
     pub(super) backups: OpenBackups,
     /// Each instant that is held for a new disk has a clone of this, so that they can be counted.
     pub(super) lent: Arc<()>,
+    /// How many verifications of the whole disk are under way.
+    pub(super) verifications: watch::Sender<usize>,
     pub in_place: InPlace,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
@@ -311,9 +313,13 @@ impl LocalCopy {
         looks
     }
 
-    /// Returns whether this copy is the source of a move that has not handed over.
+    /// Returns whether this copy is the source of a move that has not handed over, or is being compared for one.
     pub(crate) fn is_being_moved(&self) -> bool {
-        (self.status.borrow().outgoing_move.as_ref()).is_some_and(|it| it.handed_over.is_none())
+        let is_queued =
+            (self.record_cache.record()).is_some_and(|it| it.queued_promotion().is_some());
+        let is_compared = is_queued && *self.verifications.borrow() > 0;
+        let status = self.status.borrow();
+        is_compared || (status.outgoing_move.as_ref()).is_some_and(|it| it.handed_over.is_none())
     }
 
     /// Returns whether a backup or a new disk is being read from this copy, and would be given up with it.

@@ -20,6 +20,9 @@ use crate::meter::Meter;
 /// How long a completed move's statistics stay in the reports. It is a judgement, meant to outlast
 /// a change of leader.
 const FINAL_STATS_RETENTION: Duration = Duration::from_secs(60);
+/// A standby that a queued promotion goes to counts as out of contact once it has taken nothing for this long. Its
+/// stream stays open while it says that it is busy. The value is a judgement.
+const STANDBY_SILENT_AFTER: Duration = Duration::from_secs(5);
 /// How many slices a move's map of dirty blocks has. The map is only displayed.
 const MAP_SLICES: u64 = 128;
 
@@ -307,9 +310,15 @@ impl LocalCopy {
         let stats = mirror.stats();
         let status = *mirror.status().borrow();
         let mut as_of = stats.as_of;
-        if self.record_cache.record()?.needs_common_point() {
+        let record = self.record_cache.record()?;
+        if record.needs_common_point() {
             as_of = as_of.min(self.context.common_points.as_of(copy, now));
         }
+        // A queued promotion has no report of its own, from which the leader could tell its silence.
+        let is_wanted = (record.queued_promotion()).is_some_and(|job| job.to.copy == copy);
+        let is_silent = now.saturating_duration_since(stats.heard_at) >= STANDBY_SILENT_AFTER;
+        let silence = (is_wanted && is_silent && status.is_connected)
+            .then(|| "the standby takes nothing, and its drive may have hung".to_owned());
         Some(StandbyReport {
             disk: self.volume.identity().disk,
             copy,
@@ -325,7 +334,7 @@ impl LocalCopy {
                 .or_default()
                 .rate(stats.bytes_sent, now),
             bytes_remaining: stats.bytes_remaining,
-            error: (self.stream_error(copy, &stats, status)).or(stats.obstacle),
+            error: (self.stream_error(copy, &stats, status).or(silence)).or(stats.obstacle),
         })
     }
 

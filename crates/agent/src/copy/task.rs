@@ -73,6 +73,7 @@ pub(super) struct CopyTask {
     pub machine: CopyMachine,
     commands: mpsc::Receiver<Command>,
     record_cache: watch::Receiver<Option<CachedRecord>>,
+    verifications: watch::Receiver<usize>,
     /// The last record that the machine was shown by [`CopyTask::reconcile`].
     pub record: Option<Arc<DiskRecord>>,
     /// Whether something other than a new record calls for [`CopyTask::reconcile`].
@@ -131,6 +132,7 @@ pub(crate) fn start(
         standby_seed: SeedSlot::default(),
         backups: OpenBackups::default(),
         lent: Arc::default(),
+        verifications: watch::Sender::default(),
         in_place: Default::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
@@ -154,6 +156,7 @@ pub(crate) fn start(
         enrollment: Operation::default(),
         failover: Operation::default(),
         growth_retry: Operation::default(),
+        verifications: copy.verifications.subscribe(),
     };
     context.runtime.spawn(task.run().instrument(copy.span()));
     copy
@@ -254,6 +257,7 @@ impl CopyTask {
             Some(command) = self.commands.recv() => self.handle_command(command).await,
             has_ended = self.outgoing.changed() => self.must_reconcile |= has_ended,
             () = self.growth_retry.finished() => self.must_reconcile = true,
+            Ok(()) = self.verifications.changed() => {}
         }
         self.observe().await;
     }
@@ -341,7 +345,8 @@ impl CopyTask {
             is_current_standby: standby::is_current(&self.copy),
         };
         let effects = self.machine.observe(&situation);
-        let holder = self.machine.may_slow_guest(&situation);
+        let is_comparing = *self.verifications.borrow_and_update() > 0;
+        let holder = self.machine.may_slow_guest(&situation, is_comparing);
         let standbys = self.machine.sync_standbys_that_may_slow_guest(&situation);
         self.copy.volume.backpressure().grant(holder);
         (self.copy.volume.backpressure()).grant_to_sync_standbys(standbys);

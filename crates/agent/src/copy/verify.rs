@@ -44,6 +44,13 @@ pub(crate) enum VerifyError {
 /// Compares each replica with the owner, one after another. A replica that is known to differ is reported as
 /// equal only once it durably has the blocks that were not compared.
 pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
+    copy.verifications.send_modify(|count| *count += 1);
+    let verified = verify_replicas(copy, mode).await;
+    copy.verifications.send_modify(|count| *count -= 1);
+    verified
+}
+
+async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
     let record = copy
         .record_cache
         .record()

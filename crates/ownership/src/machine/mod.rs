@@ -183,9 +183,13 @@ impl CopyMachine {
 
     /// Returns the replica whose stream may apply backpressure to the guest in `situation`. The
     /// driver must release the guest from any other stream, without the help of that stream.
-    pub fn may_slow_guest(&self, situation: &Situation) -> Option<CopyId> {
+    ///
+    /// A queued promotion counts while the owner `is_comparing` its replicas. The hashes share a stream with
+    /// the guest's writes, and would hardly advance behind a backlog of those.
+    pub fn may_slow_guest(&self, situation: &Situation, is_comparing: bool) -> Option<CopyId> {
         let job = situation.record.foreground_move()?;
-        let is_moving = job.admitted && self.ownership.is_live();
+        let has_begun = job.admitted || (is_comparing && situation.record.is_promotion(job));
+        let is_moving = has_begun && self.ownership.is_live();
         (is_moving && situation.stream(job.to.copy) != StreamState::Lost).then_some(job.to.copy)
     }
 

@@ -8,9 +8,11 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, Role, StandbyState, TIMEOUT, wait_until};
+use tidewater_rig::{
+    Cluster, DeviceFault, FileSystem, Operation, Role, StandbyState, TIMEOUT, have_root, wait_until,
+};
 
-use crate::harness::{ClusterExt, finish, with_cluster};
+use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 
 /// Outlasts every test, so whatever waits for the stalled thread fails the test.
@@ -588,5 +590,44 @@ fn an_evacuation_does_not_hand_a_disk_to_a_damaged_standby() -> Result<()> {
         assert_eq!(cluster.cli().disk("db")?.owner, "cedar");
         assert_eq!(damaged_byte(cluster, "db", "cedar")?, 0);
         await_alert(cluster, "copy_differs", "disk verify db --repair").map(drop)
+    })
+}
+
+/// Evacuates the owner of a protected disk while the drive of `host` answers no read, and waits until `is_right`.
+fn evacuate_with_hung_reads(host: &str, is_right: impl Fn(&Cluster) -> Result<bool>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let builder = three_hosts()?.file_systems(FileSystem::Ext4, 128 * MIB);
+    run_scenario(builder.faulty_devices(), |cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let node = cluster.node(host);
+        File::open(cluster.image("db", host)?)?.sync_all()?;
+        node.drop_caches()?;
+        node.break_device(DeviceFault::Slow(Operation::Read, FOR_GOOD))?;
+        let result = cluster.operate("evacuate --host ash").and_then(|ordered| {
+            ensure!(ordered["moves"][0]["to"] == "birch", "{ordered}");
+            wait_until("the hung drive to be noticed", TIMEOUT, || {
+                is_right(cluster)
+            })
+        });
+        // An agent cannot end while its device hangs.
+        node.repair_device()?;
+        result
+    })
+}
+
+#[test]
+fn an_evacuation_leaves_a_standby_whose_drive_hangs_in_the_comparison() -> Result<()> {
+    evacuate_with_hung_reads("birch", |cluster| {
+        Ok(cluster.cli().disk("db")?.owner == "cedar")
+    })
+}
+
+#[test]
+fn an_owners_drive_that_hangs_in_the_comparison_raises_an_alert() -> Result<()> {
+    evacuate_with_hung_reads("ash", |cluster| {
+        Ok(cluster.alert_kinds()?.contains(&"drive_unavailable".into()))
     })
 }
