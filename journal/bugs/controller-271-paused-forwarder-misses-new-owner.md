@@ -51,3 +51,9 @@ A backup that nobody ends keeps its host on. The reason names the command in eac
 At first a host that the leader had never heard held up every host with a retired copy. A rolling reboot changes the leader, so one machine that was away for repair stopped it, and the only way on was a waiver, which can cost writes.
 A host that the leader has heard was already left out if the disk is attached elsewhere, and one that it has not heard is now left out too. A disk with no attachment can have a guest on any host, so for that the wait stays.
 The test is `a_host_that_the_leader_has_not_heard_matters_only_if_an_attached_disk_is_attached_there`.
+
+## A guest that was never reported (review 905)
+
+The story still failed once in 21 runs. It pauses the guest's host just after the guest has connected, and the fix relied on that host's last report. With the reports held up, as in `unreported`, it failed every time.
+The owner has reported the session all along, so the leader now keeps the owner's word until the other host's next report. The test is `a_former_owner_is_needed_by_a_silent_host_whose_guest_only_the_owner_has_reported`.
+A session that opens after the owner's last report before the handoff, on a host that falls silent at once, can still be missed. That guest waits for a controller, and loses nothing.

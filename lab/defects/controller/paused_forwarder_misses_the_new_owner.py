@@ -1,10 +1,14 @@
 """A guest uses `follow/db` through cedar, whose agent is paused while ash is evacuated. The only controller runs on ash. ash ends cedar's session
 unheard, and `host wait ash --safe` exits 0. ash is powered off, and cedar goes on. It knows no other owner, so the guest's next write hangs until
-a controller returns. With the argument `control`, cedar goes on before ash is powered off."""
+a controller returns. With the argument `control`, cedar goes on before ash is powered off. With `unreported`, cedar's reports are held up from just before the guest connects."""
 import signal
 from cluster import *
-start('ash birch cedar')
+if 'unreported' in sys.argv:
+    from relay import Relay
+    start('ash birch'); relay = Relay(IP, 7400); agent('cedar', '--reserve', '8M', '--controller', relay.address); hosts_up('cedar')
+else: start('ash birch cedar')
 tw('host cordon cedar'); tw('disk create db --size 16M --host ash')
+if 'unreported' in sys.argv: relay.holds = lambda number, is_towards_server, data: is_towards_server and b'"db"' in data
 guest = conn('cedar', 'follow/db'); guest.pwrite(b'x' * 4096, 0)
 cedar = agents['cedar']['p']; cedar.send_signal(signal.SIGSTOP); time.sleep(3)
 tw('evacuate --host ash --wait')

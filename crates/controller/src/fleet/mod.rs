@@ -82,6 +82,8 @@ pub(crate) struct Fleet {
     pub hosts: HashMap<HostName, HostStatus>,
     /// For each name of a disk, the hosts whose last reports have guests of it.
     guest_hosts: HashMap<DiskName, BTreeSet<HostName>>,
+    /// The guests that an owner has reported since their own host's last report, which lacks them.
+    unreported_guests: HashMap<HostName, BTreeSet<DiskName>>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
@@ -229,6 +231,7 @@ impl Fleet {
             reminded_at: 0.0,
             hosts: HashMap::new(),
             guest_hosts: HashMap::new(),
+            unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
             progress,
@@ -417,6 +420,7 @@ impl Fleet {
             has_retired(copy) && before.is_some_and(|before| !has_retired(before))
         });
         self.index_guests(host, &report.guests);
+        self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
@@ -433,7 +437,7 @@ impl Fleet {
         changed_phase || has_failed_creation || has_retired_copy || has_seeded_replacement
     }
 
-    /// The hosts whose last reports have a guest of `disk`.
+    /// The hosts whose last reports have a guest of `disk`, or that have forwarded requests for it since.
     pub(crate) fn hosts_with_guests(&self, disk: &DiskName) -> impl Iterator<Item = &HostName> {
         self.guest_hosts.get(disk).into_iter().flatten()
     }
@@ -441,10 +445,15 @@ impl Fleet {
     /// Replaces the guests of the last report of `host` with these, for [`Fleet::hosts_with_guests`].
     pub(crate) fn index_guests(&mut self, host: &HostName, guests: &BTreeMap<DiskName, u32>) {
         let before = self.hosts.get(host).map(|status| &status.guests);
-        if before == Some(guests) {
+        let unreported = self.unreported_guests.remove(host).unwrap_or_default();
+        if before == Some(guests) && unreported.is_empty() {
             return;
         }
-        for disk in before.into_iter().flat_map(BTreeMap::keys) {
+        for disk in before
+            .into_iter()
+            .flat_map(BTreeMap::keys)
+            .chain(&unreported)
+        {
             if (self.guest_hosts.get_mut(disk)).is_some_and(|it| it.remove(host) && it.is_empty()) {
                 self.guest_hosts.remove(disk);
             }
@@ -456,6 +465,18 @@ impl Fleet {
     }
 
     /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.
+    /// Takes an owner's word for the guests of other hosts, which may have fallen silent before they could report them.
+    fn index_forwarders(&mut self, forwarders: &BTreeMap<DiskName, Vec<HostName>>) {
+        for (disk, hosts) in forwarders {
+            for host in hosts {
+                if !self.hosts_with_guests(disk).any(|known| known == host) {
+                    (self.guest_hosts.entry(disk.clone()).or_default()).insert(host.clone());
+                    (self.unreported_guests.entry(host.clone()).or_default()).insert(disk.clone());
+                }
+            }
+        }
+    }
+
     fn apply_copy_reports(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
         for report in copies {
             let Some(record) = catalog.disks.get(&report.disk) else {

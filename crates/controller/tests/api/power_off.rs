@@ -91,6 +91,30 @@ async fn a_host_that_the_leader_has_not_heard_matters_only_if_an_attached_disk_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_former_owner_is_needed_by_a_silent_host_whose_guest_only_the_owner_has_reported() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.stop_until_down("beech").await;
+        cluster.agent("ash").script(|report| {
+            report.forwarders.insert(name("db"), vec![name("beech")]);
+        });
+        cluster.hand_over("db", "birch").await;
+        until_unsafe(&cluster, "guests on beech").await;
+        cluster
+            .agent("ash")
+            .script(|report| report.forwarders.clear());
+        let ash = async || cluster.client.host(&name("ash")).await.ok();
+        until(async || ash().await.filter(|host| host.unsafe_reasons.len() == 1)).await;
+        until_unsafe(&cluster, "guests on beech").await;
+
+        cluster.agent("beech").start();
+        until_safe(&cluster).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_templates_former_owner_is_needed_while_it_holds_the_instant_that_is_being_copied() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
