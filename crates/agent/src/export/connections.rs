@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -60,6 +60,9 @@ pub(crate) struct Ordered<D> {
     client: Arc<Client>,
     /// Whether every write has ended that began before the connection got its number.
     is_clear: AtomicBool,
+    /// How many of the connection's writes the device has, and the news that one of them has ended.
+    writes_in_device: AtomicUsize,
+    write_left_device: Notify,
     /// Keeps new connections waiting until a write has ended here. See [`Group::retries`].
     retrying: Mutex<Option<DropGuard>>,
     hung_up: CancellationToken,
@@ -118,6 +121,8 @@ impl Connections {
             device,
             client: Arc::new(client),
             is_clear: AtomicBool::new(false),
+            writes_in_device: AtomicUsize::new(0),
+            write_left_device: Notify::new(),
             retrying: None.into(),
             hung_up: CancellationToken::new(),
         }
@@ -209,6 +214,22 @@ impl<D> Ordered<D> {
                 return self.is_clear.store(true, Ordering::Relaxed);
             }
             write_ended.await;
+        }
+    }
+
+    /// Waits until the device has none of this connection's writes, or the client needs no probe after all.
+    ///
+    /// NBD allows only three probes between two replies. They are left to a write that the device has, because that
+    /// may have to be sent again and cannot wait for its own reply. That reply then allows three more.
+    async fn await_turn_to_probe(&self, since: ConnectionNumber) {
+        loop {
+            let write_left = self.write_left_device.notified();
+            if self.writes_in_device.load(Ordering::SeqCst) == 0
+                || self.client.is_alive_after(since)
+            {
+                return;
+            }
+            write_left.await;
         }
     }
 }
@@ -318,6 +339,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             Some(Err(Error::NotOwner))
         } else {
             let turn = async {
+                self.await_turn_to_probe(since).await;
                 let proved = self.client.await_sign_of_life(since, newest_writer).await;
                 proved.map_err(|error| Error::MustDisconnect(error.to_string()))?;
                 self.await_clear().await;
@@ -326,7 +348,13 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             Box::pin(self.hung_up.run_until_cancelled(turn)).await
         };
         let reply = match turn {
-            Some(Ok(())) => self.device.execute(request).await,
+            Some(Ok(())) => {
+                self.writes_in_device.fetch_add(1, Ordering::SeqCst);
+                let reply = self.device.execute(request).await;
+                self.writes_in_device.fetch_sub(1, Ordering::SeqCst);
+                self.write_left_device.notify_waiters();
+                reply
+            }
             Some(Err(error)) => Err(error),
             None => Err(Error::MustDisconnect("the guest has gone".into())),
         };

@@ -305,6 +305,7 @@ fn a_client_that_cannot_show_that_it_is_alive_holds_up_no_successor_for_ever() -
     })
 }
 
+const READ: u16 = 0;
 const WRITE: u16 = 1;
 const DISCONNECT: u16 = 2;
 const FLUSH: u16 = 3;
@@ -405,6 +406,36 @@ fn the_write_of_a_guest_that_says_goodbye_and_dies_does_not_land_over_its_succes
         thread::sleep(HEAD_START);
 
         succeed_on_the_owner(cluster, 0, &serving, stopped)
+    })
+}
+
+/// The first write is sent again once the owner is back, and needs a probe that the later ones must have left to it.
+#[test]
+fn new_readers_do_not_get_a_guest_disconnected_while_its_owner_is_paused() -> Result<()> {
+    const WRITES: usize = 10;
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let mut guest = raw_client(cluster, "birch", &[])?;
+        let write = [&raw_request(WRITE, 512), &OLD[..]].concat();
+        guest.write_all(&write)?;
+        guest.read_exact(&mut [0; 16])?;
+        let mut readers = (0..WRITES)
+            .map(|_| raw_client(cluster, "birch", &[]))
+            .collect::<Result<Vec<_>>>()?;
+
+        cluster.node("ash").pause()?;
+        for reader in &mut readers {
+            guest.write_all(&write)?;
+            reader.write_all(&raw_request(READ, 512))?;
+            thread::sleep(HEAD_START);
+        }
+        cluster.node("ash").resume()?;
+        for _ in 0..WRITES {
+            let mut reply = [0; 16];
+            guest.read_exact(&mut reply).context("no reply")?;
+            ensure!(reply[4..8] == [0; 4], "a write failed: {reply:?}");
+        }
+        Ok(())
     })
 }
 
