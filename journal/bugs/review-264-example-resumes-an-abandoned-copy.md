@@ -21,3 +21,10 @@ It resumes a paused copy only while the source is still stopped by its migration
 ## Cost
 
 An operator has to resume or end such a copy.
+
+## The same fault after a handover (review 980)
+
+With handovers, a script that loses its ssh as it resumes the new copy has already given that copy the disks. If the operator then resumes the old copy, that one is fenced. The next attempt took the new copy for
+the litter of an unfinished migration, ended it, detached the disks' holder, and said that the VM stays. No flushed write was lost, but the only VM that could use the disks was.
+
+The script now checks that the source holds its disks before it clears anything away, and otherwise leaves both copies alone. The test is `the_example_does_not_end_a_copy_that_has_the_disks` in `lab/guests`.

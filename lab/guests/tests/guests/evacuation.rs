@@ -287,6 +287,32 @@ fn the_example_does_not_resume_the_older_of_two_abandoned_copies() -> Result<()>
 }
 
 #[test]
+fn the_example_does_not_end_a_copy_that_has_the_disks() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let _guest = start(cluster, "ash", DISK)?;
+        // This loses the connection after the handover, as the new copy is to be resumed.
+        let lose = r#"case $2 in *\"cont\"*) exit 255; esac"#;
+        let broken = ssh(cluster).replace(COMPARE_MEMORY, lose);
+        let plain = ssh(cluster).replace(COMPARE_MEMORY, ":");
+        let run = |ssh: &str, script: &str| {
+            let mut shell = shell(cluster, script)?;
+            succeeds((cluster.sandbox()).spawn("operator", shell.env("VM_SSH", ssh))?)
+        };
+        let migrate = "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=ash TIDEWATER_TO=birch \
+            qemu-vm migrate";
+        let show = || cluster.cli().json::<Value>(&["disk", "show", DISK]);
+        ensure!(!run(&broken, migrate)?);
+        ensure!(show()?["holder"]["host"] == "birch");
+        ensure!(run(&plain, "qemu-vm qmp web ash cont")?);
+
+        ensure!(!run(&plain, migrate)?);
+        ensure!(show()?["holder"]["host"] == "birch");
+        ensure!(qmp(cluster, "birch", "query-status")?["status"] == "paused");
+        Ok(())
+    })
+}
+
+#[test]
 fn the_example_keeps_a_disk_in_its_slot_although_its_vm_has_gained_another() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let mut guest = start(cluster, "birch", DISK)?;
