@@ -62,3 +62,6 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 | The example does not resume the older of two copies, having been cut off before `cont`. | It is cut off before its handover, after which no source may be resumed. |
 
 Review 570, 650, 814 and 815 have the tests of saved memory in `runs.rs`, and `saved_memory.rs` in `lab/guests` restores real QEMU with and without `--resume`.
+
+A second reader matched the 16 tests of `second_boots.rs` with these by name and subject, and found none without a counterpart. The refusal of a plain attach beside a leftover, which the table leaves out, is in
+`a_leftover_attachment_and_a_fenced_guest_both_raise_alerts`. Two checks rightly ask for less, because the rules do: the cut-off guest's process starts before the cut, and `DISK.nbd` lets `follow/DISK` be read.

@@ -85,3 +85,16 @@ The old check was that the VM's write succeeds. Now it must also be on the disk.
 | A guest waits for 20 s, and more than 10 s is a stall. | The same from the handover on. Before it, a successor's guest gives up after 1 s and connects again. |
 | The trial `migration`: the old attachment does not write after the migrated guest has. | It does not write before the handover through a second process, nor after it through any. The successor does not read before it. |
 | The trial `second_boot`: it reads, and cannot write. | It can do neither, also once the holder is detached. |
+
+## A second reader's verdict
+
+The reader had written none of this. They read torture's changes, the stories that were changed in place for history 8 and 9 and for review 103, 264, 360 and 433, and the judgements that the three tables share. They did not compare
+each case of those tables with its old story.
+
+| change | verdict |
+| --- | --- |
+| A successor's guest gives up after 1 s. | Sound. The request stays in the history as abandoned, so it must not land before a handover, and one that is open when the handover exits 0 gets the full wait. Torture does not see a successor hang after it has been ended, or after a handover of unknown outcome. `handovers.rs` in `lab/acceptance` checks the first. |
+| A successor may end at any later attach or detach. | Too wide, and narrowed. An attach with no flag is refused on every other host, so it now excuses nothing there. Any detach still does, because the history does not always show who the holder was. |
+| Review 264 and 360 fail at the handover. | As strict, since only that fault still leaves an outdated copy. But their old fault was then played nowhere, and it showed [review 980](review-264-example-resumes-an-abandoned-copy.md#the-same-fault-after-a-handover-review-980). It has a story again. |
+| The story of review 103 and 433 may go on after three breaks. | As strict. With `five` the agent has dropped the write before the guest dies, so `four` is the case that tests the probe. |
+| History 8 and 9 | Stricter. |

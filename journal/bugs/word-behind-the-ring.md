@@ -71,3 +71,8 @@ These tests of `crates/vhost` were replaced.
 ## Cost
 
 The last completion of a batch makes two more stores, and reads a descriptor and usually two entries. Its effect on speed was not measured.
+
+## A second reader's verdict
+
+`given_memory.rs` compares every byte of a guest's memory, so it is stricter than the story. The trial `guests` now keeps a pattern behind the used ring through crashes and migrations too (P137).
+The first replacement in the table is **not** as strict. The old mark stopped a fenced guest's memory by itself, whereas the new check covers only a run that began as a boot. A successor that is made with no `--from` is let through, which is review 960.

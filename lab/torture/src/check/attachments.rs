@@ -306,11 +306,13 @@ impl<'a> Attachments<'a> {
         (done.span.end < end).then_some(done.span.end)
     }
 
-    /// The first moment at which `successor` may have been ended, had there been no handover. Any other
+    /// The first moment at which `successor` may have been ended, had there been no handover. A later
     /// `disk attach` ends it, and so does a detach, which may be the holder's.
     fn earliest_end_as_successor(&self, successor: &Attachment) -> Time {
         let own = successor.first_command;
-        let by_command = self.first_effect(own, |other| match other.order {
+        let by_command = self.first_effect(own, |other| match &other.order {
+            // With no flag, any other host is refused while there is a successor.
+            AttachmentOrder::Attach(host, AttachMode::Exclusive) => host == successor.host,
             AttachmentOrder::Attach(..) => !std::ptr::eq(other, own),
             AttachmentOrder::Detach(_) => true,
             AttachmentOrder::HandOver(_) | AttachmentOrder::Delete => false,

@@ -170,6 +170,8 @@ fn what_ends_a_successor_does_not_end_it_once_it_holds_the_disk() {
         assert_eq!(refuse_after(true, command), [WronglyFenced]);
     }
     assert_eq!(refuse_after(false, |_| {}), [WronglyFenced]);
+    let with_no_flag = |it: &mut Scenario| it.fail_to_attach("ash", Exclusive, unknown());
+    assert_eq!(refuse_after(false, with_no_flag), [WronglyFenced]);
     let repeat = |it: &mut Scenario| it.hand_over("birch", Outcome::Done);
     assert_eq!(refuse_after(true, repeat), [WronglyFenced]);
     let force = |it: &mut Scenario| it.fail_to_attach("cedar", Force, unknown());
