@@ -96,6 +96,9 @@ class Vhost:
     def __init__(self, path):
         import vguest
         self.machine, self.kinds = vguest.Guest(), dict(read=vguest.READ, write=vguest.WRITE, flush=vguest.FLUSH)
+        _, _, used, tables = self.machine.layout(0)
+        self.own = slice(used + 4 + 8 * self.machine.size, tables)  # The guest's own memory begins right behind its used ring.
+        self.machine.ram[self.own] = self.pattern = b'\xa5' * (tables - self.own.start)
         try: self.machine.connect(path)
         except OSError as error: self.close(); raise Failed(f'no connection: {error}') from None
 
@@ -109,6 +112,7 @@ class Vhost:
             if not machine.socket or select.select([machine.socket], [], [], 0)[0]:
                 try: machine.close(); machine.connect(machine.path)
                 except OSError: machine.close()
+        if not judge(137, machine.ram[self.own] == self.pattern, 'the memory behind the used ring has changed'): self.pattern = machine.ram[self.own]
         if request.status: raise Failed(f'status {request.status}')
         return request.data
 

@@ -158,6 +158,27 @@ def restore_during_an_attachment(disk):
         judge(56, (reader := eventually(lambda: follow(disk))) and not can_write(reader), lambda: 'after a restore and a promotion a plain export ' + ('writes' if reader else 'cannot be opened'))
     guest.end()
 
+def use_a_name_twice(disk, is_disputed):
+    "The registry forgets a disk whose host is down, and its name is used again."
+    first, second, _ = draw.sample(list(agents.values()), 3); tw(f'registry backup {ROOT}/registry.json'); ledgers = {}
+    for host in first, second:
+        assert eventually(lambda: command(f'disk create {disk} --size {SIZE} --host {host.name}').code == 0)
+        guest = Guest(disk, follow(disk)); assert guest.goes_on(); guest.end(); ledgers[host.name] = guest.ledger
+        if host is first: first.kill(); restore(); hosts_up(second)
+    if is_disputed: ctl.kill(); ctl.start()
+    first.start()
+    def claimants(): return {it['name']: it['owner'] for it in tw('disk list') if it['name'].startswith(f'{disk}.')}
+    if not judge(151, eventually(lambda: len(claimants()) == 1 + is_disputed), lambda: f'the disks are listed as {names()}'): return
+    time.sleep(2); owner = second.name
+    if is_disputed:
+        judge(151, not eventually(lambda: follow(disk), 1), 'a name that two disks claim opens one')
+        name, owner = draw.choice(sorted(claimants().items())); tw(f'disk restore-name {name}')
+    if judge(151, image := eventually(lambda: read_whole(follow(disk))), 'the name opens no disk'):
+        ledgers[owner].check((1, 151), image, 'the disk that has the name', only_flushed=True)
+
+def name_is_used_again(disk): use_a_name_twice(disk, False)
+def name_is_disputed(disk): use_a_name_twice(disk, True)
+
 def settle():
     for host in agents.values():
         host.reconnect()
@@ -170,4 +191,5 @@ def settle():
     judge(78, load.goes_on(), lambda: f'another disk\'s guest has {load.error or "no answer"}')
 
 play([owner_dies_as_its_standby_is_evacuated, owner_dies_before_a_prepared_evacuation, standby_of_a_dead_owner_is_removed, host_of_a_promotable_disk_is_removed,
-      controller_dies_as_standbys_are_replaced, controller_dies_after_a_move, deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment, restore_during_a_command], clean, settle)
+      controller_dies_as_standbys_are_replaced, controller_dies_after_a_move, deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment, restore_during_a_command,
+      name_is_used_again, name_is_disputed], clean, settle)

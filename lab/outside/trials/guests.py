@@ -230,9 +230,18 @@ def shared_memory_faults(disk):
     os.ftruncate(machine.file, 0); os.eventfd_write(machine.kicks[0], 1); time.sleep(1)
     judge((98, 117), agent.poll() is None, 'the agent ended when a hypervisor shrank its memory'); end(disk, guest)
 
+def long_names(disk):
+    serials = []
+    for name in (names := [f'{disk}-postgres-production-{part}' for part in ('data', 'wal')]):
+        tw(f'disk create {name} --size {SIZE} --host {other()} --vm {disk}'); link = Vhost(tw(f'disk attach {name} --host ash')['socket']); machine = link.machine
+        request = machine.submit(vguest.GET_ID, length=20); assert machine.wait(request) == 0
+        serials.append(request.data); link.close()
+    judge(149, serials[0] != serials[1], f'two disks have the serial number {serials[0]}')
+    for name in names: end(name)
+
 def settle():
     hosts_up(*agents.values()); judge(78, load.goes_on(), lambda: f'another disk\'s guest has {load.error or "no answer"}')
     for host in ctl, calm, *agents.values(): judge(86, all(process.poll() is None for process in host.running.values()), f'a daemon of {host.name} has ended')
 
 play([vhost_guest_survives, nbd_guest_survives, migration, source_is_busy_at_the_handover, handover_of_a_vm_is_interrupted, second_boot, second_hypervisor,
-      idle_guest_keeps_its_host, saved_memory, busy_guest_is_fenced, idle_guest_is_fenced_and_migrated, guest_dies, owner_loses_power, shared_memory_faults], clean, settle)
+      idle_guest_keeps_its_host, saved_memory, busy_guest_is_fenced, idle_guest_is_fenced_and_migrated, guest_dies, owner_loses_power, shared_memory_faults, long_names], clean, settle)

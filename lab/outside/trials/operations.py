@@ -157,6 +157,26 @@ def evacuation_meets_a_damaged_standby(disk):
     with guest.idle(): judge(144, guest.link.request('read', SECTORS, count=8) == sound, 'after an evacuation the guest reads the damage of its standby')
     cancel_evacuations()
 
+def figures_are_true(disk):
+    "A standby that serves a backup is evacuated."
+    home, second, _ = some_hosts(); busy(disk, home, second.name, ballast=16); path = next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == second.name)
+    uri, before = tw(f'backup begin {disk} --name nightly')['disks'][0]['uri'], sent_by(home)
+    evacuation = tw(f'evacuate --host {second.name} --wait')['id']
+    def seeded(): return tw(f'evacuation show {evacuation}').get('bytes_seeded', 0)
+    judge(145, eventually(lambda: 16 << 20 <= seeded() <= sent_by(home) - before, 5), lambda: f'{seeded()} bytes are counted for a standby of over 16 MiB, and its owner has sent {sent_by(home) - before}')
+    is_safe = command(f'host wait {second.name} --safe', 5).code == 0
+    judge(145, not (is_safe and second.ip in uri and eventually(lambda: Nbd(uri).request('read', count=8), 1)), 'a host that serves a backup is safe to power off')
+    command(f'backup end {disk} --name nightly')
+    judge(145, command(f'host wait {second.name} --safe', RECOVERY_SECONDS).code == 0, 'an emptied host is not safe to power off')
+    judge(152, eventually(lambda: path in json.dumps(show(disk)) or not os.path.exists(path), 15), f'`disk show` does not list {path}')
+
+def zeroes_keep_their_space(disk):
+    guest = busy(disk, draw.choice(list(agents.values())), ballast=8); path, link = show(disk)['copies'][0]['path'], follow(disk)
+    link.handle.zero(8 << 20, SECTORS * SECTOR, nbd.CMD_FLAG_NO_HOLE); link.request('flush'); time.sleep(1)
+    with open(path, 'rb') as image: hole = os.lseek(image.fileno(), SECTORS * SECTOR, os.SEEK_HOLE)
+    judge(150, hole == 12 << 20, f'after zeroes with NO_HOLE the image has a hole at {hole}')
+    judge(5, not any(link.request('read', SECTORS, count=16384)), 'zeroes with NO_HOLE do not read as zeroes'); guest.goes_on()
+
 def input_is_read_whole(disk):
     one, other, _ = some_hosts(); busy(disk, one)
     def post(path, body=None, **headers):
@@ -181,4 +201,4 @@ def settle():
 
 play([evacuation_is_steered, move_resumes_and_returns, rack_is_capped, standby_pauses_and_is_emptied, request_waits_for_a_limit, failover_meets_a_paused_controller,
       hosts_fall_silent, agent_stops_and_power_fails, host_fills_up, registry_fills_up, needed_drive_is_retired, orders_meet, evacuation_meets_a_damaged_standby,
-      input_is_read_whole], clean, settle)
+      figures_are_true, zeroes_keep_their_space, input_is_read_whole], clean, settle)

@@ -5,12 +5,13 @@ import rig, shutil
 from rig import BIN, ENV, IP, ROOT, tw, uri
 
 command, OLD, HOSTS = commander(BIN, ENV), os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY']), ['ash', 'birch', 'cedar', 'elm']
-daemons, binaries = {}, {}
+daemons, binaries, IMPORTS = {}, {}, f'{ROOT}/imports'
+os.mkdir(IMPORTS)
 def start(name, binary):
     if name == 'ctl': role = ['controller', '--listen', f'{IP}:7400', '--store', f'{ROOT}/ctl']
     else:
         n = HOSTS.index(name); rig.agents[name] = dict(n=n)
-        role = ['agent', '--name', name, '--rack', f'r{name}', '--data', f'{ROOT}/{name}', '--listen', f'{IP}:{7500 + n}', '--nbd', f'{IP}:{7600 + n}']
+        role = ['agent', '--name', name, '--rack', f'r{name}', '--data', f'{ROOT}/{name}', '--listen', f'{IP}:{7500 + n}', '--nbd', f'{IP}:{7600 + n}', '--allow-import', IMPORTS]
     daemons[name], binaries[name] = rig.spawn([binary, *role], name), binary
 
 def stop(name, is_orderly=True): (daemons[name].terminate if is_orderly else daemons[name].kill)(); daemons[name].wait()
@@ -19,13 +20,22 @@ def show(disk): return tw(f'disk show {disk}')
 def follow(disk): return Nbd(uri('elm', f'follow/{disk}'))
 def version(): return tw('upgrade status')['cluster_version']
 
-def upgrade(_):
+def upgrade(image):
     for name in 'ctl', *HOSTS: start(name, OLD)
     assert eventually(are_all_up); tw('host cordon elm'); guests = []
     for n, disk in enumerate(('plain', 'async', 'sync')):
         tw(f'disk create {disk} --size {SIZE} --host {HOSTS[n]}'); guests.append(Guest(disk, follow(disk), (1, 3, 83), reopen=lambda disk=disk: follow(disk)))
         if n: tw(f'standby add {disk}' + ' --sync' * (disk == 'sync'))
-    first = version(); tw(f'registry backup {ROOT}/registry.json')
+    ledger, original = Ledger(), f'{IMPORTS}/{image}.raw'
+    with open(original, 'wb') as file: file.write(ledger.begin(range(SECTORS))); os.fsync(file.fileno())
+    ledger.holds = dict.fromkeys(range(SECTORS), 1); ledger.unanswered.clear()
+    assert command(f'disk import imported --path {original} --host ash', binary=OLD).code == 0
+    guests.append(imported := Guest('imported', follow('imported'), (1, 3, 140), ledger, lambda: follow('imported')))
+    def is_in_place(): return original in [copy['path'] for copy in show('imported')['copies']]
+    assert is_in_place(); first = version(); tw(f'registry backup {ROOT}/registry.json')
+    tw('disk create idle --size 1M --host ash'); assert command('disk attach idle --host ash', binary=OLD).code == 0
+    with open(f'{IMPORTS}/{image}-spare.raw', 'wb') as file: file.truncate(1 << 20)
+    novelties = 'disk attach idle --host birch --successor', f'disk import spare --path {IMPORTS}/{image}-spare.raw --host ash --move'
     def is_well(): return are_all_up() and all(show(disk)['standby']['state'] == 'current' for disk in ('async', 'sync'))
     def work(when):
         judge(83, eventually(is_well) and all(guest.goes_on() for guest in guests), lambda: f'{when}, the cluster has not recovered: {tw("alerts")}, {[guest.error for guest in guests]}')
@@ -34,9 +44,13 @@ def upgrade(_):
     for name in 'ctl', *draw.sample(HOSTS, len(HOSTS)):
         if name != 'ctl':
             judge(119, command('upgrade finish').code == 1 and version() == first, f'the upgrade was finished while {name} was older')
-            judge(119, command('evacuate --host ash --prepare').code == 1, 'an evacuation was prepared before the upgrade was finished')
+            for line in novelties: judge(119, command(line).code == 1, f'`{line}` was not refused before the upgrade was finished')
         stop(name, draw.random() < 0.5); start(name, BIN); time.sleep(1); work(f'after the upgrade of {name}')
     judge(119, eventually(lambda: command('upgrade finish').code == 0, 10) and version() == first + 1, 'the upgrade could not be finished'); work('after the upgrade')
+    for line in novelties: judge(119, command(line).code == 0, f'`{line}` is refused after the upgrade too')
+    judge(140, eventually(lambda: not is_in_place()) and os.path.exists(original), lambda: f'the imported disk has no image of its own, or its file is gone: {show("imported")}')
+    with open(original, 'r+b') as file: file.write(os.urandom(SECTORS * SECTOR))
+    if judge(140, imported.goes_on(), lambda: f'the imported disk\'s guest has {imported.error or "no answer"}'): imported.audit((138, 140))
     for name in draw.choice(HOSTS[:3]), 'ctl':
         stop(name); start(name, OLD)
         judge(83, eventually(lambda: daemons[name].poll(), 10), f'the older {name} runs in a cluster that has been upgraded')
@@ -48,8 +62,21 @@ def upgrade(_):
         if judge(82, image := eventually(lambda: read_whole(follow(guest.name))), f'{guest.name} is not served after a restore'): guest.ledger.check((1, 82, 83), image, guest.name)
     for name in daemons: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
 
+def etcd_is_full(disk):
+    url = f'http://{IP}:2379'
+    etcd = rig.spawn(['etcd', '--data-dir', f'{ROOT}/{disk}-etcd', '--quota-backend-bytes', str(4 << 20), '--listen-peer-urls', f'http://{IP}:2380',
+                      '--listen-client-urls', url, '--advertise-client-urls', url], 'etcd')
+    controller = rig.spawn([BIN, 'controller', '--listen', f'{IP}:7400', '--store', f'etcd://{IP}:2379'], 'ctl'); start('ash', BIN)
+    assert eventually(lambda: [host for host in tw('host list') if host['up']])
+    def put(key): return sp.run(['etcdctl', '--endpoints', url, 'put', key], input=b'x' * (128 << 10), env=ENV | dict(ETCDCTL_API='3'), capture_output=True)
+    assert any(b'space exceeded' in put(f'filler-{n}').stderr for n in range(200))
+    answer = sp.run([BIN, 'host', 'cordon', 'ash'], env=ENV, capture_output=True, text=True, timeout=90)
+    judge(148, answer.returncode and 'space exceeded' in answer.stderr, f'with a full etcd a command exits {answer.returncode}: {answer.stderr}')
+    for process in controller, etcd, daemons.pop('ash'): process.kill(); process.wait()
+    for name in 'ash', f'{disk}-etcd': shutil.rmtree(f'{ROOT}/{name}')
+
 def keep_logs_and_clean():
     if os.environ.get('RIG_LOGS'): sp.run(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS', shell=True)
     rig.clean()
 
-play([upgrade], keep_logs_and_clean)
+play([upgrade, etcd_is_full], keep_logs_and_clean)
