@@ -26,4 +26,4 @@ stream, so every later frame was refused, and the blocks were not rewritten. A f
 `a_verification_rewrites_a_block_that_the_standby_cannot_read` failed before that.
 
 **What remains.** A copy whose state file or journal cannot be read stays down until the file system is mounted again, so recovery within
-30 s does not hold for it. The [runbook](../docs/runbook.md#a-copy-that-is-lost-or-outdated) gives the cure.
+30 s does not hold for it. The [runbook](../docs/runbook.md#a-copy-whose-storage-fails) gives the cure.
