@@ -81,6 +81,49 @@ A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has b
 The first was [a real defect](bugs/ownership-5-attachment-number-is-issued-twice.md). The second was probably [a flaw of the checker](bugs/ownership-22-alert-check-spans-a-gap.md), or else
 [an alert that was late after a pause of the leader](bugs/controller-21-lag-alert-late-under-new-leader.md).
 
+### The figures of those rounds
+
+The mix of rollbacks can fail: on the code from before roll calls, it [reported a lost write after 12 s](torture-rollbacks.md).
+
+The rounds at 19f49f1 ran 102 small clusters at a time on 17 machines.
+
+| mix | faults | handoffs | result |
+| --- | --- | --- | --- |
+| rollbacks | 5,168 | 14,529 | one report, in which [the checker was wrong](#the-runs-with-vms-backups-and-failovers) |
+| usual | 5,294 | 13,823 | passed |
+| failovers | 2,283 | 5,840 | passed |
+| VMs | 1,759 | not counted | passed |
+
+A shorter round of 2,891 faults at 7ecaf36 had [two reports](#two-reports-that-were-traced-later). In one, plain exports could write an attached disk after the registry had been restored from a backup, which was real and is fixed.
+In the other, a lag alert was missing or late. Both a flaw in the checker and a late alert could explain that, and both are fixed.
+
+The next three sections are about shorter runs from before 7da652d4.
+
+### Failovers, mending and scrubs
+
+The mix of failovers has had three short runs. The counts of faults include jumps of a clock.
+
+| run | faults | failovers | new standbys | scrubs | result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 159 | 13 | 11 | 245 | passed |
+| 2, seed 2592819640 | 403 | 37 | 81 | 1,135 | `MoveFaked`: a move was aborted with the wrong reason, which is fixed |
+| 3, seed 1549675752 | 683 | 45 | 59 | 1,120 | passed |
+
+Few of those failovers held several disks together: 5 in the second run and 8 in the third. Torture's checker does not prove that a failover
+fences the old guest. The acceptance tests and the real guest in `lab/hypervisors` do.
+
+### Protected VMs and backups
+
+The mix of VMs passed with 1,146 faults, 1,319 moves and 2,637 different images of whole VMs. The run before it, with the same seed, had found
+[a flaw](common-points.md), which is fixed. Four runs with 660 faults read 1,473 [backups](backups.md), and found no breach.
+
+### On separate machines
+
+One run on 36 hosts passed. Two later ones, with TLS, **failed.** They found no lost write and no second writer. A lag alert flapped, which is fixed, and the checker wrongly reported one
+read. Some disks were not shown to recover within 30 s. A third run **failed** in that way too, and showed that the rig's own proof took 14 to 40 s, because it tried the hosts one after another.
+With a proof that tries them all at once, one run passed, and every surviving disk recovered within 18 s of the last fault. The first failure, in which the guests' own link was
+overloaded, has not been repeated. [earlier-scale](earlier-scale.md#on-separate-machines) has the details.
+
 ## The runs after the fixes of the defects found at 7da652d4
 
 On 2027-01-05, debug builds of two commits ran `scripts/torture MIX 1000 CLUSTERS` for 17 minutes, with four clusters each for the usual mix and for rollbacks, and two each for the other mixes.

@@ -179,7 +179,7 @@ A destination that is down, or that a source with an idle link cannot reach, is 
 ## Proving a recovery on 36 hosts
 
 **Problem.** Torture runs on 36 machines with TLS reported disks that recovered after more than 30 s. A repeat that timed each step showed every disk settled within 7.7 s.
-The rig's proof then took 14 to 40 s, although none of its connections failed, because it tried the hosts one after another ([the figures](../docs/scale.md#on-separate-machines)).
+The rig's proof then took 14 to 40 s, although none of its connections failed, because it tried the hosts one after another ([the figures](earlier-scale.md#on-separate-machines)).
 
 | option | |
 | --- | --- |
