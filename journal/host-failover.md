@@ -62,6 +62,11 @@ The first version could choose the destination of a migration that its source's 
 
 The bench gives its guests 3 s to connect. At a load of 500, four had not, and that run ended in an error after its 20 disks had been promoted.
 
+## Failing back by hand
+
+[The steps for hosts without the libvirt service](../docs/protection.md#failing-back) were run by hand, with and without their first step, with real libvirt and an emulated guest that checks its files.
+The domain had the same `<uuid>` on both hosts, as a migration requires.
+
 ## What it does not do
 
 The command does not waive its host. A waiver also starts every rebooted owner whose standby is there, and those may lack flushed writes.

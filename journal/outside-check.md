@@ -93,3 +93,9 @@ Such a standby gave the time for which it had been `seeding` as its lag. After o
 promise 5's report of the lag was wrong. The standbys themselves were sound. In every round in which the owner was failed just as the new standbys arrived, `vm recover` worked and gave one instant of the VM.
 
 The controller was corrected in bfb146f6 and 19f49f14, and the checker was not changed. Most runs of the two VM drills had shown the flaw before that, and none of the six afterwards did.
+
+## The trials can fail
+
+On the build of 7da652d4, or on that of 50b9f8d2 soon after, they reported P3, P4, P8, P10, P15, P35, P54, P56, P58, P60, P71, P72, P81, P82, P84, P86, P87, P94, P95, P98, P100, P101, P102, P109, P119 and P120
+as broken, each by a real defect. A wrapper that changed the binary's arguments, for example to give a viewer an operator's certificate, also made them report P77, P93, P96 and P97.
+**Their other judgements have never been seen to fail,** and nor has the storm's test of a fence.
