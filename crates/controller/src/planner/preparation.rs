@@ -91,8 +91,8 @@ impl Round {
         }
     }
 
-    /// Drops each prepared replacement that is on a host which is being emptied, and activates those
-    /// whose own evacuation has been started.
+    /// Drops each prepared replacement that is on a host which is being emptied, or to which its disk must go
+    /// now. Activates those whose own evacuation has been started.
     pub(super) fn settle_background_replacements(&mut self) {
         for index in 0..self.disks.len() {
             let disk = &self.disks[index];
@@ -100,7 +100,12 @@ impl Round {
                 let site = host.as_ref().and_then(|host| self.sites.hosts.get(host));
                 disk.background_replacement && site.is_some_and(|site| site.evacuating)
             };
-            if is_emptying(&disk.replacement) {
+            // No other is prepared while the disk moves first.
+            let is_in_the_way = disk.background_replacement
+                && disk.home.is_some()
+                && disk.home == disk.replacement
+                && self.moves_first(disk);
+            if is_emptying(&disk.replacement) || is_in_the_way {
                 self.apply(index, Step::DropReplacement);
             } else if is_emptying(&disk.standby) && disk.standby_must_leave {
                 self.apply(index, Step::ActivateReplacement);

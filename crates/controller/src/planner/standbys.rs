@@ -276,7 +276,7 @@ impl Round {
 
     /// Whether the disk moves before its standby does. A move may not start for hours if it is only prepared,
     /// is paused, or must go to a host that is down.
-    fn moves_first(&self, disk: &Disk) -> bool {
+    pub(super) fn moves_first(&self, disk: &Disk) -> bool {
         let is_up = |host| self.sites.hosts.get(host).is_some_and(|site| site.up);
         disk.home.as_ref().is_none_or(is_up)
             && (disk.order)

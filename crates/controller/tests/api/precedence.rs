@@ -12,6 +12,7 @@ on_both_registries! {
     a_failover_withdraws_an_evacuations_move_and_spares_no_disk,
     a_disk_that_was_evacuated_twice_ends_where_it_began_whichever_return_goes_first,
     a_cancellation_that_is_only_stored_leaves_the_standby_where_it_is,
+    a_prepared_standby_gives_way_to_its_disk_and_is_prepared_elsewhere,
 }
 
 /// Empties `host`, and returns the evacuation's id.
@@ -186,4 +187,26 @@ async fn a_cancellation_that_is_only_stored_leaves_the_standby_where_it_is(clust
         .standby_until("db", |it| it.moving_to.is_none())
         .await;
     assert_eq!(standby.host.as_str(), "birch");
+}
+
+async fn a_prepared_standby_gives_way_to_its_disk_and_is_prepared_elsewhere(cluster: Cluster) {
+    cluster.create_for(Some("web"), "db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let order = StartEvacuation {
+        prepare: true,
+        ..of("birch")
+    };
+    cluster.client.evacuate(&order).await.unwrap();
+    let prepared = async || {
+        let standby = cluster.standby_until("db", |it| it.moving_to.is_some());
+        standby.await.moving_to
+    };
+    let request = MoveVm {
+        to: prepared().await,
+        ..MoveVm::default()
+    };
+    let id = cluster.client.move_vm("web", &request).await.unwrap().id;
+    until_completed(&cluster, &id).await;
+    assert_eq!(Some(cluster.record("db").await.owner.host), request.to);
+    assert_ne!(prepared().await, request.to);
 }
