@@ -38,3 +38,7 @@ record took 0.025. [Measured again](../../docs/performance.md#what-the-fixes-for
 ## What is left
 
 After that power cut the return still took the imported file for untouched, which was fixed later as [review 140](review-140-return-overwrites-edited-file.md).
+
+## The story since final checkpoints went
+
+The story waited for the file `final-checkpoint` before it damaged the old image. That file no longer exists, so it waits for `host wait --safe`. Its damage and its check are the same, and it still shows the defect on 7da652d4.
