@@ -35,12 +35,6 @@ impl DiskRecord {
         }
     }
 
-    /// Returns whether the disk may have lost flushed writes of `epoch` or of a later one, because an
-    /// operator has let it start without a copy that might have had them.
-    pub fn may_have_gone_back_since(&self, epoch: Epoch) -> bool {
-        self.no_loss_since > epoch && self.gaps.has_overruled_since(epoch)
-    }
-
     /// Returns whether this record shows that `write_session` has ended. A record from before that
     /// session began does not.
     pub fn has_session_ended(&self, write_session: WriteSession) -> bool {

@@ -1,7 +1,7 @@
 //! The calls that attach disks, hand them over and detach them.
 
 use reqwest::Method;
-use tidewater_ownership::{AttachMode, DiskName, HostName, RunName};
+use tidewater_ownership::{AttachMode, DiskName, HostName};
 
 use super::{Client, ClientResult};
 use crate::failover::RetryPolicy;
@@ -19,27 +19,6 @@ impl Client {
         let options = AttachOptions {
             mode,
             ..AttachOptions::default()
-        };
-        self.attach_with(disk, host, options).await
-    }
-
-    /// Adds a successor on `host` for memory that was saved from `run`. Without `force`, this is
-    /// refused unless that is the disk's latest run.
-    pub async fn resume_disk(
-        &self,
-        disk: &DiskName,
-        host: &HostName,
-        run: RunName,
-        force: bool,
-    ) -> ClientResult<Attachment> {
-        let mode = match force {
-            true => AttachMode::Force,
-            false => AttachMode::Successor,
-        };
-        let options = AttachOptions {
-            mode,
-            resume: Some(run),
-            from: None,
         };
         self.attach_with(disk, host, options).await
     }
