@@ -68,3 +68,8 @@ With the comparison of stamps and the check for a save taken out, nine tests in 
 | `a_machine_that_was_shut_off_unseen_leaves_a_disk_…` | The machine moves, and the other guest keeps the disk. | The migration ends, and the other guest keeps the disk. |
 | `two_guests_do_not_write_one_disk_each` | The new guest writes one disk, and is kept with both. | It writes neither, and the source is kept with both. |
 | Three scenarios of adoptions | A tool uses the attachment beside QEMU. | It reads the plain export, or writes through a new attachment. |
+
+A second reader compared each of these with its old form. They are as strict under the new rules, with two exceptions.
+
+- `a_vm_that_is_shut_off_takes_no_disk_…` no longer covers a guest on TCP, because the product no longer protects it. That is the last of the costs above, and it brings review 775 back for TCP alone.
+- `a_machine_that_was_shut_off_unseen_…` no longer says where the machine ends. Its check of the other guest's disk is the same.

@@ -146,6 +146,9 @@ unknown fields sees a skipped value. `serde_json::Value` worked, but linking it 
 
 `acceptance/upgrades` upgrades in three orders, with each step and the finish during an evacuation that moves an owner and replaces a sync standby. It also opens what both old builds
 left when they were killed, from the store and from a backup, and meets a migration of the old kind at each of its stages. `acceptance/machines/upgrades.rs` upgrades the libvirt services, with a stand-in for
-libvirt. `guests/upgrades.rs` has real VMs on both protocols. No test upgrades real libvirt or the Debian package, and none cuts the power during an upgrade.
+libvirt. `guests/upgrades.rs` has real VMs on both protocols. `lab/hypervisors` upgrades real libvirt's hosts. No test upgrades the Debian package, and none cuts the power during an upgrade.
 
 Writing them showed that the runbook advised an evacuation for guests that do not reconnect, although no VM migrates until this upgrade is finished. Such guests must be shut down.
+
+A second reader found the replaced tests above as strict as the old ones, and so are those of [review 12](bugs/review-12-version-8-replaces-standby-of-dead-owner.md). zstd came with version 9, so no peer that is let in lacks it.
+The Debian package has since been [upgraded under real libvirt](bugs/review-990-starts-that-hang-on-a-destination.md#what-else-was-run).

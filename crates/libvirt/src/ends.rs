@@ -17,11 +17,18 @@ use crate::config::Host;
 
 /// libvirt keeps each running domain's state and process id in this directory.
 const STATUS_DIRECTORY: &str = "/run/libvirt/qemu";
+/// Where libvirt keeps the domains' stored definitions.
+pub(crate) const DEFINITION_DIRECTORY: &str = "/etc/libvirt/qemu";
 /// Where libvirt keeps the domains' logs, unless it has been told otherwise.
 const USUAL_LOG_DIRECTORY: &str = "/var/log/libvirt/qemu";
 /// The link in the state directory that leads to any other directory of logs.
 const LINK: &str = "logs";
 const ATTRIBUTE: &str = "user.tw.start";
+
+/// The stored definition of `vm`, for the hook, which cannot ask libvirt.
+pub(crate) fn definition(vm: &str) -> Option<String> {
+    fs::read_to_string(format!("{DEFINITION_DIRECTORY}/{vm}.xml")).ok()
+}
 
 /// When libvirt last changed the running domain `vm`.
 pub(crate) fn last_change(vm: &str) -> Option<SystemTime> {

@@ -100,7 +100,9 @@ async fn attach(
     vm.parse::<DiskName>().map_err(bad_name)?;
     let client = connect().map_err(refused)?;
     let stamp = stamps::read(&xml.text);
-    let arrival = Arrival::take(host, vm, &stamp).filter(|_| is_start);
+    // An offline migration of a running domain is taken for a live one, and libvirt stores its stamp for good.
+    let arrival =
+        Arrival::take(host, vm, &stamp).filter(|_| is_start && stamps::stored(vm) != stamp);
     let request = Admission {
         vm: vm.clone(),
         disks: xml.disk_names(),

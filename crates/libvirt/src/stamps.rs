@@ -37,6 +37,11 @@ pub(crate) fn read(xml: &str) -> Stamp {
     text.split_whitespace().filter_map(entry).collect()
 }
 
+/// The stamp in the stored definition of `vm`. That is never the stamp of a guest which is arriving.
+pub(crate) fn stored(vm: &str) -> Stamp {
+    read(&ends::definition(vm).unwrap_or_default())
+}
+
 /// Returns a domain's `xml` with this `stamp`.
 pub(crate) fn put(xml: &str, stamp: &Stamp) -> Option<String> {
     NOTE.put(xml, &text(stamp))

@@ -36,7 +36,7 @@ use crate::virsh::{Outcome, Virsh};
 /// The tests have no such directory, and must not sync the whole machine instead.
 pub(super) const DEFINITIONS_DIRECTORY: &str = match cfg!(test) {
     true => "/tmp",
-    false => "/etc/libvirt/qemu",
+    false => crate::ends::DEFINITION_DIRECTORY,
 };
 /// How long a copy may take to flush before its switch is put off. It is a judgement.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);

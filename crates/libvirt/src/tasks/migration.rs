@@ -42,7 +42,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a migration that has sent nothing is told to abort before its connection is closed. It is a judgement.
 const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
-const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
+const STORED_DIRECTORIES: [&str; 2] = [ends::DEFINITION_DIRECTORY, "/etc/libvirt/qemu/autostart"];
 const DOMAIN_HAS_GONE: &str = "libvirt no longer has the domain";
 
 /// Migrates `vm` to the host `to`, whose address is `address`.

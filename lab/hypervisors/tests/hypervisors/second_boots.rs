@@ -11,11 +11,6 @@ fn a_second_boot_is_refused_and_leaves_libvirt_and_the_first_vm_working() -> Res
     Site::run(|site| {
         let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
         let birch = site.host("birch");
-        birch.shell(&format!(
-            "virsh define {}",
-            site.definition_path("web").display()
-        ))?;
-
         let ensure_refused = || {
             let refusal = birch.shell("virsh start web").err();
             let refusal = refusal.context("it started twice")?.to_string();
@@ -23,6 +18,16 @@ fn a_second_boot_is_refused_and_leaves_libvirt_and_the_first_vm_working() -> Res
             ensure!(site.host_of(&web)? == "ash");
             Ok(())
         };
+
+        // The hook takes this for a live migration, so the definition that it leaves has a successor's stamp.
+        (site.host("ash"))
+            .shell("virsh migrate --offline --persistent web qemu+ssh://birch/system")?;
+        ensure_refused()?;
+
+        birch.shell(&format!(
+            "virsh undefine web; virsh define {}",
+            site.definition_path("web").display()
+        ))?;
         ensure_refused()?;
         ensure_uninterrupted(&web)?;
 

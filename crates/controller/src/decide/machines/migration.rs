@@ -97,8 +97,8 @@ pub(super) fn advance(
         if migration.is_confirmed() || word.is_some_and(|word| word == MIGRATED) {
             return succession::complete(cluster, vm, entry, migration).ok();
         } else if word.is_some() {
-            let end = |it: &DiskRecord| succession::end(it, &migration.to);
-            return revise_each(cluster, store(cluster, vm, entry), vm, end).ok();
+            let fence = |it: &DiskRecord| succession::fence(it, &migration.to);
+            return revise_each(cluster, store(cluster, vm, entry), vm, fence).ok();
         }
     }
     match migration.stage {

@@ -6,7 +6,7 @@
 //! says so once the memory has been loaded, so that a restore which fails leaves it valid.
 
 use tidewater_api::libvirt::{Admission, Handover, SavedMemory};
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, RunId, RunName};
+use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, RunId, RunName};
 
 use super::{detach, revise_each, store};
 use crate::cluster::Cluster;
@@ -67,6 +67,18 @@ pub(super) fn end(record: &DiskRecord, host: &HostName) -> Vec<Change> {
     let is_due = record.attached.contains(host)
         && (record.attachments.holder()).is_none_or(|holder| holder.host != *host);
     Vec::from_iter(is_due.then(|| Change::Detach(host.clone())))
+}
+
+/// Like [`end`], but `host` keeps its socket. A hypervisor that is starting there then fails, whereas QEMU waits for
+/// ever for a socket that has gone.
+pub(super) fn fence(record: &DiskRecord, host: &HostName) -> Vec<Change> {
+    let list = &record.attachments;
+    match (list.holder(), list.successor()) {
+        (Some(holder), Some(successor)) if successor.host == *host => {
+            vec![Change::Attach(holder.host.clone(), AttachMode::Force)]
+        }
+        _ => end(record, host),
+    }
 }
 
 /// The update that hands the waiting disks over, because the source has ended its guest for the `migration`.

@@ -455,6 +455,29 @@ fn a_domain_boots_at_once_after_an_offline_migration() -> Result<()> {
 }
 
 #[test]
+fn the_destination_of_a_failed_migration_keeps_its_socket_until_its_libvirt_has_answered()
+-> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        std::fs::create_dir_all(libvirt.path("birch", "web"))?;
+        libvirt.set("birch", "web/locked", true)?;
+        libvirt.set("ash", "lose-reply", true)?;
+        ensure!(libvirt.migrate("web", "ash", "birch").is_err());
+
+        let shown = wait_for("the successor to end", TIMEOUT, || {
+            let shown = cluster.operate("disk show web")?;
+            ensure!(shown["successor"].is_null(), shown);
+            Ok(shown)
+        })?;
+
+        ensure!(shown["fenced"][0] == "birch", shown);
+        libvirt.write("web", "ash", 2)?;
+        libvirt.set("birch", "web/locked", false)?;
+        libvirt.await_only_on("web", "ash", "running")
+    })
+}
+
+#[test]
 fn a_boot_at_the_destination_is_not_taken_for_the_migration() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
