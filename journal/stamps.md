@@ -71,5 +71,5 @@ With the comparison of stamps and the check for a save taken out, nine tests in 
 
 A second reader compared each of these with its old form. They are as strict under the new rules, with two exceptions.
 
-- `a_vm_that_is_shut_off_takes_no_disk_…` no longer covers a guest on TCP, because the product no longer protects it. That is the last of the costs above, and it brings review 775 back for TCP alone.
+- `a_vm_that_is_shut_off_takes_no_disk_…` no longer covers a guest on TCP, because the product no longer protects it. That is the last of the costs above, and it brings review 775 back for TCP alone, as review 993.
 - `a_machine_that_was_shut_off_unseen_…` no longer says where the machine ends. Its check of the other guest's disk is the same.

@@ -1,6 +1,6 @@
 # Starts that hung on a migration's destination
 
-Date: 2027-01-08. Findings: review 990, 991 and 992. Status: 990 and 992 are fixed, and 991 is open. A tester found them with real VMs under libvirt 11.3.
+Date: 2027-01-08. Findings: review 990 to 993. Status: 990 and 992 are fixed, and 991 and 993 are open. A tester found them with real VMs under libvirt 11.3.
 
 QEMU waits for ever for a vhost-user socket that does not exist, and libvirt answers no question about that domain's definition meanwhile. The host's service then finishes no survey,
 so it stamps no guest and ends no migration until somebody destroys that domain. Both fixed defects led there.
@@ -33,6 +33,13 @@ QEMU reconnects only for a request, so such a disk has no run to stamp. The memo
 
 Stamping the count 0 looked like the fix, but the save itself flushes, and so begins run 1. Stamping 1 in advance is unsafe: if the save does not connect, a tool that opens the socket later gets that very name.
 A fix must either make QEMU connect, which needs its monitor, or tell the controller which process was saved. It can happen once in a VM's life, so it was left open.
+
+## Review 993: an offline migration fences an idle guest on TCP
+
+The test of review 775 had been moved from TCP to the Unix socket. With real VMs on TCP that defect is back, because the agent no longer keeps a list of its idle guests. The other VM's disk stops working, and no synced file is at risk.
+
+The record still has that guest's run, but nothing ends a run on TCP when its domain stops. Refusing the migration for such a run would therefore hold up every VM on TCP that is shut off.
+Either the hook's `release` must end the runs in its stamp, or the survey must name the disks that running domains really have. Both need a new request or field.
 
 ## What else was run
 
