@@ -1,6 +1,180 @@
 # Measurements of earlier versions
 
-Date: 2027-01-05. Status: superseded by [docs/performance.md](../docs/performance.md), which has the current figures.
+Date: 2027-01-05, extended on 2027-01-08. Status: superseded by [docs/performance.md](../docs/performance.md), which has the current figures.
+
+## Up to 14f354d1
+
+This was the page on performance until every image became the agent's own, and its "now" means that time. The README then also gave 0.03 of the wire limit for a return,
+which was true only before returns compared the whole disk. [evacuations-measured-again](evacuations-measured-again.md) has the runs that came next.
+
+The figure that matters is an evacuation's time over its *wire limit*, which is the time to send the data once at the link's full speed. Unless a section says otherwise,
+links carry 25 Gb/s, every connection uses TLS, guests use vhost-user-blk, and each host has its own drive in memory. Every byte was checked after each run, and none was wrong.
+Cells read "median (worst)" of three runs, and a figure that misses its target is in bold. [lab/README.md](../lab/README.md) explains the workloads and how to repeat them.
+
+All hosts ran on one virtual machine of 32 cores. There were two kinds, and **the processor matters**, because a drive in memory is itself made of processor time.
+On Zen 5 those drives have room to spare. On Zen 3, a busy guest and a copy at 25 Gb/s together saturate them. No real drive or network card has been measured.
+
+Since these figures were taken, a write is staged on another thread if its disk has a sync standby, or has any replica and shares its guest's thread.
+[The journal](bugs/exports-11-blocked-staging-keeps-promoted-guest.md) has what that costs.
+
+### What the fixes for correctness have cost
+
+Every other figure in this part is from before the review of 7da652d4. These runs compare that commit with 031f2ba3, in alternation, with no ballast, on an EPYC with 32 cores. The return has half of the full
+size, and the others a fifth. Cells read "median (range)" of three runs. Bold marks a cost whose ranges do not overlap.
+
+| figure | 7da652d4 | 031f2ba3 |
+| --- | --- | --- |
+| `life-idle`: time over the wire limit | 1.12 (1.10 to 1.12) | **1.99** (1.86 to 2.05) |
+| `life-random`: time over the wire limit | 1.50 (1.40 to 1.63) | **2.36** (2.33 to 2.40) |
+| `life-commits`: time over the wire limit | 1.44 (1.37 to 1.51) | **2.13** (2.03 to 2.29) |
+| `life-random`: the guest's share of its earlier rate during the move | 0.99 (0.99 to 1.00) | 0.99 (0.98 to 0.99) |
+| `life-commits`: the guest's share during the move | 0.32 (0.27 to 0.34) | **0.15** (0.13 to 0.16) |
+| `life-commits`: syncs for each write during the move | 1.02 (1.02 to 1.02) | **2.00** (1.97 to 2.01) |
+| `life-idle`: handoff, ms | 4.7 (4.5 to 5.3) | 4.3 (3.2 to 4.4) |
+| `life-random`: handoff, ms | 9.6 (8.1 to 12.6) | 6.7 (6.4 to 10.5) |
+| `life-commits`: handoff, ms | 5.4 (5.1 to 5.5) | 4.7 (4.2 to 5.5) |
+| `return`: time over the wire limit | 0.027 (0.025 to 0.027) | **0.195** (0.188 to 0.197) |
+| `return`: bytes read over the disks' data | 0.02 (0.02 to 0.02) | **2.02** (2.02 to 2.02) |
+
+**An evacuation of imported images now takes about one wire limit longer at this size,** which is two to three seconds. At 6209b381 the three workloads took 1.12, 1.49 and 1.31 times the limit. The cause has not been traced. The likely one is that an evacuation now waits for up to 10 s while its source
+[reads each imported file for a digest](bugs/review-140-return-overwrites-edited-file.md). The handoff's pause has not grown. These runs used the embedded registry, so they do not show [the wait for etcd's followers](bugs/review-701-etcd-member-votes-and-vanishes.md).
+
+Serving was last compared at 6209b381, in the same way:
+
+| figure | 7da652d4 | 6209b381 |
+| --- | --- | --- |
+| `serving`: writes a second at depth 1, with no replica | 15,800 (11,900 to 16,300) | 14,000 (10,600 to 16,600) |
+| the same, with an async standby | 19,700 (16,400 to 20,200) | 20,900 (18,600 to 23,000) |
+| the same, with a sync standby | 5,600 (5,600 to 7,300) | **3,400** (3,400 to 4,200) |
+| `serving`: flushed writes a second, with no replica | 6,400 (4,800 to 7,500) | 4,900 (2,800 to 5,200) |
+| the same, with an async standby | 3,900 (3,400 to 4,200) | **1,700** (1,500 to 1,900) |
+| the same, with a sync standby | 1,270 (1,050 to 1,380) | **790** (760 to 830) |
+
+The benchmarks' disks are imported images, and those [no longer use the commit log](bugs/volume-4-rolled-back-log-replayed-over-newer-image.md). So a guest that flushes every write waits for two syncs while its disk is moved or has a standby.
+A return [now compares the whole disk](bugs/mirror-11-return-trusts-changed-image.md), and misses its target of 0.1. The other costs have not been traced to single fixes, and disks that were not imported have not been measured again.
+
+### Evacuation at full size
+
+These runs are of a20af68 on Zen 5, with disks ten times the 3 GiB of memory that was left.
+
+| workload | time over the wire limit | target | worst guest's worst 2 s | longest stall, ms | handoff, ms | CPU s/GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `life-idle` | **1.06** (1.09) | 1.05 | | | 4.6 (5.9) | 1.8 (1.8) |
+| `life-sequential` | 1.09 (1.11) | 1.2 | 1.00 (1.00) | 16 (20) | **6.4** (7.7) | 2.0 (2.0) |
+| `life-random` | 1.14 (1.15) | 1.35 | 0.99 (0.96) | 13 (22) | **7.5** (10.3) | 2.5 (2.5) |
+| `life-commits` | 1.08 (1.13) | 1.3 | **0.47** (0.42) | 23 (**27**) | **6.2** (6.9) | 2.1 (2.2) |
+| `life-host` | 1.14 (1.15) | 1.3 | 0.97 (0.97) | 23 (**26**) | **7.5** (7.9) | 2.6 (2.7) |
+
+- **The idle disk misses its target by 0.01.** The wire limit assumes that 99% of the link carries data. With packets of 1,500 bytes only 96% does, so even a perfect move would take 1.035 times the limit.
+- **The guest of `life-commits` misses 60% of the bare drive's commits.** The table gives its share of its own rate before the move. On Zen 3 it had 0.22 of the bare drive, in one run. It makes one request
+  after another, so any queue on its drive slows it. Leaving the drive to it half of the time missed both targets ([journal](device.md)).
+- **The handoff's target is 5 ms.** The pause has been shortened since these runs. On Zen 3 it fell from 6.3 to 3.4 ms for `life-idle`, and from 8.7 to 5.7 ms for `life-random` ([journal](handoff-pause.md)).
+
+#### Against earlier versions, on Zen 3
+
+These runs have 0.35 of the full size, and the three builds ran in alternation. The older two cannot serve libblkio, so their guests used NBD on a Unix socket.
+Each cell gives the time over the wire limit, and then the share that the worst guest kept in its worst 2 s.
+
+| workload | b8c408d | 94616d9 | [the baseline](baseline.md) |
+| --- | --- | --- | --- |
+| `life-idle` | **1.08** (1.09) | 2.09 (2.63) | 4.85 (12.7) |
+| `life-sequential` | 1.16 (1.22); 1.00 | 3.22 (3.29); 0.99 | 4.98 (5.42); 0.94 |
+| `life-random` | **1.97** (2.22); **0.86** | 7.36 (10.2); 0.84 | 8.39 (8.59); 0.47 |
+| `life-commits` | **1.33** (1.51); **0.33** | 3.70 (3.91); 0.28 | 3.66 (3.86); 0.26 |
+| `life-host` | **1.64** (1.80); **0.78** | 2.66 (3.22); 0.59 | 2.04 (2.12); 0.48 |
+
+So on this processor four of the five times miss their targets, and so do three of the guests' shares. These machines also vary: single runs on other Zen 3 machines took
+1.33 for `life-random` and 1.36 to 1.49 for `life-host`, with guests above 0.95. The copy yields to guests on a saturated drive by design ([journal](device.md)).
+
+#### Against QEMU, on Zen 3
+
+These are single runs of `life-random` at a tenth of its size, with QEMU 10 and without TLS for it. Its buffer was tried at 2, 16 and 128 MiB, and each row is that mode's best time.
+
+| | time over the wire limit | the share that the guest keeps |
+| --- | --- | --- |
+| QEMU, one background pass and then write-blocking | 33.9 | 0.20 |
+| QEMU, write-blocking from the start | 3.48 | 0.16 |
+| Tidewater, in separate runs of that size; median of three | 1.65 | 0.99 |
+
+### Faster than the wire limit
+
+These runs are of 4eba942, on Zen 3. Their links are slow, because the gain is in bytes that are not sent.
+
+| evacuation | link | time over the wire limit | target | worst guest's share | longest stall, ms |
+| --- | --- | --- | --- | --- | --- |
+| eight protected disks, until all are protected again | 400 Mb/s | 0.149 (0.150) | 0.25 | 0.99 in its worst 2 s | 56 (108); 33 with no move |
+| prepared, from `evacuation start`; guests on NBD | 2.5 Gb/s | 0.008 (0.009) | 0.15 | 0.99 in its worst 2 s | 20 (23) |
+| the return after 2% has changed, which reads 2.1% of the data | 1 Gb/s | 0.025 (0.025) | 0.1 | 1.00 | 155 (172) |
+| realistic images, over the time with LZ4 | 2.5 Gb/s | 0.83 (0.83) | 0.85 | 1.00 in its worst 2 s | 27 (48) |
+
+The prepared evacuation lasts only 0.15 s, and within that time its worst guest keeps 0.77. Every return [now compares hashes](bugs/mirror-11-return-trusts-changed-image.md), so its row is out of date. Such a return took 0.27 of the wire limit in one run, and read both copies in full.
+In a return several hosts send to one, and its handoffs wait in the queue in front of that link ([journal](handoff-pause.md)). The longest took 27 ms (96).
+
+### Guests during and after a move
+
+- **A guest whose disk has already left** kept 1.00 (1.00) of a paced load of 40 MB/s while the next disk filled the link. The target is 0.8. When all the guests of `life-host` stay on the source, at half its size on Zen 3,
+  those that have left keep 1.00 (**0.77**). But the worst guest before its handoff then keeps only **0.43** in its worst 2 s, and the evacuation takes 1.70 times the wire limit.
+- **Over 300 handoffs** on Zen 3, with the machine's own disk in place of drives in memory, the pause had a median of **6.7 ms** and a p99 of 17 ms. The targets are 5 and 20 ms.
+  The guests themselves saw 11 and **23 ms**, because that includes connecting to the new owner.
+- **A disk with backups pauses for longer,** because its records of changes travel in the handoff. On a busy machine that took 124 to 411 ms for a 2 TiB disk with 100,000 to a million scattered changes ([journal](backups.md)).
+
+#### A move of ten minutes
+
+![The rate, the memory and the guest's latency during a long move](../docs/long-move.svg)
+
+This one run on Zen 3 moved 40 GiB that were scattered over a 2 TiB disk, at 698 Mb/s, under a guest that filled holes at random and flushed every 128 writes. [long-move.txt](../docs/long-move.txt) has the samples.
+The rate was flat, the source's memory grew from 27 to 39 MiB, and the guest kept its rate. Its longest flush grew from 7 to 24 ms, and in the last period it stalled for **150 ms**.
+In a shorter run with tracing, that stall was one flush on the source just before the handoff began. Its cause has not been found.
+
+### With no move
+
+These are requests a second over vhost-user-blk, at 8023a96 on Zen 3, as medians of three runs of one second. They vary by a quarter between machines. QEMU is qemu-storage-daemon with native AIO.
+
+| pattern | bare drive | QEMU | Tidewater | with an async standby | with a sync standby |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB reads, depth 1 | 19,500 | 7,700 | **16,100** | 15,500 | 10,800 |
+| 4 KiB reads, depth 32 | 167,000 | 85,900 | **120,300** | 112,200 | 101,300 |
+| 4 KiB writes, depth 1 | 19,800 | 7,900 | **11,600** | 18,500 | **7,100** |
+| 4 KiB writes, depth 32 | 135,900 | 64,300 | **101,400** | 91,800 | **41,000** |
+| 4 KiB writes, each flushed | 7,800 | 4,200 | **6,600** | **3,900** | **1,300** |
+| 1 MiB sequential writes | 6,200 | 6,800 | 7,000 | **1,240** | **870** |
+
+In these runs Tidewater was at least as fast as QEMU in every pattern, which [no longer holds](../docs/performance.md#with-no-move). It gives 59 to 84% of the bare drive in the 4 KiB patterns, where the target is 85%. With an async standby, flushed writes keep 59% of that, where the target is 85%.
+With a sync standby, writes get 16 to 36% of the bare drive, where the target is 40%. Large writes get 42% of the link with an async standby and 29% with a sync one, where the target is half.
+A disk that has been evacuated records its changes for the way back, and then serves about as it does with an async standby: 3,800 flushed writes, and 1,900 large ones. [The journal](serving.md) has the causes, and figures for NBD.
+
+### Standbys
+
+These are single runs on Zen 3 with an asynchronous standby. The targets are a lag of 1 s, and a return to it within 10 s of a pause of 2 s and within 120 s of a pause of 60 s.
+
+| the guest | a reader holds a point | lag, p99, s | back after a pause of 2 s, s | after one of 60 s, s |
+| --- | --- | --- | --- | --- |
+| 75,000 random writes a second, on 4 GiB | no | 0.64 | 1.7 | 7.5 |
+| the same | yes | **4.6 to 6.4** | **29** | 11 |
+| 7,000 a second into the holes of 2 TiB, which is half of what plain fio does | yes | 0.41 | 0.3 | 16 |
+
+With a reader, the standby must read and save each block before it first overwrites it, and on this machine it cannot do that 75,000 times a second. The guest kept its rate in every run
+until the pause. From the pause of 60 s onward it kept 0.82 to 1.0, and on the thin disk it once stalled for 371 ms.
+
+### An agent's size and restart
+
+These runs were on Zen 3.
+
+- With 20 busy disks of 2 TiB that were both moving and protected, the source used 394 MiB and 160 threads, in one run. The target is 512 MiB. The threads come from [pools of a fixed size](footprint.md).
+- After ten minutes' worth of scattered writes on 2 TiB, a killed agent served again in 0.47 s (0.54). The target is 1 s.
+
+### The first round's workloads
+
+These are single runs on Zen 3, with links of 1 or 2.5 Gb/s. `sparse` has 10 Gb/s and `idle` no limit, so their times are in seconds. Each other cell gives the time over the wire limit, and then the worst guest's worst 2 s.
+
+| workload | the earlier engine | a drive for each host | the machine's one shared disk |
+| --- | --- | --- | --- |
+| `crowded` | 1.06; 0.98 | 1.06; 0.95 | 1.07; **0.25** |
+| `random` | 1.23; 0.99 | 1.23; 1.00 | 1.23 |
+| `flushy` | 1.06; 0.99 | 1.06; 1.00 | 1.06 |
+| `sparse` | 1.96 s | 1.94 s | 2.05 s |
+| `idle` | 5.7 s | 2.4 s | 7.6 s |
+| `outrun`, whose guest is faster than its link | 2.6; 0.76 | 3.11; 0.74 | |
 
 ## The first version with direct I/O
 
@@ -53,7 +227,7 @@ These are requests a second over vhost-user-blk, from one run of `tidewater-benc
 | 4 KiB writes, each flushed | 7,600 | 4,400 | 7,700 | 3,500 | 730 |
 | 1 MiB sequential writes | 7,100 | 6,200 | 10,400 | 2,200 | 580 |
 
-Tidewater is faster than QEMU in every pattern. It misses 85% of the bare drive in three of the 4 KiB patterns, and with a sync standby it misses 40% in all of them.
+In this run Tidewater was faster than QEMU in every pattern. It misses 85% of the bare drive in three of the 4 KiB patterns, and with a sync standby it misses 40% in all of them.
 [The journal](serving.md) has more runs, and [catch-up](catch-up.md) has a standby's recovery from a pause.
 
 ## The engine that used the page cache

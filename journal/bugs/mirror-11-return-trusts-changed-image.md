@@ -33,7 +33,7 @@ The mutant `unsynced-final-checkpoint` is caught by `a_final_checkpoint_still_fi
 ## Cost
 
 A return reads all of the disk's data at both ends, and sends a 256th of it as hashes. In earlier runs at 1 Gb/s such a return took 0.27 of the time of a whole copy, where one with a change
-record took 0.025. [Measured again](../../docs/performance.md#what-the-fixes-for-correctness-have-cost) at half of that size, it takes 0.18, which misses the target of 0.1. In exchange, an evacuated guest no longer has its writes tracked for a day. No format has changed.
+record took 0.025. [Measured again](../earlier-performance.md#what-the-fixes-for-correctness-have-cost) at half of that size, it takes 0.18, which misses the target of 0.1. In exchange, an evacuated guest no longer has its writes tracked for a day. No format has changed.
 
 ## What is left
 

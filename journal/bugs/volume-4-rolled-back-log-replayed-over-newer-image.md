@@ -27,7 +27,7 @@ checks for false alarms. Both are in `lab/simulation/tests/reverted_images.rs`. 
 ## Cost
 
 Each raise of the counter takes one more sync. A tracked imported image on the file system of `--data` waits for the intent log and the image at each flush, instead
-of one durable write. During a move, that has [halved the rate](../../docs/performance.md#what-the-fixes-for-correctness-have-cost) of a guest that flushes every write. `counter` is a new file, and a copy without it allows its image to be one ahead.
+of one durable write. During a move, that has [halved the rate](../earlier-performance.md#what-the-fixes-for-correctness-have-cost) of a guest that flushes every write. `counter` is a new file, and a copy without it allows its image to be one ahead.
 
 ## Attempts to break it
 
