@@ -299,3 +299,35 @@ The parts were storm, with the seed 86243 and the scale 1.5. Clusters that did n
 These two runs were made side by side, only to reach P68 and P76, and there were no others. With the full run before them they checked every promise after the round's last fixes. Whatever else they left unchecked had held in the full run.
 P68 was tested 152 times, and P76 three times, once for each loss of a drive that the four storms drew. The machine's load was 91 to 148 on 32 cores.
 The binaries were built at 07b775ec, which differs from 0ea385d4 only in documents, the list of defects and one story.
+
+## d17cd09a, on 2027-01-08 at 13:06
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P113, P114.
+- **Held,** with the number of tests: P1 (160268), P2 (112989), P3 (160404), P4 (73135), P5 (113052), P6 (112989), P7 (2), P8 (1), P9 (1), P10 (903), P11 (11146), P12 (40090), P13 (1578), P14 (12514), P15 (77), P16 (72907), P17 (72924), P18 (42), P19 (202), P20 (33), P21 (1), P22 (472), P23 (13), P24 (1), P25 (29), P26 (261825), P27 (261342), P28 (12), P29 (14), P30 (16), P31 (3), P32 (4), P33 (9144), P34 (3), P35 (2), P36 (616), P37 (94), P38 (8288), P39 (587), P40 (325), P41 (1), P42 (69), P43 (4), P44 (261342), P45 (17), P46 (5), P47 (11), P48 (3), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1795), P54 (39), P55 (3), P56 (194), P57 (3), P58 (75), P59 (15), P60 (4), P61 (1002), P62 (276), P63 (41), P64 (32), P65 (27), P66 (3), P67 (9240), P68 (26), P69 (2), P70 (86), P71 (56), P72 (32), P73 (2), P74 (1), P75 (14), P76 (4), P77 (1), P78 (186), P79 (13), P80 (1), P81 (6), P82 (107), P83 (9300), P84 (558), P85 (445), P86 (1118), P87 (13), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (310), P94 (4), P95 (4), P96 (8), P97 (7), P98 (51), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (33), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P115 (1), P116 (1), P117 (1), P118 (2), P119 (32), P120 (2), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1894), P138 (10), P139 (3), P140 (3264), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1).
+
+This was the only full run of this commit, on a debug build, by a tester who had written none of the features. The machine's load was about 50 on 32 cores. These were tested only once: P8, P9, P21, P24, P41, P50, P51, P52, P74, P77, P80, P100, P105, P106, P107, P108, P110, P111, P112, P115, P116, P117, P121, P134, P136, P141, P143, P144, P148, P149, P150, P152.
+P113 and P114 had lost their checks when imports began to copy. P137 is judged on the 11 KiB behind a used ring, P140 only where there is room, and P145 on a count of bytes and on "safe to power off".
+
+Two checks were wrong in trial runs before this one, and neither report was the product's.
+
+| old check | why it was wrong | new check |
+| --- | --- | --- |
+| P119: `evacuate --prepare` is refused until `upgrade finish`. | That was new in version 9, which is now the older one. | `disk attach --successor` and `disk import --move` exit 1 before it, and 0 after it. |
+| The first draft of P151: a name that two live disks claim opens neither. | rollbacks.md lets a disk that was made since the last cold start keep its name. | Both cases are played. |
+
+### A paused controller that vanished
+
+An earlier storm lost its controller 3 s into a pause, with nothing in the log. The agents had had no answer for those 3 s, and then had resets. A stopped process runs no code and ends only by SIGKILL, so it did not end by itself.
+The kernel had killed nothing for lack of memory since its boot, and its log had been overwritten by then. The storm cut another host's power within 0.1 s of that moment, but signals only that host's own processes, and the same seed drew
+the same faults twice more with no such end. **The sender is unknown.** Much else ran on that machine. The storm had failed before it asked for the exit status, so it now judges the daemons as soon as a round's faults have ended.
+
+### A second writer that was none
+
+`torture --upgrade-from` reported `SecondWriter` after it had lost the registry. It had started the new controller on the empty store, which the runbook warns against, so the agents of version 9 were refused and looked silent.
+The registry then named an owner that had no copy, and showed it as not serving. The history has acknowledged writes to only one host's own copy, the real owner's, and every write to another's was refused or unanswered. The other agents logged no
+start as owner of those disks. So the report compared the one writer with a wrong record. Torture still does this, if it draws that round during an upgrade.
+
+One oddity was not pursued. That record had the size 0, and `follow/` opened as an empty disk and gave errors, where a refusal would be clearer.

@@ -44,6 +44,8 @@ def upgrade(image):
     for name in 'ctl', *draw.sample(HOSTS, len(HOSTS)):
         if name != 'ctl':
             judge(119, command('upgrade finish').code == 1 and version() == first, f'the upgrade was finished while {name} was older')
+            assert imported.goes_on(); said = sp.run(['qemu-io', '-f', 'raw', '-c', 'read 0 512', original], capture_output=True, text=True).stderr
+            judge(113, 'lock' in said, f'QEMU can open the file of a disk that is served in place: {said}')
             for line in novelties: judge(119, command(line).code == 1, f'`{line}` was not refused before the upgrade was finished')
         stop(name, draw.random() < 0.5); start(name, BIN); time.sleep(1); work(f'after the upgrade of {name}')
     judge(119, eventually(lambda: command('upgrade finish').code == 0, 10) and version() == first + 1, 'the upgrade could not be finished'); work('after the upgrade')
