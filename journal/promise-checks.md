@@ -331,3 +331,13 @@ The registry then named an owner that had no copy, and showed it as not serving.
 start as owner of those disks. So the report compared the one writer with a wrong record. Torture still does this, if it draws that round during an upgrade.
 
 One oddity was not pursued. That record had the size 0, and `follow/` opened as an empty disk and gave errors, where a refusal would be clearer.
+
+## 8cda605a, on 2027-01-08 at 13:08
+
+The parts were trial-upgrades, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P2, P4, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P20, P21, P22, P23, P24, P25, P26, P27, P28, P29, P30, P31, P32, P33, P34, P35, P36, P37, P38, P39, P40, P41, P42, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P53, P54, P55, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P75, P76, P77, P78, P79, P80, P81, P84, P85, P86, P87, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P114, P115, P116, P117, P118, P120, P121, P122, P123, P124, P125, P126, P127, P128, P129, P130, P131, P132, P133, P134, P135, P136, P137, P139, P141, P142, P143, P144, P145, P146, P147, P149, P150, P151, P152.
+- **Held,** with the number of tests: P1 (15776), P3 (15768), P82 (16), P83 (11781), P113 (8), P119 (32), P138 (2), P140 (4069), P148 (1).
+
+This run was made only for a new check of P113, which tries QEMU's lock. P114 is still in no trial, but three stories of reverted files in `lab/defects` passed on this build with `in-place`.
