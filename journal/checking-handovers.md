@@ -28,7 +28,7 @@ which that release had fixed on that protocol, or in which its marks in guest me
 
 **The first design let a fenced guest come back by migrating.** A VM on ash is fenced, and another boots on birch. ash is then evacuated by the documented script. `disk attach --successor` succeeded, because birch held the disk,
 and `disk handover` read its source from the record, so nothing named the VM that was really being sent. Marks in guest memory used to stop this on vhost-user. Porting the story of exports 2 showed it before any code ran.
-The answer was `--from`, and the refusal of a successor once the holder's run has ended. A script that leaves `--from` out can still give a *running* guest's disk to a fenced one.
+The answer was `--from`, and the refusal of a successor once the holder's run has ended. A script that leaves `--from` out could still give a *running* guest's disk to a fenced one, which is [review 960](bugs/review-960-fenced-memory-passes-for-the-holders.md).
 
 ## Torture
 

@@ -56,7 +56,7 @@ The last three were not in the first design, which had no restore. Each added a 
 
 - **That `disk handover --to HOST` names both sides.** The command reads the holder from the record, so for a script it is the variant that names only the successor. A VM that was fenced by a failover could be evacuated with its old memory,
   which the marks in guest memory used to stop. The author of the stories saw this, and I had not. Hence `--from`, which the examples pass, and the refusal of a successor whose holder's process has exited.
-  A script that leaves `--from` out is still open to it. Refusing every successor while a fenced host has a guest would close that, but would also refuse a VM that is migrated twice in quick succession.
+  For a script that leaves `--from` out, [the marks stop it again](bugs/review-960-fenced-memory-passes-for-the-holders.md), and on NBD it is a limit.
 - **That the second model had found a bug.** A restore gave an attachment's number out again, and a process with the first name used the second attachment. But nobody has a name until the request is answered, and the
   controller fails a request whose registry has restarted since its decision. The model now has that rule.
 

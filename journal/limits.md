@@ -82,3 +82,28 @@ Btrfs frees no block that a snapshot still refers to, so deleting the reserve gi
 ## Review 430
 
 QEMU 7.2 does not set a vhost-user device up again if it has reconnected while paused. A server cannot ask it to.
+
+## Review 961
+
+The harmless twin is the holder's own migration while a fenced process lives on, which scripts are allowed. The commands are the same in both, and on NBD so is everything that reaches an agent, since a migration's stream goes from one hypervisor to the other.
+On vhost-user the agent sees the memory, and [refuses it](bugs/review-960-fenced-memory-passes-for-the-holders.md) unless an agent of version 9 was the last to mark it. Even there the handover cannot be refused, because a paused guest shows its memory only afterwards.
+
+## Review 962
+
+The harmless twin is a migration whose last step came after that write. A handover is the only word that Tidewater has on when the memory was taken. On NBD the destination shows nothing of its memory, and on vhost-user the mark would have to be renewed in it after it has left, or else change with every request.
+
+## Review 963
+
+The harmless twin is a boot. NBD carries requests and nothing else, and a guest that has booted may make the same ones. The rules that guessed from their pattern are what [handovers](handover.md) replaced.
+
+## Review 964
+
+The harmless twin is a save at the end of the run. Tidewater takes no part in a save, so it knows only the run, and both memories have the same. A name that changed with every write would have to be read at the very instant of the save, by the script that has made the mistake.
+
+## Review 965
+
+The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1. For the same reason a client that is idle and has no connection is not known to be alive, so a process on the Unix sockets may take its place.
+
+## Review 966
+
+The harmless twin is a guest that was killed while it was idle, and has been booted again. An agent of version 9 did not note its process, and an idle client of NBD has no connection. Refusing every new process would stop that sound boot, with nothing to end the wait. So the first to come gets the disk, and the other is refused.

@@ -43,7 +43,7 @@ for three stores, and the second only while the ring is stopped. The flags and t
 A full ring that runs has no mark. If its agent is dead and the guest migrates, another of its rings must name the session, or the guest gets errors. Linux reuses the latest head first, so that needs a whole ring of requests just before the crash.
 A driver that takes its heads in turn would meet it at every such migration.
 
-The mark no longer names a disk or an attachment, because [runs](one-process-for-each-attachment.md) do that exactly. So the session has 24 bits to itself, where all three shared 13.
+At first the mark no longer named a disk or an attachment, because [runs](one-process-for-each-attachment.md) seemed to do that exactly. [That was wrong](review-960-fenced-memory-passes-for-the-holders.md), and it names them again.
 
 ## Guests of version 9
 

@@ -86,7 +86,7 @@ impl Stage {
         match self {
             Self::Successor(run) | Self::Holder(run) => run,
             _ => Run {
-                admits_memory: self != Self::Writer,
+                oldest_memory: (self != Self::Writer).then_some(RunId::UNKNOWN),
                 ..Run::default()
             },
         }
@@ -144,10 +144,10 @@ impl Attachment {
         matches!(self.process(), Some(Process::Local { .. }))
     }
 
-    /// Whether the guest may bring memory from an earlier run. That is true only of the first run of an
-    /// attachment which began as a successor.
-    pub fn admits_memory(&self) -> bool {
-        self.stage.run().admits_memory
+    /// The oldest run from which the guest may bring memory, which is the one in which it has booted.
+    /// Only the first run of an attachment that began as a successor may bring any.
+    pub fn oldest_memory(&self) -> Option<RunId> {
+        self.stage.run().oldest_memory
     }
 
     fn in_use(&self) -> Option<Refusal> {
@@ -359,9 +359,13 @@ impl Attachments {
         match mode {
             AttachMode::Migrating => return Err(Refusal::Migrating),
             AttachMode::Successor => {
-                require(self.holder().is_some(), Refusal::NoHolder)?;
+                let holder = self.holder().ok_or(Refusal::NoHolder)?;
+                let run = Run {
+                    oldest_memory: holder.oldest_memory().or(Some(holder.run())),
+                    ..Run::default()
+                };
                 self.live.truncate(1);
-                return self.add(host, Stage::Successor(Stage::Unread.run()));
+                return self.add(host, Stage::Successor(run));
             }
             AttachMode::Force => {}
             AttachMode::Exclusive | AttachMode::New => {
@@ -389,6 +393,13 @@ impl Attachments {
         let holder = holder.ok_or(Refusal::OutdatedMemory)?;
         let running = holder.in_use().filter(|_| holder.has_local_process());
         running.map_or_else(|| self.attach(host, AttachMode::Successor), Err)
+    }
+
+    /// Lets the successor that has just been added take memory from any run.
+    pub(crate) fn trust_memory(&mut self) {
+        if let Some(Stage::Successor(run)) = self.live.last_mut().map(|it| &mut it.stage) {
+            run.oldest_memory = Some(RunId::UNKNOWN);
+        }
     }
 
     /// Makes the successor the holder. Both sides are named, because a handover that comes late must
@@ -435,7 +446,7 @@ impl Attachments {
             count: run.count,
             has_ended: false,
             process: Some(process),
-            admits_memory: before.admits_memory && run.count == 1,
+            oldest_memory: before.oldest_memory.filter(|_| run.count == 1),
         };
         found.stage = Stage::with(is_holder, begun);
         Ok(())

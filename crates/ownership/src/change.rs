@@ -241,6 +241,8 @@ pub enum Change {
         /// The successor that has that guest's memory.
         to: AttachmentNumber,
     },
+    /// Follows the making of a successor, and lets that take memory from any run, on an operator's word.
+    TrustMemory,
 
     // The changes that an attachment's host requests.
     /// Gives an attachment to a process. The host vouches that the earlier runs have ended.

@@ -47,6 +47,14 @@ pub struct RunId {
     pub count: u32,
 }
 
+impl RunId {
+    /// It comes before every run, and stands for memory whose origin is not known.
+    pub const UNKNOWN: Self = Self {
+        attachment: AttachmentNumber::NONE,
+        count: 0,
+    };
+}
+
 /// Identifies one run among those of all disks. It is written like `9f2c41ab-3-5`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RunName {
@@ -109,6 +117,6 @@ pub(crate) struct Run {
     pub has_ended: bool,
     /// It is kept after the end, so that two runs which a restore has given one count can be told apart.
     pub process: Option<Process>,
-    /// Whether the guest may bring memory from an earlier run. Otherwise the run begins with a boot.
-    pub admits_memory: bool,
+    /// The oldest run from which the guest may bring memory. Without one, this run begins with a boot.
+    pub oldest_memory: Option<RunId>,
 }

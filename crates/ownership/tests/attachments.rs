@@ -255,7 +255,8 @@ fn saved_memory_is_restored_once_and_never_after_a_later_boot() {
 
 #[test]
 fn only_the_first_run_of_a_former_successor_may_bring_memory() {
-    let admits = |changes: &[Change]| list_after(changes).holder().unwrap().admits_memory();
+    let oldest = |changes: &[Change]| list_after(changes).holder().unwrap().oldest_memory();
+    let admits = |changes: &[Change]| oldest(changes).is_some();
     assert!(!admits(&[bind("ash", run(1, 1), 11)]));
     let history = [
         migrate("birch"),
@@ -264,6 +265,28 @@ fn only_the_first_run_of_a_former_successor_may_bring_memory() {
         bind("birch", run(2, 2), 13),
     ];
     assert!(admits(&history[..3]) && !admits(&history));
+}
+
+#[test]
+fn a_successor_takes_no_memory_from_before_the_last_boot_unless_that_is_trusted() {
+    let history = [
+        attach("birch", AttachMode::Force),
+        migrate("cedar"),
+        hand_over(run(2, 0), 3),
+        bind("cedar", run(3, 1), 11),
+        migrate("ash"),
+        Change::TrustMemory,
+    ];
+    let oldest = |changes: &[Change]| list_after(changes).successor().unwrap().oldest_memory();
+    let after_reboot = [
+        &history[..4],
+        &[bind("cedar", run(3, 2), 12), migrate("ash")],
+    ]
+    .concat();
+    assert_eq!(
+        [&history[..2], &history[..5], &history, &after_reboot].map(oldest),
+        [run(2, 0), run(2, 0), RunId::UNKNOWN, run(3, 2)].map(Some)
+    );
 }
 
 #[test]

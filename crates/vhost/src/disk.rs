@@ -5,7 +5,7 @@ use tidewater_device::BlockDevice;
 /// Identifies a write session: a period in a disk's life in which no acknowledged write was lost.
 ///
 /// The first word changes whenever writes may have been lost, and is the same on every host. The
-/// second word is for the [`Disk`]'s own use, and may differ from host to host.
+/// second word names the guest's right to use the disk, and differs from host to host.
 pub type WriteSessionId = [u64; 2];
 
 /// What the guest behind a hypervisor's connection is doing.
@@ -58,6 +58,15 @@ pub trait Disk: 'static {
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be
     /// out of date, and it gets nothing but errors until it reboots.
     fn expects_arrival(&self) -> bool;
+
+    /// Whether the memory that is expected may be that of any guest which has stopped with all its writes durable.
+    fn trusts_arrival(&self) -> bool {
+        false
+    }
+
+    /// Returns every id that the expected guest may have had for this write session, here or on its earlier hosts.
+    /// Memory that has run under another belongs to a guest that has lost the disk.
+    fn ids_since_boot(&self, write_session: WriteSessionId) -> Vec<WriteSessionId>;
 
     /// Opens the disk for a guest that relies on `write_session`.
     ///

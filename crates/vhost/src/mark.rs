@@ -1,59 +1,79 @@
 //! What a guest relies on, in a form that goes along with its memory to another host.
 
+use crate::disk::WriteSessionId;
 use crate::inflight::SessionState;
 
 /// The upper byte of every encoded mark. No completion is that long.
 const TAG: u32 = 0xd7 << 24;
 const CODE_MASK: u32 = (1 << 24) - 1;
-/// The codes below this one stand for no write session.
-const FIRST_SESSION: u32 = 2;
+/// How many codes a guest that has stopped can have. It is the largest prime that fits a full ring's flags.
+const STOPPED_CODES: u16 = 8191;
+/// The codes from this one on are those of guests that run. Their number is a prime too.
+const FIRST_RUNNING: u32 = STOPPED_CODES as u32 + 2;
 
 /// The *mark* of a ring that is in use. A server on a migration's destination learns from it whether the
-/// guest's writes may have been lost.
+/// guest's writes may have been lost, and whether it is the guest that was expected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Mark {
     /// The guest must get errors on another host, as it does here.
     Unusable,
-    /// The guest has stopped with all its writes durable, so it depends on no write session.
-    Stopped,
+    /// The guest has stopped with all its writes durable, so the code is only of its session's second word.
+    Stopped(u16),
     /// The guest relies on the write session with this code.
     Running(u32),
 }
 
 impl Mark {
+    /// The mark of a guest that has stopped under a server of version 9. It suits every session.
+    pub(crate) const OLD_STOPPED: Self = Self::Stopped(0);
+
     /// The mark of a guest that runs.
     pub(crate) fn of(session_state: SessionState) -> Self {
-        let SessionState::Bound([word, _]) = session_state else {
+        let SessionState::Bound([first, second]) = session_state else {
             return Self::Unusable;
         };
-        let rest = word % u64::from(CODE_MASK - FIRST_SESSION);
-        Self::Running(FIRST_SESSION + u32::try_from(rest).expect("it is below the modulus"))
+        let codes = u64::from(CODE_MASK + 1 - FIRST_RUNNING);
+        let rest = (first % codes + second % codes) % codes;
+        Self::Running(FIRST_RUNNING + u32::try_from(rest).expect("it is below the modulus"))
+    }
+
+    /// The mark of a guest that has stopped with all its writes durable.
+    pub(crate) fn stopped([_, second]: WriteSessionId) -> Self {
+        let rest = second % u64::from(STOPPED_CODES);
+        Self::Stopped(1 + u16::try_from(rest).expect("it is below the modulus"))
     }
 
     pub(crate) fn encode(self) -> u32 {
         TAG | match self {
             Self::Unusable => 0,
-            Self::Stopped => 1,
+            Self::Stopped(code) => 1 + u32::from(code),
             Self::Running(code) => code,
         }
     }
 
     pub(crate) fn decode(word: u32) -> Option<Self> {
-        (word & !CODE_MASK == TAG).then_some(match word & CODE_MASK {
+        (word & !CODE_MASK == TAG).then(|| match word & CODE_MASK {
             0 => Self::Unusable,
-            1 => Self::Stopped,
-            code => Self::Running(code),
+            code @ FIRST_RUNNING.. => Self::Running(code),
+            code => Self::Stopped(u16::try_from(code - 1).expect("it is a small code")),
         })
     }
 }
 
-/// Whether a guest may continue under `session_state`, given what each of its used rings arrived with. A
-/// ring that had no room for a mark needs another ring to name the session.
-pub(crate) fn may_continue(marks: &[Option<Mark>], session_state: SessionState) -> bool {
-    let here = Some(Mark::of(session_state)).filter(|mark| *mark != Mark::Unusable);
-    let is_valid = |mark: &Option<Mark>| match mark {
-        None => marks.contains(&here),
-        Some(mark) => *mark == Mark::Stopped || Some(*mark) == here,
+/// Whether a guest may continue, given what each of its used rings arrived with, and the ids under which it is
+/// `expected` to have run. A ring that had no room for a mark needs another ring to name the session.
+pub(crate) fn may_continue(
+    marks: &[Option<Mark>],
+    expected: &[WriteSessionId],
+    is_trusted: bool,
+) -> bool {
+    let running = |id: &WriteSessionId| Mark::of(SessionState::Bound(*id));
+    let is_valid = |mark: &Option<Mark>| {
+        expected.iter().any(|id| match mark {
+            None => marks.contains(&Some(running(id))),
+            Some(Mark::Stopped(_)) if is_trusted => true,
+            Some(mark) => [running(id), Mark::stopped(*id), Mark::OLD_STOPPED].contains(mark),
+        })
     };
-    here.is_some() && marks.iter().all(is_valid)
+    marks.iter().all(is_valid)
 }

@@ -39,8 +39,9 @@ const LISTED: u32 = 1 << 31;
 const END: u32 = LISTED | 0x7e1d;
 /// The flags of a full ring during the few stores that complete its last request.
 const FULL_AND_ANSWERING: u16 = 0b011;
-/// The flags of a full ring whose mark is [`Mark::Stopped`].
+/// The lowest flags of a full ring whose mark is [`Mark::Stopped`]. The others hold its code.
 const FULL_AND_STOPPED: u16 = 0b101;
+const STATE_BITS: u32 = 3;
 /// The word that a server of version 9 left behind a ring was zero or at least this if its guest had stopped.
 const OLD_STOPPED: u16 = 0xc000;
 
@@ -94,7 +95,9 @@ impl Outstanding {
             self.is_used |= is_full && self.ring_size > 1;
             (count, mark) = match memory.load_index(self.address)? {
                 FULL_AND_ANSWERING => (1, None),
-                FULL_AND_STOPPED => (0, Some(Mark::Stopped)),
+                flags if is_full && flags % (1 << STATE_BITS) == FULL_AND_STOPPED => {
+                    (0, Some(Mark::Stopped(flags >> STATE_BITS)))
+                }
                 // This version marks every used ring that has room.
                 _ if is_old || (self.is_used && !is_full) => self.read_old(count, last, memory)?,
                 _ => (0, None),
@@ -129,7 +132,7 @@ impl Outstanding {
             _ => usize::from((word ^ self.next_used) & 1),
         };
         let is_stopped = count == 0 && self.is_used && (word == 0 || word >= OLD_STOPPED);
-        Ok((count, is_stopped.then_some(Mark::Stopped)))
+        Ok((count, is_stopped.then_some(Mark::OLD_STOPPED)))
     }
 
     /// Makes the first entry a listed one again, and removes the [`END`] behind it if it `has_end`.
@@ -188,12 +191,15 @@ impl Outstanding {
                 }
             }
         }
+        let flags = match mark {
+            Mark::Stopped(code) => code << STATE_BITS | FULL_AND_STOPPED,
+            _ => 0,
+        };
         match self.heads.len().checked_sub(1) {
-            _ if before == Some(mark) && mark != Mark::Stopped => Ok(()),
+            _ if before == Some(mark) && flags == 0 => Ok(()),
             Some(last) => self.store_mark(last, memory),
             None if !self.is_full(memory)? => self.list(0, END, memory),
-            None if mark == Mark::Stopped => memory.store_index(self.address, FULL_AND_STOPPED),
-            None => memory.store_index(self.address, 0),
+            None => memory.store_index(self.address, flags),
         }
     }
 

@@ -204,7 +204,7 @@ impl<'a, D: Disk> Session<'a, D> {
                  --successor and --resume in `tidewater disk attach --help`",
             );
         }
-        setup.check_inherited(SessionState::Bound(write_session));
+        setup.check_inherited(SessionState::Bound(write_session), self.disk);
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
         }
@@ -281,7 +281,7 @@ impl<'a, D: Disk> Session<'a, D> {
         if setup.session_state() == SessionState::New {
             return false;
         }
-        setup.check_inherited(setup.session_state());
+        setup.check_inherited(setup.session_state(), self.disk);
         let mark = setup.mark_rings();
         let running_before = self.running.len();
         let running_max = RUNNING_MAX.min(running_before + BATCH_REQUESTS);

@@ -17,7 +17,7 @@ use virtio_bindings::virtio_config::{VIRTIO_F_RING_PACKED, VIRTIO_F_VERSION_1};
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
 
 use crate::block;
-use crate::disk::GuestState;
+use crate::disk::{Disk, GuestState};
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
 use crate::mark::{Mark, may_continue};
@@ -114,14 +114,17 @@ impl Setup {
     }
 
     /// Checks the rings that came from another host against the disk's write session here. If the
-    /// guest's writes may have been lost, it gets errors from now on.
-    pub(crate) fn check_inherited(&mut self, session_state: SessionState) {
+    /// guest's writes may have been lost, or it is not the expected guest, it gets errors from now on.
+    pub(crate) fn check_inherited(&mut self, session_state: SessionState, disk: &impl Disk) {
         let marks = Vec::from_iter(self.rings.iter_mut().filter_map(|it| it.inherited.take()));
         if let Some(inflight) = &self.inflight
             && !marks.is_empty()
-            && !may_continue(&marks, session_state)
+            && let SessionState::Bound(id) = session_state
+            && !may_continue(&marks, &disk.ids_since_boot(id), disk.trusts_arrival())
         {
-            inflight.mark_writes_lost("it has come with memory that may rely on lost writes");
+            inflight.mark_writes_lost(
+                "it has come with memory that may rely on lost writes, or that had lost the disk",
+            );
         }
     }
 
@@ -373,7 +376,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         ring.resume_kicks(&self.memory);
         let mark = match session_state {
             SessionState::WritesLost => Some(Mark::Unusable),
-            SessionState::Bound(_) => self.is_quiesced.then_some(Mark::Stopped),
+            SessionState::Bound(id) => self.is_quiesced.then(|| Mark::stopped(id)),
             SessionState::New => None,
         };
         if let Some(mark) = mark {

@@ -37,7 +37,7 @@ from loopback import show, tw, until, verdict
 
 def evacuate(old: Hypervisor, new: Hypervisor, host: str) -> None:
     """Tries to migrate `old`, as an evacuation of its host would. The first try names its source, while `new` still runs.
-    The second names none, and follows once `new` has been shut down."""
+    The second names none, and follows once `new` has been shut down. On vhost-user a third names none while `new` runs again."""
     old.pause()
     memory = old.memory()
     if arrived := receive("db", host, f"--successor --from {old.run}"):
@@ -54,6 +54,14 @@ def evacuate(old: Hypervisor, new: Hypervisor, host: str) -> None:
         hand_over(None, arrived)
         expect_barred(arrived, "a fenced guest that has migrated with no `--from`")
     expect_barred(old, "a fenced guest that has stayed")
+    if hypervisors.PROTOCOL == "vhost":
+        new = boot(new.host, 2)
+        if arrived := receive("db", host, "--successor"):
+            arrived.load(memory)
+            hand_over(None, arrived)
+            expect_barred(
+                arrived, "a fenced guest that has taken a running one's place"
+            )
 
 
 def expect_refused(memory: Memory, host: str = "ash") -> None:

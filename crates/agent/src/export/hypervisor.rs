@@ -9,7 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Request};
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, WriteSession,
+    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, RunId,
+    WriteSession,
 };
 use tidewater_transport::check_open;
 use tidewater_vhost::{GuestState, WriteSessionId};
@@ -136,6 +137,14 @@ impl Hypervisor {
         (self.presence.lock().as_ref()).map_or(FENCED, Presence::requester)
     }
 
+    fn run(&self) -> RunId {
+        (self.presence.lock().as_ref()).map_or(RunId::UNKNOWN, Presence::run)
+    }
+
+    fn oldest_memory(&self) -> Option<RunId> {
+        self.presence.lock().as_ref()?.oldest_memory()
+    }
+
     /// The attachment that this hypervisor has, unless it has ended.
     fn attachment(&self) -> Option<Attachment> {
         let number = self.requester().attachment()?;
@@ -151,6 +160,20 @@ impl Hypervisor {
             *self.presence.lock() = Some(presence);
         }
     }
+}
+
+/// The id's first word is the epoch of the guest's write session. Its second holds the attachment's number in the
+/// upper 32 bits. Below is the disk's part of the session, less the number of that attachment's earlier runs.
+fn encode(WriteSession { since, disk }: WriteSession, run: RunId) -> WriteSessionId {
+    let lower = disk.wrapping_sub(run.count.saturating_sub(1).into()) & u64::from(u32::MAX);
+    [since.0, u64::from(run.attachment.0) << 32 | lower]
+}
+
+/// Reverses [`encode`]. With another run's `count`, the session is no session of this disk.
+fn decode([since, second]: WriteSessionId, count: u32) -> (WriteSession, RunId) {
+    let disk = second.wrapping_add(count.saturating_sub(1).into()) & u64::from(u32::MAX);
+    let (since, attachment) = (Epoch(since), AttachmentNumber((second >> 32) as u32));
+    (WriteSession { since, disk }, RunId { attachment, count })
 }
 
 impl tidewater_vhost::Disk for Hypervisor {
@@ -188,9 +211,7 @@ impl tidewater_vhost::Disk for Hypervisor {
         device.inner().grow(size_bytes);
     }
 
-    /// The id's first word is the epoch of the guest's write session. Its second holds the disk's
-    /// part of that session in the low 32 bits, and the attachment's number above them. The
-    /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
+    /// The hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
     /// hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
         match self.attachment() {
@@ -203,23 +224,33 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
         let stated = OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
         (self.stated_size_bytes).send_modify(|known| *known = stated.size_bytes.max(*known));
-        let WriteSession { since, disk } = stated.write_session;
-        let presence = self.presence.lock();
-        let presence = presence.as_ref().inspect(|it| it.note_new_guest());
-        let number = presence.map_or(AttachmentNumber::NONE, Presence::attachment);
-        [since.0, u64::from(number.0) << 32 | disk]
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_new_guest();
+        }
+        encode(stated.write_session, self.run())
     }
 
     fn expects_arrival(&self) -> bool {
-        (self.presence.lock().as_ref()).is_some_and(Presence::admits_memory)
+        self.oldest_memory().is_some()
     }
 
-    fn open(&self, [since, number_and_disk]: WriteSessionId) -> Self::Device {
-        let write_session = WriteSession {
-            since: Epoch(since),
-            disk: number_and_disk & u64::from(u32::MAX),
-        };
-        let number = AttachmentNumber((number_and_disk >> 32) as u32);
+    fn trusts_arrival(&self) -> bool {
+        self.oldest_memory() == Some(RunId::UNKNOWN)
+    }
+
+    fn ids_since_boot(&self, id: WriteSessionId) -> Vec<WriteSessionId> {
+        let (session, own) = decode(id, self.run().count);
+        let booted = self.oldest_memory().unwrap_or(own);
+        let migrated = (booted.attachment.0..own.attachment.0).map(|before| RunId {
+            attachment: AttachmentNumber(before + 1),
+            count: 1,
+        });
+        Vec::from_iter(migrated.chain([booted]).map(|run| encode(session, run)))
+    }
+
+    fn open(&self, id: WriteSessionId) -> Self::Device {
+        let (write_session, run) = decode(id, self.run().count);
+        let number = run.attachment;
         let requester = (self.presence.lock().as_ref()).and_then(|it| it.requester_for(number));
         let requester = requester.unwrap_or(FENCED);
         let proxy = self.disk.proxy(requester).relying_on(write_session);

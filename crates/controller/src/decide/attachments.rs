@@ -16,9 +16,11 @@ pub(crate) fn attaching(host: &HostName, options: &AttachOptions) -> ApiResult<V
         (AttachMode::Migrating, ..) => Err(ApiError::invalid(Refusal::Migrating)),
         (mode, None, None) | (mode @ AttachMode::Successor, None, _) => Ok(vec![attach(mode)]),
         (AttachMode::Successor, Some(run), None) => Ok(vec![Change::Resume(host.clone(), run)]),
-        (AttachMode::Force, Some(_), None) => Ok([AttachMode::Force, AttachMode::Successor]
-            .map(attach)
-            .into()),
+        (AttachMode::Force, Some(_), None) => Ok(vec![
+            attach(AttachMode::Force),
+            attach(AttachMode::Successor),
+            Change::TrustMemory,
+        ]),
         _ => Err(ApiError::invalid(
             "`resume` needs the mode `successor` or `force`, and `from` needs `successor` without `resume`",
         )),

@@ -168,6 +168,7 @@ impl DiskRecord {
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Resume(host, saved) => self.resume(host, *saved)?,
+            Change::TrustMemory => self.attachments.trust_memory(),
             Change::HandOver { from, to } => {
                 self.change_attachments(|list| list.hand_over(*from, *to))?;
             }

@@ -10,7 +10,8 @@ use vhost::vhost_user::message::VhostUserMemoryRegion;
 use super::*;
 
 const BYTES: usize = 128;
-const MARK: Mark = Mark::Running(7);
+const MARK: Mark = Mark::Running(70_000);
+const STOPPED: Mark = Mark::Stopped(8191);
 /// What the driver keeps behind its ring.
 const VARIABLE: u8 = 0x55;
 
@@ -75,6 +76,7 @@ impl Driver {
         let mut found = Vec::from_iter(list.heads());
         found.sort_unstable();
         assert_eq!(found, Vec::from_iter(self.outstanding.iter().copied()));
+        assert!(!matches!(mark, Some(found @ Mark::Stopped(_)) if found != STOPPED));
         assert!(mark.is_some() || !list.is_used() || list.is_full(&memory).unwrap());
         (list, memory, states)
     }
@@ -106,7 +108,7 @@ fn every_store_leaves_the_list_whole_and_the_drivers_memory_as_it_was() {
                     driver.offered = driver.offered.or_else(|| driver.free.pop_front());
                     (driver.offered.iter()).for_each(|head| list.take(*head, &memory).unwrap());
                 }
-                5 if driver.outstanding.is_empty() => list.mark(Mark::Stopped, &memory).unwrap(),
+                5 if driver.outstanding.is_empty() => list.mark(STOPPED, &memory).unwrap(),
                 _ => {
                     if let Some(head) = random.choice(driver.outstanding.iter().copied()) {
                         let fills = list.heads.len() == 1 && list.is_full(&memory).unwrap();

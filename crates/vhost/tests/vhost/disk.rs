@@ -20,6 +20,8 @@ pub(crate) struct State {
     pub write_session: WriteSessionId,
     /// Whether the hypervisor is expected to boot its guest, and not to bring memory along.
     pub expects_boot: bool,
+    /// The attachment under which the expected guest has booted.
+    pub booted_under: u64,
     /// How often the server has asked for the write session of a guest that has arrived.
     pub arrivals: usize,
     /// Whether such a request is never answered.
@@ -101,6 +103,10 @@ impl Disk for Ram {
 
     fn expects_arrival(&self) -> bool {
         !self.state.lock().expects_boot
+    }
+
+    fn ids_since_boot(&self, [since, attachment]: WriteSessionId) -> Vec<WriteSessionId> {
+        Vec::from_iter((self.state.lock().booted_under..=attachment).map(|it| [since, it]))
     }
 
     fn open(&self, write_session: WriteSessionId) -> Self {

@@ -71,7 +71,7 @@ struct User {
     attachment: Mutex<AttachmentNumber>,
     /// It is unset while the cluster records no runs.
     run: OnceLock<RunId>,
-    admits_memory: bool,
+    oldest_memory: Option<RunId>,
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
     connections: AtomicUsize,
@@ -287,13 +287,13 @@ impl Runs {
         let known = known.cloned();
         let user = known.unwrap_or_else(|| {
             // Version 9 does not record that a holder began as a successor, and its agent has checked that one.
-            let admits_memory = list.get(number).is_some_and(Attachment::admits_memory)
-                || (run.is_none() && is_older_than_agent(process));
+            let is_checked = run.is_none() && is_older_than_agent(process);
+            let oldest_memory = list.get(number).and_then(Attachment::oldest_memory);
             let user = Arc::new(User {
                 process,
                 attachment: number.into(),
                 run: OnceLock::new(),
-                admits_memory,
+                oldest_memory: oldest_memory.or(is_checked.then_some(RunId::UNKNOWN)),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
             });
@@ -312,8 +312,16 @@ impl Runs {
 }
 
 impl Presence {
-    pub(super) fn attachment(&self) -> AttachmentNumber {
+    fn attachment(&self) -> AttachmentNumber {
         self.user.attachment()
+    }
+
+    /// This process's run. Its count is 0 while the cluster records none.
+    pub(super) fn run(&self) -> RunId {
+        (self.user.run.get().copied()).unwrap_or(RunId {
+            attachment: self.attachment(),
+            count: 0,
+        })
     }
 
     /// The name under which the connection's requests go to the owner.
@@ -322,9 +330,9 @@ impl Presence {
         (self.user.run.get().copied()).map_or(unrecorded, Requester::Run)
     }
 
-    /// Whether the guest may bring memory from an earlier run.
-    pub(super) fn admits_memory(&self) -> bool {
-        self.user.admits_memory
+    /// The oldest run from which the guest may bring memory, if it may bring any.
+    pub(super) fn oldest_memory(&self) -> Option<RunId> {
+        self.user.oldest_memory
     }
 
     /// Notes that a guest in this process has begun to use the disk, and relies on nothing from before.

@@ -138,7 +138,7 @@ pub(crate) fn admit(
         .note(format!("{vm} is admitted to {host}"));
     for record in records {
         let mut changes = if request.is_restore {
-            vec![succession::resume(cluster, host, request, record)?]
+            succession::resume(cluster, host, request, record)?
         } else if source.is_some() && is_held_elsewhere(record, host) {
             vec![Change::Attach(host.clone(), AttachMode::Successor)]
         } else {

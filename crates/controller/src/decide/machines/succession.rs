@@ -200,13 +200,13 @@ pub(super) fn expect_awaited(
     })
 }
 
-/// The change that makes a successor on `host` for saved memory, unless the disk may have changed under that.
+/// The changes that make a successor on `host` for saved memory, unless the disk may have changed under that.
 pub(super) fn resume(
     cluster: &Cluster,
     host: &HostName,
     request: &Admission,
     record: &DiskRecord,
-) -> ApiResult<Change> {
+) -> ApiResult<Vec<Change>> {
     let (vm, disk) = (&request.vm, &record.name);
     expect_settled(cluster, record).map_err(ApiError::unavailable)?;
     let refuse = |problem: String, way_out: &str| {
@@ -254,6 +254,9 @@ pub(super) fn resume(
             record.owner.host
         )))
     } else {
-        Ok(Change::Resume(host.clone(), latest))
+        let mut changes = vec![Change::Resume(host.clone(), latest)];
+        let is_trusted = matches!(request.memory, Some(SavedMemory::Trusted));
+        changes.extend(is_trusted.then_some(Change::TrustMemory));
+        Ok(changes)
     }
 }

@@ -475,7 +475,7 @@ impl Model for Guests {
                 let is_heir = |it: &Guest| {
                     it.cache == Cache::Current && it.connection == holder.map(Attachment::run)
                 };
-                holder.is_some_and(Attachment::admits_memory)
+                holder.and_then(Attachment::oldest_memory).is_some()
                     && matches!(world.saved, Some((_, Cache::Outdated)))
                     && world.guests.iter().flatten().any(is_heir)
                     && world.was_restored == search.has_faults
