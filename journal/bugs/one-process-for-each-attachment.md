@@ -34,7 +34,7 @@ A cluster of version 9 stores no runs. The agent then keeps the same rule in mem
 
 ## What remains
 
-- An idle NBD guest from before the upgrade has no run until its next request. Its host is not called safe, by the old agent's list, but a second boot there is let in, and the idle guest is then refused. A guest that connects while the cluster has version 9 is in no list if its agent restarts again.
+- An idle NBD guest from before the upgrade has no run until its next request. Its host is not called safe, by the old agent's list, but a second boot there is let in, and the idle guest is then refused. That is the limit [review 966](../limits.md#review-966).
 - A process that passes its connection to another and exits has a run only for as long as that connection.
 - A fenced hypervisor on vhost-user that reconnects while another process has its host's new attachment is turned away, so its guest hangs and gets no errors.
 - While a successor's write waits, the first read on a *new* connection of that process waits behind it, even within the first 4 KiB.

@@ -166,7 +166,7 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    host.old_list.load(&host.context.config);
+    services.spawn(host.old_list.file.keep_stored());
     let data = &host.context.config.data;
     let standing = Remembered::<Option<Standing>>::load(data.join(STANDING_FILE));
     let cluster_version = standing.borrow().map(|it| it.cluster_version);

@@ -73,6 +73,7 @@ pub(crate) struct GuestConnection {
 impl Host {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
         Arc::new(Self {
+            old_list: OldList::load(&context.config),
             context,
             disks: Mutex::default(),
             has_orders: watch::Sender::new(false),
@@ -81,7 +82,6 @@ impl Host {
             connections: Connections::default(),
             sessions: Sessions::default(),
             runs: Mutex::default(),
-            old_list: OldList::default(),
             attached: Mutex::default(),
             sockets: Mutex::default(),
             forwarded_bytes: 0.into(),

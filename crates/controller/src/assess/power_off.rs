@@ -1,7 +1,7 @@
 //! What keeps a host from being powered off.
 
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, Origin, Role};
+use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostName, Origin, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
@@ -175,10 +175,12 @@ fn may_miss_owner(cluster: &Cluster, record: &Versioned<DiskRecord>, other: &Hos
     could_show && !knows_owner && !has_lost_disk && !cluster.is_waived(other)
 }
 
-/// Whether a run of the disk on `host` has not ended. Only libvirt can show that one over TCP has.
+/// Whether a run of the disk on `host` may not have ended. Only libvirt can show that one over TCP has, or that
+/// there is none which a provisional record has forgotten.
 fn has_run(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     let mut here = (record.attachments.live().iter()).filter(|it| it.host == *host);
-    here.any(|it| it.has_local_process() || (it.process().is_some() && !has_libvirt(cluster, host)))
+    let is_unknown = |it: &Attachment| it.process().is_some() || record.provisional.is_some();
+    here.any(|it| it.has_local_process() || (is_unknown(it) && !has_libvirt(cluster, host)))
 }
 
 /// Whether `host` is known to have a libvirt service, even if that does not report now.

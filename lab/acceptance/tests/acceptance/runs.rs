@@ -39,7 +39,7 @@ fn restart(cluster: &Cluster, host: &str, attached: &Attached) -> Result<()> {
     cluster.node(host).restart()?;
     let plain = format!(
         "nbd+unix:///follow/db?socket={}",
-        attached.text("nbd_socket")?
+        attached.socket("nbd")?.display()
     );
     wait_for("the sockets", TIMEOUT, || Connection::open(&plain)).map(drop)
 }
@@ -47,6 +47,14 @@ fn restart(cluster: &Cluster, host: &str, attached: &Attached) -> Result<()> {
 fn is_safe(cluster: &Cluster, host: &str) -> Result<bool> {
     let hosts = cluster.cli().hosts()?;
     Ok((hosts.iter()).any(|it| it.name == host && it.other["safe_to_power_off"] == true))
+}
+
+/// Waits until birch is unsafe because it may have an idle guest.
+fn await_idle_guest(cluster: &Cluster) -> Result<()> {
+    let controller = cluster.node("controller-0").listen_address();
+    wait_until("the guest to be awaited", TIMEOUT, || {
+        Ok(http(controller, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
+    })
 }
 
 #[test]
@@ -129,10 +137,7 @@ fn a_guest_that_has_been_idle_since_the_upgrade_is_awaited_and_does_not_follow_a
                 node.restart()?;
             }
             wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
-            let controller = cluster.node("controller-0").listen_address();
-            wait_until("the guest to be awaited", TIMEOUT, || {
-                Ok(http(controller, "GET /v1/hosts/birch", "", TIMEOUT)?.contains("may be idle"))
-            })?;
+            await_idle_guest(cluster)?;
             if has_second_boot {
                 attached.start(cluster)?.disk.write(0, &NEW)?;
             }
@@ -142,6 +147,44 @@ fn a_guest_that_has_been_idle_since_the_upgrade_is_awaited_and_does_not_follow_a
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn an_idle_guest_that_has_booted_during_the_upgrade_outlasts_a_restart_of_its_agent() -> Result<()>
+{
+    let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch"]);
+    run_scenario(hosts, |cluster| {
+        for node in cluster.nodes() {
+            node.install(&built_binary()?);
+            node.restart()?;
+        }
+        wait_for("the hosts", TIMEOUT, || {
+            Ok(cluster.cli().disk_create("other", GIB, "ash")?)
+        })?;
+        let (attached, _idle) = first_vm(cluster, "birch")?;
+        let list = attached.socket("nbd")?.with_file_name("../guests.json");
+        wait_until("the guest to be listed", TIMEOUT, || Ok(list.exists()))?;
+        restart(cluster, "birch", &attached)?;
+        wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
+        await_idle_guest(cluster)
+    })
+}
+
+#[test]
+fn a_host_is_not_safe_while_only_a_silent_owner_knows_of_its_run() -> Result<()> {
+    with_cluster(|cluster| {
+        let (attached, vm) = first_vm(cluster, "birch")?;
+        shut_down(cluster, vm)?;
+        let restore_registry = back_up(cluster)?;
+        let _idle = attached.start(cluster)?;
+        cluster.node("ash").kill();
+        cluster.node("birch").kill();
+        restore_registry()?;
+        cluster.node("controller-0").start()?;
+        cluster.node("birch").start()?;
+        wait_for("the waiver", TIMEOUT, || cluster.operate("host waive ash"))?;
+        await_idle_guest(cluster)
+    })
 }
 
 #[test]

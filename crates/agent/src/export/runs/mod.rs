@@ -248,7 +248,7 @@ impl Runs {
         let own = own
             .map(|it| it.attachment())
             .rfind(|it| list.get(*it).is_some());
-        let export = export.or(own);
+        let (is_nbd, export) = (export.is_some(), export.or(own));
         let newest = export.or(list.on(here).map(|it| it.number));
         let newest = newest.ok_or_else(|| Obstacle::Refused(Refusal::NotAttached(here.clone())))?;
         let has_ended = |other| !is_connected(&users, newest, other) && has_left(other);
@@ -302,6 +302,8 @@ impl Runs {
         });
         if let Some(run) = run {
             user.run.get_or_init(|| run);
+        } else if is_nbd {
+            host.old_list.add(record.id, number);
         }
         user.connections.fetch_add(1, Ordering::SeqCst);
         host.old_list.note_client(record.id);
