@@ -26,14 +26,16 @@ The last release refused all of these, because the mark in the guest's rings nam
 A run had a flag that said whether its guest may bring memory. That is now the oldest run from which it may (`Run::oldest_memory`). A successor takes the holder's, or the holder's own run if that began as a boot.
 A fenced guest's run is from before that boot. `--resume --force` and memory that is vouched for under libvirt lift the bound until the next boot (`Change::TrustMemory`).
 
-Both marks now include the run and the disk. A stopped guest's has 8,191 codes, because it must fit the flags of a full ring, and a running guest's has 16,769,023. No two runs share a code among 127 attachments with 63 runs each.
-Beyond that, and for a namesake, a stopped guest's matches by chance once in 8,191 times for each attachment since the boot. The mark is only a further reason to refuse: `--from` and `--resume` stay exact.
+Both marks now include the run and the disk. A stopped guest's has 8,191 codes, because it must fit the flags of a full ring, and a running guest's has 16,769,023. No two runs share a code among 91 attachments with 90 runs each.
+Beyond that, and for a namesake, a stopped guest's matches by chance once in 8,191 times for each attachment since the boot. The stopped guest's code is the one that version 9 left behind the ring, so a guest that has been paused since before the upgrade is checked too. The mark is only a further reason to refuse: `--from` and `--resume` stay exact.
 
 ## What remains
 
-These are all in [review 961](../limits.md#review-961). The handover itself still succeeds, so the guest that held the disk is fenced, although no data is harmed. Memory that an agent of version 9 has stopped, and no later one has started, is accepted as before.
+The handover itself still succeeds, so the guest that held the disk is fenced, although no data is harmed. An agent of version 9 leaves no code once the controllers are upgraded, so a guest that it stops then is accepted as before. Both belong to [review 961](../limits.md#review-961).
+
+The fix has one price. A guest that version 9 has migrated while paused still has the code of its earlier attachment, which no record names any more. If it is migrated again without having run, it gets errors.
 
 ## Tests
 
 `a_guest_that_has_lost_its_disk_does_not_pass_for_the_one_that_has_booted_since` is in `vhost`, and `a_successor_takes_no_memory_from_before_the_last_boot_unless_that_is_trusted` in `ownership`.
-Of the story's six cases with a fenced guest, five showed the defect before the fix and none after it. Its two sound cases pass on both builds.
+Of the story's six cases with a fenced guest, five showed the defect before the fix and none after it. Its two sound cases pass on both builds. The story of review 53 now names no source either, and plays this on a guest of the real last release.

@@ -104,7 +104,7 @@ each case of those tables with its old story.
 The 27 deleted stories were read beside their cases, and torture's `attachments.rs` and `fences.rs` beside their old versions.
 
 - **One replacement was less strict.** The old stories migrated the fenced guest with no source named, while the later guest's process still lived. Neither new try did both, and that hid [review 960](review-960-fenced-memory-passes-for-the-holders.md).
-  On vhost-user, `evacuate` now makes that try too. The unit test `a_fence_follows_a_guest_that_is_idle_or_paused_or_whose_server_is_dead` had been dropped for the same reason, and has a successor again.
+  On vhost-user, `evacuate` now makes that try too, and so does the story of review 53. The unit test `a_fence_follows_a_guest_that_is_idle_or_paused_or_whose_server_is_dead` had been dropped for the same reason, and has a successor again.
 - The other cases are as strict or stricter. The second boot on the old host before the handover is no longer played over TCP, which is now the limit review 965.
 - Torture's check is stricter than the old one, apart from the early end of a successor that is judged above.
 - The replacements in [handover.md](../handover.md#tests-that-were-replaced) keep every check whose subject still exists. They were compared by name and by that table, and the two models were not read.

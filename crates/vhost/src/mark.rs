@@ -8,6 +8,8 @@ const TAG: u32 = 0xd7 << 24;
 const CODE_MASK: u32 = (1 << 24) - 1;
 /// How many codes a guest that has stopped can have. It is the largest prime that fits a full ring's flags.
 const STOPPED_CODES: u16 = 8191;
+/// How far apart the codes of two attachments are. It is about the square root of their number.
+const STRIDE: u64 = 90;
 /// The codes from this one on are those of guests that run. Their number is a prime too.
 const FIRST_RUNNING: u32 = STOPPED_CODES as u32 + 2;
 
@@ -24,7 +26,7 @@ pub(crate) enum Mark {
 }
 
 impl Mark {
-    /// The mark of a guest that has stopped under a server of version 9. It suits every session.
+    /// The mark of a guest that has stopped under a server of version 9 which left no code. It suits every session.
     pub(crate) const OLD_STOPPED: Self = Self::Stopped(0);
 
     /// The mark of a guest that runs.
@@ -37,9 +39,10 @@ impl Mark {
         Self::Running(FIRST_RUNNING + u32::try_from(rest).expect("it is below the modulus"))
     }
 
-    /// The mark of a guest that has stopped with all its writes durable.
+    /// The mark of a guest that has stopped with all its writes durable. Version 9 has the same code, less one.
     pub(crate) fn stopped([_, second]: WriteSessionId) -> Self {
-        let rest = second % u64::from(STOPPED_CODES);
+        let sum = (second >> 32) * STRIDE + (second & u64::from(u32::MAX));
+        let rest = sum % u64::from(STOPPED_CODES);
         Self::Stopped(1 + u16::try_from(rest).expect("it is below the modulus"))
     }
 

@@ -131,8 +131,12 @@ impl Outstanding {
             _ if last & LISTED != 0 => count,
             _ => usize::from((word ^ self.next_used) & 1),
         };
-        let is_stopped = count == 0 && self.is_used && (word == 0 || word >= OLD_STOPPED);
-        Ok((count, is_stopped.then_some(Mark::OLD_STOPPED)))
+        let mark = match word {
+            0 => Some(Mark::OLD_STOPPED),
+            OLD_STOPPED.. => Some(Mark::Stopped(1 + (word - OLD_STOPPED) / 2)),
+            _ => None,
+        };
+        Ok((count, mark.filter(|_| count == 0 && self.is_used)))
     }
 
     /// Makes the first entry a listed one again, and removes the [`END`] behind it if it `has_end`.

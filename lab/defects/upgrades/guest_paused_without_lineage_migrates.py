@@ -38,7 +38,7 @@ def migrate(story):
     attached = run(f'disk attach {story} --host cedar --successor')
     if attached.returncode == 1: return 'refused'
     guest = guests[story].migrate(json.loads(attached.stdout)['socket'])
-    run(f'disk handover {story} --from ash --to cedar')
+    run(f'disk handover {story} --to cedar')
     return guest.write(3, 8192)
 revived = []
 for story in 'control', 'old', 'before', 'after':
