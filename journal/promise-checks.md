@@ -341,3 +341,13 @@ The parts were trial-upgrades, with the seed 1 and the scale 1. Clusters that di
 - **Held,** with the number of tests: P1 (15776), P3 (15768), P82 (16), P83 (11781), P113 (8), P119 (32), P138 (2), P140 (4069), P148 (1).
 
 This run was made only for a new check of P113, which tries QEMU's lock. P114 is still in no trial, but three stories of reverted files in `lab/defects` passed on this build with `in-place`.
+
+## 94180d7d, on 2027-01-08 at 13:15
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 3 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P7, P31, P114.
+- **Held,** with the number of tests: P1 (172330), P2 (123578), P3 (172319), P4 (62184), P5 (123644), P6 (123578), P8 (1), P9 (1), P10 (1415), P11 (11883), P12 (61480), P13 (1483), P14 (9446), P15 (127), P16 (62106), P17 (62137), P18 (49), P19 (298), P20 (54), P21 (4), P22 (595), P23 (14), P24 (1), P25 (55), P26 (221447), P27 (220295), P28 (9), P29 (15), P30 (16), P32 (4), P33 (5904), P34 (3), P35 (2), P36 (732), P37 (114), P38 (9967), P39 (696), P40 (68), P41 (1), P42 (78), P43 (4), P44 (220295), P45 (33), P46 (7), P47 (9), P48 (11), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1398), P54 (13), P55 (1), P56 (225), P57 (3), P58 (70), P59 (17), P60 (4), P61 (183), P62 (948), P63 (47), P64 (39), P65 (31), P66 (6), P67 (6019), P68 (31), P69 (2), P70 (158), P71 (115), P72 (45), P73 (2), P74 (5), P75 (15), P76 (2), P77 (1), P78 (198), P79 (14), P80 (1), P81 (6), P82 (135), P83 (9563), P84 (809), P85 (639), P86 (1408), P87 (14), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (310), P94 (4), P95 (4), P96 (4), P97 (14), P98 (51), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (73), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (8), P115 (4), P116 (1), P117 (1), P118 (2), P119 (32), P120 (1), P121 (1), P122 (8), P123 (4), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (4552), P138 (6), P139 (6), P140 (3345), P141 (2), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1).
+
+The run at d17cd09a had passed, and this one was made because the fix of review 960 came after it. P7 and P31 depend on what is drawn, and last held at d17cd09a.
