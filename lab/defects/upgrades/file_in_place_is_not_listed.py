@@ -1,0 +1,53 @@
+"""The previous release has imported a disk in place. The registry is lost while the standby's host is paused, so the disk waits.
+`disk show` must go on listing the file, because an operator may delete one that it does not list. In `control` no host is paused.
+This needs the executable of `scripts/build-previous`."""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parent.parent / "ownership"))
+
+import common
+import loopback
+import rig
+from loopback import ROOT, agents, connect, reads, show, tw, until, verdict, writes
+
+CURRENT = rig.BIN
+loopback.BIN = rig.BIN = common.previous_binary()
+image = Path(ROOT, "imports", "db.raw")
+image.parent.mkdir()
+image.write_bytes(os.urandom(4 << 20))
+loopback.start_controller()
+loopback.start_agent("ash", "--allow-import", str(image.parent))
+loopback.start_agent("birch")
+loopback.hosts_up("ash", "birch")
+tw(f"disk import db --path {image} --host ash")
+loopback.protect("db", "birch")
+
+loopback.BIN = rig.BIN = CURRENT
+loopback.stop_controller()
+loopback.start_controller()
+for host in "ash", "birch":
+    agents[host]["p"].terminate()
+    agents[host]["p"].wait()
+    loopback.start_agent(host)
+assert until(lambda: writes(connect("ash", "follow/db"), 5), 30)
+time.sleep(2)
+
+loopback.restore()
+if "control" not in sys.argv:
+    agents["birch"]["p"].send_signal(signal.SIGSTOP)
+loopback.start_controller()
+assert until(show, 30)
+if until(lambda: str(image) in str(show()), 20, 0.2):
+    verdict(False, "", "the file is listed")
+print([(it["role"], it["path"]) for it in show()["copies"]], show()["waiting"])
+image.unlink()
+agents["birch"]["p"].send_signal(signal.SIGCONT)
+loopback.kill("ash")
+loopback.start_agent("ash")
+is_served = until(lambda: reads(connect("ash", "follow/db")) == 5, 20)
+verdict(True, f"the disk's file is not listed. Once it is deleted, served is {is_served}", "")
