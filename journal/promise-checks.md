@@ -330,7 +330,7 @@ the same faults twice more with no such end. **The sender is unknown.** Much els
 The registry then named an owner that had no copy, and showed it as not serving. The history has acknowledged writes to only one host's own copy, the real owner's, and every write to another's was refused or unanswered. The other agents logged no
 start as owner of those disks. So the report compared the one writer with a wrong record. Torture still does this, if it draws that round during an upgrade.
 
-One oddity was not pursued. That record had the size 0, and `follow/` opened as an empty disk and gave errors, where a refusal would be clearer.
+That record also had the size 0, and `follow/` opened as an empty disk. That became [review 1010](bugs/review-1010-export-with-a-forgotten-size.md).
 
 ## 8cda605a, on 2027-01-08 at 13:08
 

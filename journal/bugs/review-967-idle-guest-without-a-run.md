@@ -14,6 +14,6 @@ Nobody is taken off the list, so a guest that has ended during the upgrade keeps
 
 A wrong guess: review 968 first seemed to need no waiver. The script had read a field that `host list` does not have. Without the waiver the record is unsettled, and that already keeps the host unsafe.
 
-A lead that was not tried: if the attachment itself is younger than the backup, the provisional record does not name the host at all. The last release had the same gap.
+Review 1011 is open: if the attachment itself is younger than the backup, the provisional record does not name the host at all. The last release had the same gap.
 
 The tests are `an_idle_guest_that_has_booted_during_the_upgrade_outlasts_a_restart_of_its_agent` and `a_host_is_not_safe_while_only_a_silent_owner_knows_of_its_run`, in `lab/acceptance`.

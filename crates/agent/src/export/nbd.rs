@@ -237,12 +237,13 @@ impl Exports {
         let proxy = OwnerProxy::new(&self.0, cached_record.clone(), requester)
             .relying_on(write_session)
             .with_cert_proof(cert_proof.clone());
-        // The disk may have grown since an old record, and a connection is told its size only once.
-        if !is_current {
+        // A connection is told its size only once. The disk may have grown since an old record, and one that
+        // no owner has confirmed may have an old size or none.
+        if !is_current || record.provisional.is_some() || record.is_hearsay() {
             let asked = OwnerProxy::ask_owner(&self.0, cached_record, cert_proof);
             let stated = timeout(TIMEOUT, asked).await.map_err(|_| {
                 Refusal::Unavailable(format!(
-                    "{host} can reach neither a controller nor the owner of {name}, and so does not know its size"
+                    "{host} does not know the size of {name}, because neither its owner nor a controller confirms it. See `tidewater disk show {name}`"
                 ))
             })?;
             proxy.grow(stated.size_bytes);

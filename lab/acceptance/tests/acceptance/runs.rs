@@ -188,6 +188,27 @@ fn a_host_is_not_safe_while_only_a_silent_owner_knows_of_its_run() -> Result<()>
 }
 
 #[test]
+fn an_export_is_refused_while_only_a_silent_owner_knows_its_size() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let restore_registry = back_up(cluster)?;
+        cluster.operate("disk resize db --size 2G")?;
+        cluster.node("ash").kill();
+        restore_registry()?;
+        cluster.node("controller-0").start()?;
+        wait_for("the waiver", TIMEOUT, || cluster.operate("host waive ash"))?;
+        let uri = cluster.node("birch").follow_uri("db");
+        let controller = cluster.node("controller-0").listen_address();
+        wait_until("a provisional record", TIMEOUT, || {
+            Ok(http(controller, "GET /v1/disks/db/location", "", TIMEOUT)?.contains("provisional"))
+        })?;
+        ensure!(Connection::open(&uri).is_err(), "it has the old size");
+        cluster.node("ash").start()?;
+        wait_for("the export", TIMEOUT, || Connection::open(&uri)).map(drop)
+    })
+}
+
+#[test]
 fn only_a_new_process_needs_a_controller() -> Result<()> {
     with_cluster(|cluster| {
         let (attached, Vm { disk, hypervisor }) = first_vm(cluster, "birch")?;
