@@ -43,7 +43,7 @@ With the comparison of stamps and the check for a save taken out, nine tests in 
 - If the last reply is lost, the source is always kept. Before, a new guest that had written was. After a plain `virsh migrate`, its network peers may thus see the VM go back by those seconds.
 - QEMU reads qcow2 or LUKS before it loads memory, so such a restore hands over first, and a failed load uses the memory up.
 - An offline migration by hand that leaves its source defined shows as migrating for 30 s, because libvirt has no job to wait for. Any start or migration ends that at once.
-- An offline migration can fence another VM's guest that uses one of its disks over TCP and is not connected. On a Unix socket that guest's process protects it.
+- A guest on TCP has no process in the record, so only its host's survey protects it from another VM's offline migration. Such a migration is refused while that service is silent.
 
 ## Wrong guesses
 
@@ -71,5 +71,5 @@ With the comparison of stamps and the check for a save taken out, nine tests in 
 
 A second reader compared each of these with its old form. They are as strict under the new rules, with two exceptions.
 
-- `a_vm_that_is_shut_off_takes_no_disk_…` no longer covers a guest on TCP, because the product no longer protects it. That is the last of the costs above, and it brings review 775 back for TCP alone, as review 993.
+- `a_vm_that_is_shut_off_takes_no_disk_…` no longer covered a guest on TCP, because the product no longer protected it. That brought review 775 back for TCP alone, as [review 993](bugs/review-990-starts-that-hang-on-a-destination.md), whose fix has a test on TCP again.
 - `a_machine_that_was_shut_off_unseen_…` no longer says where the machine ends. Its check of the other guest's disk is the same.

@@ -1,9 +1,9 @@
 # Starts that hung on a migration's destination
 
-Date: 2027-01-08. Findings: review 990 to 993. Status: 990 and 992 are fixed, and 991 and 993 are open. A tester found them with real VMs under libvirt 11.3.
+Date: 2027-01-08. Findings: review 990 to 993. Status: 990, 992 and 993 are fixed, and 991 is open. A tester found them with real VMs under libvirt 11.3.
 
 QEMU waits for ever for a vhost-user socket that does not exist, and libvirt answers no question about that domain's definition meanwhile. The host's service then finishes no survey,
-so it stamps no guest and ends no migration until somebody destroys that domain. Both fixed defects led there.
+so it stamps no guest and ends no migration until somebody destroys that domain. Reviews 990 and 992 both led there.
 
 ## Review 990: a boot was taken for an arrival
 
@@ -36,10 +36,25 @@ A fix must either make QEMU connect, which needs its monitor, or tell the contro
 
 ## Review 993: an offline migration fences an idle guest on TCP
 
-The test of review 775 had been moved from TCP to the Unix socket. With real VMs on TCP that defect is back, because the agent no longer keeps a list of its idle guests. The other VM's disk stops working, and no synced file is at risk.
+The test of review 775 had been moved from TCP to the Unix socket. With real VMs on TCP that defect was back, because the agent no longer keeps a list of its idle guests. The other VM's disk stopped working, and no synced file was at risk.
 
-The record still has that guest's run, but nothing ends a run on TCP when its domain stops. Refusing the migration for such a run would therefore hold up every VM on TCP that is shut off.
-Either the hook's `release` must end the runs in its stamp, or the survey must name the disks that running domains really have. Both need a new request or field.
+The record still has that guest's run, but nothing ends a run on TCP when its domain stops.
+
+| option | assessment |
+| --- | --- |
+| Refuse the migration while the holder has a run on TCP. | That holds up every VM on TCP that is shut off. |
+| Refuse it only if some other domain runs there, as review 775's fix did. | On a host that is in use, that is the same. |
+| Have the hook's `release` end the runs in its stamp. | That needs a new request, and a missed call or a late stamp leaves a run for ever. |
+| **The survey names the attachments that active domains really have on NBD.** | This was chosen. It is one optional field, `on_nbd`, and stores nothing. |
+
+`has_guest` now counts a domain that has the holder's export, so the admission, the verdict and a boot on another host all follow the one rule. The attachment's number is compared, so a domain that has been fenced holds nothing up.
+The service reads a running domain's XML when it reads the definition, and whenever libvirt's status file has changed, as it does for a plugged disk. That is one more `virsh` for each survey.
+
+If the source's service does not report, nobody can tell, so a holder with a run on TCP has the offline migration refused. The refusal names the service and `disk detach`.
+
+Two gaps remain. A service of version 9 names no attachments, so its host is protected only once that service has been upgraded. And a guest that has not connected since its agent's upgrade has no run, so it is protected only while the service reports.
+
+The test is `a_vm_that_is_shut_off_takes_no_disk_from_an_idle_guest_on_tcp` in `machines/arrivals.rs`. Without the fix, its migration is admitted. It also checks the silent service, and that the migration is admitted once the other VM has stopped.
 
 ## What else was run
 

@@ -72,6 +72,10 @@ pub struct Report {
     /// Whether the service is stopping, and so sees no further change.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_last: bool,
+    /// The attachments that the active domains really have on NBD, whatever their definitions say. A service of
+    /// version 9 names none.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub on_nbd: BTreeSet<(DiskName, AttachmentNumber)>,
 }
 
 /// One of libvirt's domains.

@@ -137,6 +137,7 @@ impl Service {
             report.bypassed = adoption::bypass::marked_disks(&self.config.host);
             report.bypassed.extend(bypassed.cloned());
             report.on_vhost_user = survey.on_vhost_user();
+            report.on_nbd = survey.on_nbd();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;
                 self.report.send_replace(Some(report.clone()));

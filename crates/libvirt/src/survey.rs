@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::SystemTime;
 
 use tidewater_api::libvirt::Domain;
-use tidewater_ownership::DiskName;
+use tidewater_ownership::{AttachmentNumber, DiskName};
 use tokio::time::Instant;
 
+use crate::ends;
 use crate::virsh::{Listed, Outcome, Virsh};
 use crate::xml::{DomainXml, Source};
 
 /// The stored XML of every domain. Reading one takes a process of its own, so each survey reads only those of
-/// the domains that have started or stopped, and the one that was read longest ago.
+/// the domains that have started or stopped, and the one that was read longest ago. The XML of an active domain is
+/// read then too, and whenever libvirt has changed it.
 #[derive(Debug, Default)]
 pub(crate) struct Survey(BTreeMap<String, Known>);
 
@@ -21,6 +24,24 @@ struct Known {
     /// There is none if libvirt has never shown it.
     xml: Option<DomainXml>,
     read_at: Instant,
+    /// What the active domain has on NBD.
+    exported: BTreeMap<DiskName, AttachmentNumber>,
+    /// The domain's [`ends::last_change`] before `exported` was read.
+    changed_at: Option<SystemTime>,
+}
+
+impl Known {
+    /// Reads what the domain has on NBD. If libvirt does not show that, it is taken to have what it had.
+    async fn read_exports(&mut self, virsh: &Virsh, vm: &str, vhost_dir: &Path) {
+        self.changed_at = ends::last_change(vm);
+        if !self.listed.state.is_active() {
+            self.exported.clear();
+        } else if let Ok(text) = virsh.on(vm, "dumpxml", &[]).await
+            && let Ok(xml) = DomainXml::parse(&text, vhost_dir)
+        {
+            self.exported = xml.exported();
+        }
+    }
 }
 
 impl Survey {
@@ -45,10 +66,14 @@ impl Survey {
         let oldest = oldest.map(|(vm, _)| vm.clone());
         for (vm, listed) in listing {
             let is_known = self.0.get(&vm).is_some_and(|known| known.listed == listed);
+            let virsh = virsh.about(&vm, Some(&listed.uuid));
             if is_known && oldest.as_ref() != Some(&vm) {
+                let known = self.0.get_mut(&vm);
+                if let Some(known) = known.filter(|it| it.changed_at != ends::last_change(&vm)) {
+                    known.read_exports(&virsh, &vm, vhost_dir).await;
+                }
                 continue;
             }
-            let virsh = virsh.about(&vm, Some(&listed.uuid));
             let text = virsh.definition(&vm).await;
             let xml = match text.and_then(|text| DomainXml::parse(&text, vhost_dir)) {
                 Ok(xml) => Some(xml),
@@ -61,18 +86,18 @@ impl Survey {
                     if !is_known {
                         tracing::warn!(vm, error, "cannot read a domain's definition");
                     }
-                    self.0.remove(&vm).and_then(|known| known.xml)
+                    self.0.get_mut(&vm).and_then(|known| known.xml.take())
                 }
             };
-            let read_at = Instant::now();
-            self.0.insert(
-                vm,
-                Known {
-                    listed,
-                    xml,
-                    read_at,
-                },
-            );
+            let mut known = Known {
+                listed,
+                xml,
+                read_at: Instant::now(),
+                exported: self.0.remove(&vm).map(|it| it.exported).unwrap_or_default(),
+                changed_at: None,
+            };
+            known.read_exports(&virsh, &vm, vhost_dir).await;
+            self.0.insert(vm, known);
         }
         let describe = |(vm, known): (&String, &Known)| {
             let domain = Domain {
@@ -97,6 +122,12 @@ impl Survey {
             .flat_map(|xml| &xml.disks);
         let sockets = disks.filter(|(_, source)| matches!(source, Source::VhostUser(_)));
         sockets.map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// The attachments that the active domains have on NBD.
+    pub(crate) fn on_nbd(&self) -> BTreeSet<(DiskName, AttachmentNumber)> {
+        let exports = self.0.values().flat_map(|known| known.exported.clone());
+        exports.collect()
     }
 
     /// The stored XML of each domain that has any of Tidewater's disks, as it was last read.

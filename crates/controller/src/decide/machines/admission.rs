@@ -388,6 +388,9 @@ fn expect_no_other_guest(
     let has_other_vm = cluster
         .libvirt(source)
         .is_none_or(|it| (it.report.domains.values()).any(|domain| domain.state.is_active()));
+    // A run on TCP outlasts its domain, so only the service can tell whether its guest is still there.
+    let is_on_tcp = (record.attachments.holder())
+        .is_some_and(|it| it.host == *source && it.process() == Some(Process::Remote));
     if is_absent && has_other_vm {
         Err(ApiError::unavailable(format!(
             "{vm} is shut off, but a guest that used {disk} on {source} before its agent restarted may be idle \
@@ -396,6 +399,11 @@ fn expect_no_other_guest(
     } else if has_guest(cluster, record, source) {
         Err(ApiError::unavailable(format!(
             "{vm} is shut off, but a guest on {source} is using {disk}. Stop that guest first"
+        )))
+    } else if is_on_tcp && cluster.libvirt(source).is_none() {
+        Err(ApiError::unavailable(format!(
+            "{vm} is shut off, but the libvirt service on {source} does not report, so another VM there may be \
+             using {disk}. Start that service, or run `tidewater disk detach {disk} --host {source}` if none is"
         )))
     } else {
         Ok(())

@@ -94,9 +94,14 @@ fn detach(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> 
     Vec::from_iter(is_due.then(|| Change::Detach(host.clone())))
 }
 
-/// Whether a guest on `host` has the disk open, or is a process there that has had it open.
+/// Whether a guest on `host` has the disk open, is a process there that has had it open, or is an active domain
+/// that has the holder's export. An idle guest does not reconnect, and on TCP its process is not known.
 fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     let holder = record.attachments.holder().filter(|it| it.host == *host);
-    holder.is_some_and(|holder| holder.has_local_process())
+    let is_in_domain = |number| {
+        let export = (record.name.clone(), number);
+        (cluster.libvirt(host)).is_some_and(|it| it.report.on_nbd.contains(&export))
+    };
+    holder.is_some_and(|holder| holder.has_local_process() || is_in_domain(holder.number))
         || (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
 }

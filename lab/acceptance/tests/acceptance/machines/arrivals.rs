@@ -814,3 +814,47 @@ fn a_vm_that_is_shut_off_takes_no_disk_from_a_guest_that_has_yet_to_reconnect() 
         })
     })
 }
+
+#[test]
+fn a_vm_that_is_shut_off_takes_no_disk_from_an_idle_guest_on_tcp() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        // The running VM keeps a disk that has passed from its definition to another's.
+        let kept = libvirt.create_disks("giver", "ash", &["giver"], "ash")?;
+        let given = libvirt.create_disks("giver", "ash", &["data"], "ash")?;
+        libvirt.put_definition("giver", "ash", &format!("{kept}{given}"))?;
+        libvirt.virsh("ash", "start --domain giver")?;
+        libvirt.await_vm("giver", "ash", "running")?;
+        libvirt.write("giver", "ash", 1)?;
+        libvirt.put_definition("giver", "ash", &kept)?;
+        cluster.operate("disk set data --vm taker")?;
+        libvirt.put_definition("taker", "ash", &given)?;
+        libvirt.await_vm("taker", "ash", "shut_off")?;
+        cluster.node("ash").kill();
+        cluster.node("ash").start()?;
+
+        let ask_hook = || {
+            let mut hook = std::process::Command::new("sh");
+            (hook.arg(libvirt.path("birch", "hook"))).args(["taker", "migrate", "begin", "-"]);
+            let stored = std::fs::File::open(libvirt.path("ash", "taker/stored"))?;
+            anyhow::Ok(hook.stdin(stored).output()?)
+        };
+        let await_refusal = |reason: &str| {
+            wait_until(reason, TIMEOUT, || {
+                let output = ask_hook()?;
+                assert!(!output.status.success(), "the migration is admitted");
+                Ok(String::from_utf8_lossy(&output.stderr).contains(reason))
+            })
+        };
+        await_refusal("a guest on ash is using data")?;
+        libvirt.kill_service("ash");
+        await_refusal("another VM there may be using data")?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.write("giver", "ash", 2)?;
+
+        // The record keeps a run on TCP after its domain has stopped, and that must hold up nothing.
+        libvirt.virsh("ash", "destroy --domain giver")?;
+        wait_until("the migration to be admitted", TIMEOUT, || {
+            Ok(ask_hook()?.status.success())
+        })
+    })
+}
