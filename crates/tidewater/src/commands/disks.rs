@@ -295,7 +295,7 @@ pub(crate) enum StandbyCommand {
         #[arg(long, value_name = "HOST")]
         to: Option<HostName>,
         // Off by default. The disk then loses no flushed write with its host. It is off because each flush waits
-        // for another host: a disk made 1,300 flushed writes a second with a sync standby, and 3,900 with an async
+        // for another host: a disk made 761 flushed writes a second with a sync standby, and 2,410 with an async
         // one (docs/performance.md). Turn it on for a disk that must be failed over. See journal/standby.md.
         /// Make writes wait for the standby, so that it can be promoted when the owner is gone
         #[arg(long)]

@@ -63,7 +63,7 @@ pub(crate) enum VmCommand {
         #[arg(long, value_name = "HOST")]
         to: Option<HostName>,
         // Off by default. The VM then loses no flushed write with its host. It is off because each flush waits for
-        // another host: a disk made 1,300 flushed writes a second with a sync standby, and 3,900 with an async one
+        // another host: a disk made 761 flushed writes a second with a sync standby, and 2,410 with an async one
         // (docs/performance.md). Turn it on for a VM that must be failed over. See journal/standby.md.
         /// Make writes wait for the standbys, so that they can be promoted when the owner is gone
         #[arg(long)]
