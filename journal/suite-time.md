@@ -30,3 +30,16 @@ Machines with fewer than 24 cores run as they did.
 - **The models at a low priority beside the other tests.** A niced thread still takes its share of a core's other hardware thread, and of the memory bus. That is what starved torture.
 - **The expected failures beside the tests.** Each story is a whole cluster that nextest does not count.
 - **Less optimisation for the tests' build.** It would save under two minutes of compiling, and slow every daemon in every test that has a limit of time.
+
+## Measured
+
+On 32 cores, from a fresh clone with an empty `.cache` and the packages installed, 2c888fdd took 26:08. Other work ran beside it, among that the stories of the fixed defects.
+
+| step | minutes |
+| --- | --- |
+| builds, roots and lints | 4.6 |
+| 2,576 tests | 16.5 |
+| the model of roll calls | 1.5 |
+| the rest of the expected failures | 3.6 |
+
+The last row is one story, the move to a slow drive, which takes five minutes for as long as its defect is open. Ten of the tests' minutes go to torture and the real VMs, six at a time.
