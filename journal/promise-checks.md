@@ -351,3 +351,11 @@ The parts were storm, libvirt, trials, strict, drills, with the seed 3 and the s
 - **Held,** with the number of tests: P1 (172330), P2 (123578), P3 (172319), P4 (62184), P5 (123644), P6 (123578), P8 (1), P9 (1), P10 (1415), P11 (11883), P12 (61480), P13 (1483), P14 (9446), P15 (127), P16 (62106), P17 (62137), P18 (49), P19 (298), P20 (54), P21 (4), P22 (595), P23 (14), P24 (1), P25 (55), P26 (221447), P27 (220295), P28 (9), P29 (15), P30 (16), P32 (4), P33 (5904), P34 (3), P35 (2), P36 (732), P37 (114), P38 (9967), P39 (696), P40 (68), P41 (1), P42 (78), P43 (4), P44 (220295), P45 (33), P46 (7), P47 (9), P48 (11), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1398), P54 (13), P55 (1), P56 (225), P57 (3), P58 (70), P59 (17), P60 (4), P61 (183), P62 (948), P63 (47), P64 (39), P65 (31), P66 (6), P67 (6019), P68 (31), P69 (2), P70 (158), P71 (115), P72 (45), P73 (2), P74 (5), P75 (15), P76 (2), P77 (1), P78 (198), P79 (14), P80 (1), P81 (6), P82 (135), P83 (9563), P84 (809), P85 (639), P86 (1408), P87 (14), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (310), P94 (4), P95 (4), P96 (4), P97 (14), P98 (51), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (73), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (8), P115 (4), P116 (1), P117 (1), P118 (2), P119 (32), P120 (1), P121 (1), P122 (8), P123 (4), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (4552), P138 (6), P139 (6), P140 (3345), P141 (2), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1).
 
 The run at d17cd09a had passed, and this one was made because the fix of review 960 came after it. P7 and P31 depend on what is drawn, and last held at d17cd09a.
+
+## 2c888fdd, on 2027-01-08 at 14:08
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P114.
+- **Held,** with the number of tests: P1 (235359), P2 (181603), P3 (235510), P4 (74364), P5 (181668), P6 (181603), P7 (2), P8 (1), P9 (1), P10 (898), P11 (15017), P12 (107493), P13 (1847), P14 (15589), P15 (104), P16 (74116), P17 (74146), P18 (40), P19 (266), P20 (45), P21 (1), P22 (727), P23 (15), P24 (1), P25 (43), P26 (259500), P27 (257840), P28 (15), P29 (16), P30 (16), P31 (2), P32 (4), P33 (10764), P34 (3), P35 (2), P36 (726), P37 (120), P38 (10794), P39 (697), P40 (141), P41 (1), P42 (85), P43 (4), P44 (257840), P45 (26), P46 (4), P47 (13), P48 (7), P49 (5), P50 (1), P51 (1), P52 (1), P53 (2108), P54 (52), P55 (4), P56 (197), P57 (3), P58 (64), P59 (14), P60 (4), P61 (1013), P62 (260), P63 (56), P64 (38), P65 (33), P66 (3), P67 (10864), P68 (62), P69 (2), P70 (159), P71 (108), P72 (55), P73 (2), P74 (3), P75 (16), P76 (4), P77 (1), P78 (204), P79 (15), P80 (1), P81 (6), P82 (122), P83 (13075), P84 (768), P85 (619), P86 (1428), P87 (15), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (310), P94 (4), P95 (4), P96 (8), P97 (7), P98 (51), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (58), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (8), P115 (1), P116 (1), P117 (1), P118 (2), P119 (32), P120 (2), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1760), P138 (10), P139 (3), P140 (4502), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1).
