@@ -16,8 +16,8 @@
 //! which it did so. A copy whose position lies between the two holds writes that the owner lacks.
 //! This is Kafka's leader-epoch history, less the epochs that cannot have skipped anything.
 //!
-//! A power loss does not look like this. An owner makes a batch's sequence number durable before it
-//! sends the batch, so it never restarts below a replica, even if it has lost unflushed data.
+//! A power loss does not look like this. An owner makes a sequence number durable before it
+//! gives it to a replica as a position, so it never restarts below a replica, even if it has lost unflushed data.
 
 use serde::{Deserialize, Serialize};
 

@@ -42,6 +42,7 @@ mod roll_call;
 mod rules;
 mod runs;
 mod serial;
+mod tail;
 mod write_session;
 
 pub use attachments::{
@@ -75,4 +76,5 @@ pub use roll_call::{
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
 pub use serial::with_own_serial;
+pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

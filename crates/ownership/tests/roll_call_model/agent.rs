@@ -3,7 +3,7 @@
 //! The comments name the code in `crates/agent` that each function stands for.
 
 use tidewater_ownership::{
-    Action, CopyId, DiskRecord, Epoch, Event, Mode, MoveStats, Position, Role,
+    Action, CopyId, DiskRecord, Epoch, Event, Mode, MoveStats, Position, Role, TailTrust,
 };
 
 use crate::scenario::{Flaw, HostId, Scenario};
@@ -20,6 +20,8 @@ impl LocalCopy {
                     self.end_doubt();
                     self.position.epoch = epoch;
                     self.has_point = false;
+                    (self.stored_position, self.tail) = (None, None);
+                    self.memory.tail_trust = TailTrust::Withheld;
                     self.has_proof = true;
                     self.memory.has_opened = true;
                     self.memory.awaited = None;
@@ -68,6 +70,7 @@ impl LocalCopy {
             && let Some(remaining) = record.remaining_standby(old, new, memory.request.is_some())
         {
             (memory.awaited, memory.awaited_replacement) = (Some(remaining), None);
+            memory.tail_trust.renew(self.position.sequence);
         }
     }
 
@@ -78,12 +81,13 @@ impl LocalCopy {
 
 impl World {
     /// `host/disk.rs`: the host receives the record, and makes and deletes copies as that says.
-    pub(crate) fn receive_record(&mut self, host: HostId) -> Option<()> {
+    pub(crate) fn receive_record(&mut self, host: HostId, scenario: &Scenario) -> Option<()> {
         let record = self.settled()?.clone();
         let is_listed = record.hosts().any(|listed| host_id(listed) == host);
         if !is_listed && self.hosts[host].copies.is_empty() {
             return None;
         }
+        self.take_tails_over(host, &record, scenario)?;
         let ending = self.ledger.last_ending;
         let earlier = self.hosts[host].record.replace(record.clone());
         let job = earlier.and_then(|earlier| earlier.moving.clone());
@@ -128,7 +132,7 @@ impl World {
 
     fn delete_unless_overlooked(&mut self, host: HostId, id: CopyId, record: &Shared<DiskRecord>) {
         if let Some((_, copy)) = self.find(id) {
-            if record.overlooks(id, copy.machine.epochs().won, copy.position) {
+            if record.overlooks(id, copy.machine.epochs().won, copy.furthest(record)) {
                 return;
             }
             self.check_deletion(id);
@@ -150,7 +154,7 @@ impl World {
             // A provisional record allows no new stream, but a copy not in doubt may have an old one.
             && !(theirs.provisional.is_some() && to.is_in_doubt)
             && theirs.replicas().any(|listed| listed.copy == replica)
-            && !ours.gaps.contain(to.position)
+            && !ours.gaps.contain(to.furthest(ours))
             && to.position.epoch <= epoch.max(theirs.epoch)
             && to.machine.accepts_stream(epoch)
     }
@@ -174,6 +178,9 @@ impl World {
             from.notes.seen = mark;
         }
         let (writes, position) = (from.writes, from.position);
+        let stored = self
+            .copy(source)
+            .leaves_stored(self.copy(replica), scenario);
         self.check_overwrite(replica, writes);
         let record = self.record_at(replica)?;
         let is_standby = record.role(replica) == Some(Role::Standby) || record.is_awaited(replica);
@@ -182,6 +189,8 @@ impl World {
         to.raise(Event::Connected(proven));
         to.end_doubt();
         (to.writes, to.position, to.has_point) = (writes, position, is_standby);
+        (to.stored_position, to.tail) = (stored, None);
+        to.shows_tail = scenario.flaw != Some(Flaw::TailNotKept);
         Some(())
     }
 
@@ -197,6 +206,7 @@ impl World {
         let at = copy.position;
         copy.memory.awaited = Some(standby);
         copy.notes.in_sync = Some((standby, at.epoch));
+        copy.trust_tails(scenario);
         copy.raise(Event::StandbyCaughtUp { standby, at });
         Some(())
     }
@@ -218,7 +228,9 @@ impl World {
             true => enrolled.filter(|_| !is_listed(listed.replacement_in_sync_from))?,
         };
         // The confirmation needs every standby that guests wait for.
-        for awaited in Vec::from_iter(copy.awaited().chain([standby])) {
+        let awaited = Vec::from_iter(copy.awaited().chain([standby]));
+        self.copy_mut(owner).memory.tail_trust = TailTrust::Withheld;
+        for awaited in awaited {
             self.mirror(owner, awaited, scenario)?;
         }
         let copy = self.copy_mut(owner);
@@ -227,6 +239,7 @@ impl World {
             copy.memory.awaited_replacement = enrolled;
         }
         copy.notes.in_sync = Some((standby, at.epoch));
+        copy.trust_tails(scenario);
         copy.raise(Event::StandbyCaughtUp { standby, at });
         Some(())
     }
@@ -250,6 +263,7 @@ impl World {
         let destination = self.copy_mut(job.to.copy);
         destination.raise(Event::Prepare(from));
         if arrives {
+            destination.stored_position = None;
             destination.raise(Event::Cutover {
                 from,
                 id: job.id,
@@ -266,6 +280,7 @@ impl World {
         (job.to.copy == standby && self.is_current(standby)).then_some(())?;
         let (from, id) = (record.epoch, job.id);
         let copy = self.copy_mut(standby);
+        copy.stored_position = None;
         copy.raise(Event::OwnerSilent { from });
         copy.raise(Event::OwnerFenced {
             from,
@@ -287,7 +302,8 @@ impl World {
             let lender = self.copy_mut(standby);
             lender.raise(Event::Connected(epoch.next()));
             lender.machine.accepts_stream(epoch.next()).then_some(())?;
-            let (writes, position) = (lender.writes, lender.position);
+            lender.stored_position = None;
+            let (writes, position) = (lender.writes, lender.tail.unwrap_or(lender.position));
             let copy = self.copy_mut(new);
             (copy.writes, copy.position, copy.has_point) = (writes, position, true);
             copy.was_rebuilt = true;

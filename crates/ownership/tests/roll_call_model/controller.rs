@@ -25,12 +25,12 @@ pub(crate) fn waive(roll: Roll) -> Roll {
 
 impl LocalCopy {
     /// `answer` in `roll_call/mod.rs`.
-    fn answer(&self, host: HostId) -> Answer {
+    fn answer(&self, host: HostId, record: Option<&DiskRecord>) -> Answer {
         Answer {
             location: location(host, self.id),
             epochs: self.machine.epochs(),
-            position: self.position,
-            furthest: self.position,
+            position: self.stored_position.unwrap_or(self.position),
+            furthest: record.map_or(self.position, |record| self.furthest(record)),
             doubt: self.doubt(),
             is_serving: self.machine.serving().is_some(),
             has_point: self.has_point,
@@ -52,7 +52,9 @@ impl World {
         let heard = self
             .copies()
             .filter(|(host, _)| roll[*host] == Attendance::Answered);
-        heard.map(|(host, copy)| copy.answer(host)).collect()
+        heard
+            .map(|(host, copy)| copy.answer(host, self.hosts[host].record.as_deref()))
+            .collect()
     }
 
     /// Returns the id of the record's move.
@@ -191,7 +193,12 @@ impl World {
     }
 
     /// `http/compare_and_swap.rs`: the registry takes the copy's request. The response may be lost.
-    pub(crate) fn swap(&mut self, id: CopyId, is_answered: bool) -> Option<()> {
+    pub(crate) fn swap(
+        &mut self,
+        id: CopyId,
+        is_answered: bool,
+        scenario: &Scenario,
+    ) -> Option<()> {
         let (host, copy) = self.find(id)?;
         let change = copy.memory.request.clone()?;
         let mut record = DiskRecord::clone(self.record.as_ref()?);
@@ -215,7 +222,7 @@ impl World {
                 won,
                 record,
             });
-            self.receive_record(host);
+            self.receive_record(host, scenario);
         }
         Some(())
     }

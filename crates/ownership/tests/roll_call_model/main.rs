@@ -17,6 +17,7 @@ mod search;
 #[path = "../model/shared.rs"]
 mod shared;
 mod steps;
+mod tails;
 mod world;
 
 use promises::{NOTHING_DESTROYED, NOTHING_LOST, ONE_WRITER, Promise};
@@ -350,4 +351,61 @@ fn rule_4_is_needed_to_end_a_wait() {
 fn rule_4_is_needed_to_keep_a_copy_that_turns_up_later() {
     let scenario = async_standby().with_rash_operator();
     scenario.fails_with(Flaw::NoGaps, Machine::Host(ASH), &[NOTHING_DESTROYED]);
+}
+
+/// The first write's flush waits for the standby's position, and the second's rests on its tail.
+fn parallel_flushes() -> Scenario {
+    Scenario {
+        has_tails: true,
+        writes_max: 2,
+        ..story(&[AddStandby(BIRCH, Sync)], &[], 1)
+    }
+}
+
+#[test]
+fn a_sync_standby_is_ahead_of_its_owner() {
+    parallel_flushes().keeps_every_promise();
+}
+
+#[test]
+fn random_walks_with_standbys_that_are_ahead() {
+    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+        has_tails: true,
+        ..match random.below(3) {
+            0 => random_scenario(random),
+            1 => random_exchange(random),
+            _ => Scenario {
+                setup: vec![AddStandby(BIRCH, Sync)],
+                ..random_scenario(random)
+            },
+        }
+    });
+}
+
+const FLUSHES: &[Promise] = &[NOTHING_LOST, NOTHING_DESTROYED];
+
+#[test]
+fn a_doubtful_tail_must_be_taken_over() {
+    parallel_flushes().fails_with(Flaw::TailNotTakenOver, Machine::Host(ASH), FLUSHES);
+}
+
+#[test]
+fn the_doubtful_tail_of_a_waived_standby_must_be_kept() {
+    let scenario = Scenario {
+        faults_max: 2,
+        machine: Some(Machine::Host(ASH)),
+        ..parallel_flushes().with_rash_operator()
+    };
+    scenario.fails_with(Flaw::TailNotKept, Machine::Host(ASH), FLUSHES);
+}
+
+#[test]
+fn the_first_flush_with_a_new_standby_must_not_rest_on_its_tail() {
+    let scenario = Scenario {
+        has_tails: true,
+        ..story(&[], &[AddStandby(BIRCH, Sync)], 1)
+    };
+    let machine = Machine::HostAndRegistry(ASH);
+    scenario.fails_with(Flaw::TailTrustedAtOnce, machine, FLUSHES);
 }

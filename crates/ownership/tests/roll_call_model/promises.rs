@@ -46,6 +46,8 @@ pub(crate) struct Ledger {
     pub writes_made: u8,
     /// The writes that a guest has been told of, less those that the rollback excuses.
     acknowledged: Writes,
+    /// The writes that reached a tail although their owner never logged them. No flush rests on that tail.
+    pub unlogged: Writes,
     /// The copy that won the last epoch, and the writes that it held then.
     last_grant: Option<(CopyId, Writes)>,
     /// The attachments that a serving copy has fenced.
@@ -59,6 +61,11 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    pub(crate) fn next_write(&mut self) -> Writes {
+        self.writes_made += 1;
+        1 << (self.writes_made - 1)
+    }
+
     pub(crate) fn note(&mut self, promise: Promise, is_kept: bool) {
         if !is_kept {
             self.broken.get_or_insert(promise);
@@ -167,7 +174,9 @@ impl World {
                 Some(next) => later.store_settlement(next, scenario),
                 None => {
                     let mut kept = later.record.iter().flat_map(|record| record.kept_copies());
-                    let keeps = kept.next().is_some() && !scenario.has_unreadable_copies;
+                    // Nobody can tell whether a standby that has been removed with such a tail holds a flush.
+                    let has_tail = |id| later.find(id).is_some_and(|(_, it)| it.tail.is_some());
+                    let keeps = kept.any(|(old, _)| !has_tail(old.location.copy)) && !scenario.has_unreadable_copies;
                     return self.ledger.note(NOTHING_KEPT, !(is_blameless && keeps));
                 }
             }
@@ -247,7 +256,7 @@ impl World {
                 copy.was_given_up = record.role(copy.id).is_none()
                     || retired.is_some_and(|old| old.discard || old.owned.is_none());
                 if has_survived && !copy.was_given_up {
-                    writes |= copy.writes;
+                    writes |= copy.writes & !copy.tail.map_or(0, |_| self.ledger.unlogged);
                     if copy.machine.is_live() && (copy.has_owned() || listed.contains(&copy.id)) {
                         fences |= fenced(&copy.attachments);
                     }

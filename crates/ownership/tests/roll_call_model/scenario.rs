@@ -26,6 +26,8 @@ pub(crate) struct Scenario {
     /// Whether the orders of [`Order::EXCHANGE`] may be given at any moment too, and whether an owner
     /// has a standby marked again in the same epoch.
     pub exchanges_standbys: bool,
+    /// Whether a flush may rest on a sync standby's tail.
+    pub has_tails: bool,
     /// Whether a host may be unable to open a copy for a while after a reboot.
     pub has_unreadable_copies: bool,
     /// The machine whose storage may go back, once.
@@ -135,4 +137,10 @@ pub(crate) enum Flaw {
     WaitTimesOut,
     /// Rule 4: the record does not remember what an operator has overruled.
     NoGaps,
+    /// An owner in doubt does not ask its standbys for their tails.
+    TailNotTakenOver,
+    /// A standby that has been waived says nothing of its tail.
+    TailNotKept,
+    /// A flush rests on a tail right after the standbys have changed.
+    TailTrustedAtOnce,
 }

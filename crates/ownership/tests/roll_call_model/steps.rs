@@ -28,6 +28,7 @@ pub(crate) enum Step {
 
     Restart(HostId),
     Reboot(HostId),
+    CutPowerInFlush { owner: CopyId, standby: CopyId },
     RebootAndFailToOpen(CopyId),
     OpenUnreadable(HostId),
     StartCold,
@@ -123,6 +124,9 @@ impl World {
         }
         if self.ledger.writes_made < scenario.writes_max {
             steps.push((Step::Write(id), Kind::Optional));
+            let standbys = copy.awaited().filter(|_| scenario.has_tails);
+            let cut = |standby| (Step::CutPowerInFlush { owner: id, standby }, Kind::Fault);
+            steps.extend(standbys.map(cut));
         }
         let is_owner = self.record.as_ref().is_some_and(|at| at.owner.copy == id);
         let must_drop = is_owner && !self.can_answer(copy);
@@ -169,10 +173,9 @@ impl World {
 
     fn take(&mut self, step: Step, scenario: &Scenario) -> Option<()> {
         match step {
-            Step::ReceiveRecord(host) => self.receive_record(host)?,
+            Step::ReceiveRecord(host) => self.receive_record(host, scenario)?,
             Step::Write(id) => {
-                let write = 1 << self.ledger.writes_made;
-                self.ledger.writes_made += 1;
+                let write = self.ledger.next_write();
                 let copy = self.copy_mut(id);
                 copy.writes |= write;
                 copy.position.sequence = copy.position.sequence.next();
@@ -189,7 +192,7 @@ impl World {
             }
             Step::FailOver(id) => self.fail_over(id)?,
             Step::Rebuild(id) => self.rebuild(id)?,
-            Step::Swap { copy, is_answered } => self.swap(copy, is_answered)?,
+            Step::Swap { copy, is_answered } => self.swap(copy, is_answered, scenario)?,
 
             Step::NextOrder => {
                 self.obey(*scenario.orders.get(self.orders_given)?)?;
@@ -202,6 +205,9 @@ impl World {
 
             Step::Restart(host) => self.restart(host),
             Step::Reboot(host) => self.reboot(host, scenario),
+            Step::CutPowerInFlush { owner, standby } => {
+                self.cut_power_in_flush(owner, standby, scenario)?;
+            }
             Step::RebootAndFailToOpen(id) => self.reboot_and_fail_to_open(id, scenario),
             Step::OpenUnreadable(host) => self.hosts[host].open_unreadable(),
             Step::StartCold => self.start_cold(scenario),

@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{
     Attachments, Change, CopyId, CopyLocation, DiskId, DiskRecord, DurableEpochs, Epoch, HostName,
-    KeepReason, Origin, OwnershipMachine, Position, ReplicaNotes,
+    KeepReason, Origin, OwnershipMachine, Position, ReplicaNotes, TailTrust,
 };
 
 use crate::promises::{Ending, Ledger, Writes};
@@ -75,6 +75,12 @@ pub(crate) struct LocalCopy {
     pub id: CopyId,
     pub writes: Writes,
     pub position: Position,
+    /// A standby's position after a restart, if it has heard of a later one.
+    pub stored_position: Option<Position>,
+    /// How far the writes beyond a standby's position reach.
+    pub tail: Option<Position>,
+    /// Only a flaw clears this.
+    pub shows_tail: bool,
     pub has_point: bool,
     pub has_proof: bool,
     pub is_in_doubt: bool,
@@ -103,6 +109,7 @@ pub(crate) struct Memory {
     pub awaited: Option<CopyId>,
     /// That standby's replacement, if guests wait for it too.
     pub awaited_replacement: Option<CopyId>,
+    pub tail_trust: TailTrust,
     /// The compare-and-swap that the copy is retrying.
     pub request: Option<Change>,
 }
@@ -114,6 +121,9 @@ impl LocalCopy {
             id,
             writes: 0,
             position: Position::default(),
+            stored_position: None,
+            tail: None,
+            shows_tail: true,
             has_point: false,
             has_proof: false,
             is_in_doubt: true,
@@ -135,6 +145,7 @@ impl LocalCopy {
     fn reopen(&mut self, approvals: u64) {
         self.machine = OwnershipMachine::new(self.id, SIZE_BYTES, self.machine.epochs(), false);
         self.memory = Memory::default();
+        self.forget_unstored_position();
         if self.is_in_doubt {
             self.memory.open_id = 1000 * approvals + self.id.0;
         }
