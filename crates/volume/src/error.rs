@@ -80,6 +80,9 @@ pub enum VolumeError {
     /// The commit log is missing or damaged, so the image may lack flushed writes.
     #[error("the commit log is damaged, so the image may lack flushed writes")]
     CommitLogDamaged,
+    /// The log is missing, damaged or cut short, so the image may lack flushed writes.
+    #[error("the log is damaged, so the image may lack flushed writes")]
+    LogDamaged,
     /// The tracker has halted, and logs no more batches.
     #[error("change tracking has stopped")]
     TrackingStopped,
@@ -206,6 +209,7 @@ impl VolumeError {
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::CommitLogDamaged
+            | Self::LogDamaged
             | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::GrewDuringMigration

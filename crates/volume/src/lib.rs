@@ -27,6 +27,7 @@ mod guest;
 mod heat_map;
 mod image;
 mod io_wait;
+pub mod log;
 mod new_image;
 mod notes;
 mod replica;

@@ -28,6 +28,9 @@ const WRITER_BYTE: i64 = 1 << 62;
 /// end within some 60 ms unless the device has hung.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The most parts that the kernel takes in one write.
+const PARTS_MAX: usize = 1024;
+
 /// The files that this process has open, by device and inode. A copy that is opened anew shares its
 /// predecessor's descriptor, so its writes queue behind any that are still in flight.
 static OPEN: Mutex<BTreeMap<(u64, u64), Weak<Direct>>> = Mutex::new(BTreeMap::new());
@@ -155,7 +158,7 @@ impl Direct {
             part.as_ptr().addr().is_multiple_of(self.memory_alignment)
                 && (part.len() as u64).is_multiple_of(self.block_bytes)
         };
-        if !parts.iter().all(is_aligned) {
+        if parts.len() > PARTS_MAX || !parts.iter().all(is_aligned) {
             let mut joined = self.buffer_for(bytes);
             concatenate(&parts, &mut joined);
             parts = vec![joined.freeze()];

@@ -1,0 +1,242 @@
+//! The log, which makes a group of writes durable with one write to the drive.
+//!
+//! It is a ring of numbered [`Record`]s in a file whose blocks have all been written before, so that an
+//! append never waits for the file system's journal. The image gets the writes later. A record is
+//! *settled* once recovery no longer needs it, and each record says which were settled when it was
+//! written. So nothing else has to say where the log starts:
+//!
+//! ```text
+//! | 14, settled 11 | 15, settled 11 | free | 11 | 12, settled 9 | 13, settled 9 |
+//! ```
+//!
+//! Here [`read`] finds 15 to be the newest, and returns 12 to 15. Two rules make it safe to replay those:
+//!
+//! - A record's place is used again only once a durable record has called it settled.
+//! - A record without data overlaps no unsettled one with data, which would be replayed over its writes.
+
+pub(crate) mod frame;
+mod reader;
+mod record;
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_bitmap::RangeSet;
+use tidewater_ownership::Sequence;
+
+use self::frame::{Link, frame_bytes};
+pub use self::reader::{Found, read};
+pub use self::record::{Record, RecordHeader};
+use crate::storage::{
+    Directory, File, Operation, block_on, is_media_error, reuse_or_create, set_log_aside_if_bad,
+};
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
+
+/// The file is filled this much at a time, which is what a guest's request may have to wait behind.
+const FILL_BYTES: u64 = 1 << 20;
+
+/// A log that is open for appending.
+#[derive(Debug)]
+pub struct Log {
+    file: Arc<dyn File>,
+    length: u64,
+    /// The link of the next frame, apart from its offset.
+    link: Link,
+    /// The frames that must not be overwritten, oldest first. There is always one.
+    kept: VecDeque<Kept>,
+    /// Whether an append has failed or was cancelled, so that nobody knows how the log ends.
+    is_broken: bool,
+}
+
+#[derive(Debug)]
+struct Kept {
+    sequence: Sequence,
+    frame: ByteRange,
+    /// The bytes of the disk that a replay of the record would write.
+    replayed: Vec<ByteRange>,
+}
+
+/// More room for a [`Log`], which can be prepared while that takes records.
+#[derive(Debug)]
+pub struct Growth {
+    file: Arc<dyn File>,
+    added: ByteRange,
+}
+
+impl Log {
+    /// Starts the file `name` over, with a length of at least `bytes`. The log's records will follow
+    /// `after`, and count once the caller has stored `salt`. It blocks.
+    pub fn create(
+        directory: &dyn Directory,
+        name: &Path,
+        salt: u64,
+        after: Sequence,
+        bytes: u64,
+    ) -> io::Result<Self> {
+        let create = || {
+            let file = reuse_or_create(directory, name)?;
+            Self::start_over(file, salt, after, bytes.next_multiple_of(BLOCK_BYTES))
+                .inspect_err(|error| set_log_aside_if_bad(directory, name, error))
+        };
+        let log = match create() {
+            Err(error) if is_media_error(&error) => create(),
+            created => created,
+        }?;
+        directory.sync().map(|()| log)
+    }
+
+    fn start_over(file: Arc<dyn File>, salt: u64, after: Sequence, bytes: u64) -> io::Result<Self> {
+        let old_bytes = file.length()?.min(reader::FILE_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES;
+        let length = bytes.max(old_bytes);
+        // An append that meets a bad sector counts as a failed flush, so the file is tried out after one.
+        let is_suspect = (file.unsynced_writes()).is_some_and(|it| it.cache().failures() > 0);
+        fill(&file, if is_suspect { 0 } else { old_bytes }..length)?;
+
+        // An empty record tells a new log from one that has lost all of its records.
+        let first = Record::new(after, &[]);
+        let link = Link {
+            salt,
+            offset: 0,
+            settled: after,
+            previous: 0,
+        };
+        let (parts, previous) = frame::encode(&first, link)?;
+        block_on(Arc::clone(&file).submit(Operation::Write {
+            offset: 0,
+            parts,
+            durably: false,
+        }))?;
+        file.sync()?;
+        let first = Kept {
+            sequence: after,
+            frame: 0..frame_bytes(&first),
+            replayed: Vec::new(),
+        };
+        Ok(Self {
+            file,
+            length,
+            link: Link { previous, ..link },
+            kept: [first].into(),
+            is_broken: false,
+        })
+    }
+
+    /// Returns the size of the ring.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn newest(&self) -> &Kept {
+        self.kept.back().expect("the newest frame is kept")
+    }
+
+    /// Notes that recovery no longer needs the records up to `sequence`.
+    pub fn settle(&mut self, sequence: Sequence) {
+        self.link.settled = self.link.settled.max(sequence);
+    }
+
+    fn unsettled(&self) -> impl Iterator<Item = &Kept> {
+        let settled = (self.kept).partition_point(|kept| kept.sequence <= self.link.settled);
+        self.kept.range(settled..)
+    }
+
+    /// Whether the unsettled records take half of the ring, so that it is time to settle them.
+    pub fn is_half_full(&self) -> bool {
+        self.unsettled().next().is_some_and(|oldest| {
+            let free = (oldest.frame.start + self.length - self.newest().frame.end) % self.length;
+            free <= self.length / 2
+        })
+    }
+
+    /// Returns where the frame of `record` may go.
+    fn place_for(&self, record: &Record) -> Option<ByteRange> {
+        let (start, end) = (self.kept[0].frame.start, self.newest().frame.end);
+        let free = match start < end {
+            true => [end..self.length, 0..start],
+            false => [end..start, 0..0],
+        };
+        let bytes = frame_bytes(record);
+        let room = free.iter().find(|room| room.start + bytes <= room.end)?;
+        (!self.is_broken && !self.would_be_overwritten(record))
+            .then_some(room.start..room.start + bytes)
+    }
+
+    /// Whether a replay would put older data over writes that `record` cannot put back.
+    fn would_be_overwritten(&self, record: &Record) -> bool {
+        let mut replayed = self.unsettled().flat_map(|kept| &kept.replayed).peekable();
+        record.data().is_none() && replayed.peek().is_some() && {
+            let written = RangeSet::from_iter(record.header.ranges());
+            replayed.any(|bytes| written.overlapping(bytes.clone()).next().is_some())
+        }
+    }
+
+    /// Makes `record` durable, with one write on this thread's ring. Returns `false` if the log cannot
+    /// take it until more has been settled, or at all.
+    ///
+    /// After an error, or if this is cancelled, the log takes no more records.
+    pub async fn append(&mut self, record: &Record) -> io::Result<bool> {
+        let Some(frame) = self.place_for(record) else {
+            return Ok(false);
+        };
+        let sequence = record.header.sequence;
+        assert_eq!(
+            sequence,
+            self.newest().sequence.next(),
+            "no record is skipped"
+        );
+        self.link.offset = frame.start;
+        let (parts, checksum) = frame::encode(record, self.link)?;
+        let write = Operation::Write {
+            offset: frame.start,
+            parts,
+            durably: true,
+        };
+        self.is_broken = true;
+        Arc::clone(&self.file).submit(write).await?;
+        self.is_broken = false;
+
+        self.link.previous = checksum;
+        let settled = self.link.settled;
+        while (self.kept.pop_front_if(|kept| kept.sequence <= settled)).is_some() {}
+        let replayed = record.header.ranges().filter(|_| record.data().is_some());
+        self.kept.push_back(Kept {
+            sequence,
+            frame,
+            replayed: replayed.collect(),
+        });
+        Ok(true)
+    }
+
+    /// Returns what would make the ring `bytes` long.
+    pub fn growth(&self, bytes: u64) -> Growth {
+        Growth {
+            file: Arc::clone(&self.file),
+            added: self.length..bytes.max(self.length).next_multiple_of(BLOCK_BYTES),
+        }
+    }
+
+    /// Puts a prepared `growth` to use, unless it was meant for a log that this one has replaced.
+    pub fn extend(&mut self, growth: &Growth) {
+        if Arc::ptr_eq(&growth.file, &self.file) {
+            self.length = self.length.max(growth.added.end);
+        }
+    }
+}
+
+impl Growth {
+    /// Durably gives the file its new blocks. The log must not be started over or extended from the
+    /// call of [`Log::growth`] until this returns. It blocks.
+    pub fn prepare(&self) -> io::Result<()> {
+        fill(&self.file, self.added.clone())?;
+        self.file.sync()
+    }
+}
+
+fn fill(file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
+    pieces(bytes, FILL_BYTES).try_for_each(|piece| {
+        let zeroes = frame::zeroes(in_memory(piece.end - piece.start)).freeze();
+        block_on(Arc::clone(file).submit(Operation::write(piece.start, zeroes))).map(drop)
+    })
+}

@@ -1,0 +1,176 @@
+//! The record, which is a numbered group of writes with a checksum for each block of their data.
+
+use bytes::Bytes;
+use crc_fast::crc32_iscsi as crc;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::Sequence;
+
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory};
+use crate::write_op::WriteOp;
+
+/// Everything about a [`Record`] but its data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHeader {
+    /// The record's number.
+    pub sequence: Sequence,
+    /// Whatever else must become durable together with the writes.
+    pub note: Vec<u8>,
+    writes: Vec<WriteHeader>,
+    /// The [`checksums`] of all the writes, in order.
+    checksums: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct WriteHeader {
+    offset: u64,
+    length: u64,
+    is_trim: bool,
+}
+
+/// A group of writes, as a log stores it and as a stream carries it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// The record's number, and the places and checksums of its writes.
+    pub header: RecordHeader,
+    /// The data of each write that is no trim, unless the record only says which blocks change.
+    data: Option<Vec<Bytes>>,
+}
+
+/// Cuts the data of a write at `offset` wherever one of the disk's blocks ends.
+fn blocks_of(offset: u64, data: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let to_next_block = in_memory(offset.wrapping_neg() % BLOCK_BYTES);
+    let (first, rest) = data.split_at(to_next_block.min(data.len()));
+    let first = Some(first).filter(|first| !first.is_empty());
+    first.into_iter().chain(rest.chunks(in_memory(BLOCK_BYTES)))
+}
+
+/// Returns a checksum of the data that `write` puts into each block.
+pub(crate) fn checksums(write: &WriteOp) -> Vec<u32> {
+    Vec::from_iter(blocks_of(write.bytes().start, write.payload()).map(crc))
+}
+
+impl RecordHeader {
+    /// Returns the bytes that each write changes.
+    pub fn ranges(&self) -> impl Iterator<Item = ByteRange> {
+        (self.writes.iter()).map(|write| write.offset..write.offset.saturating_add(write.length))
+    }
+
+    /// Returns one run for each write.
+    pub fn blocks(&self) -> Runs {
+        self.ranges().map(BlockRange::covering).collect()
+    }
+
+    /// Returns how much data the writes have, or `None` if one of them is impossible.
+    pub(super) fn data_bytes(&self) -> Option<u64> {
+        self.writes.iter().try_fold(0_u64, |total, write| {
+            (write.offset.checked_add(write.length)).filter(|_| write.length > 0)?;
+            total.checked_add(if write.is_trim { 0 } else { write.length })
+        })
+    }
+
+    /// Returns the first part of `payload` that fails its checksum. It must have [`Self::data_bytes`].
+    pub(super) fn first_damage_in(&self, payload: &[u8]) -> Option<std::ops::Range<usize>> {
+        let mut checksums = self.checksums.iter();
+        let mut at = 0;
+        for write in self.writes.iter().filter(|write| !write.is_trim) {
+            for block in blocks_of(write.offset, &payload[at..][..in_memory(write.length)]) {
+                if checksums.next() != Some(&crc(block)) {
+                    return Some(at..at + block.len());
+                }
+                at += block.len();
+            }
+        }
+        None
+    }
+}
+
+impl Record {
+    /// Returns the record of `writes`, whose data it shares.
+    pub fn new(sequence: Sequence, writes: &[WriteOp]) -> Self {
+        Self::with_checksums(
+            sequence,
+            writes,
+            writes.iter().flat_map(checksums).collect(),
+        )
+    }
+
+    /// Like [`Record::new`], for writes whose [`checksums`] are known.
+    pub(crate) fn with_checksums(
+        sequence: Sequence,
+        writes: &[WriteOp],
+        checksums: Vec<u32>,
+    ) -> Self {
+        let header_of = |write: &WriteOp| WriteHeader {
+            offset: write.bytes().start,
+            length: write.bytes().end - write.bytes().start,
+            is_trim: write.data().is_none(),
+        };
+        let header = RecordHeader {
+            sequence,
+            note: Vec::new(),
+            writes: writes.iter().map(header_of).collect(),
+            checksums,
+        };
+        let data = Some(writes.iter().filter_map(WriteOp::data).cloned().collect());
+        Self { header, data }
+    }
+
+    /// Joins a header and the concatenation of its [`Record::data`]. Returns `None` unless they fit.
+    pub fn from_parts(header: RecordHeader, mut payload: Bytes) -> Option<Self> {
+        let fits = header.data_bytes()? == payload.len() as u64;
+        (fits && header.first_damage_in(&payload).is_none()).then_some(())?;
+        let with_data = header.writes.iter().filter(|write| !write.is_trim);
+        let data = with_data.map(|write| payload.split_to(in_memory(write.length)));
+        let data = Some(data.collect());
+        Some(Self { header, data })
+    }
+
+    /// Returns a record that only says which blocks the writes of `header` change.
+    pub fn without_data(header: RecordHeader) -> Self {
+        Self { header, data: None }
+    }
+
+    /// Returns the data of each write that is no trim, if the record has its data.
+    pub fn data(&self) -> Option<&[Bytes]> {
+        self.data.as_deref()
+    }
+
+    /// Returns the writes, if the record has its data.
+    pub fn writes(&self) -> Option<Vec<WriteOp>> {
+        let mut data = self.data()?.iter().cloned();
+        let write_of = |&WriteHeader {
+                            offset,
+                            length,
+                            is_trim,
+                        }| match is_trim {
+            true => Some(WriteOp::Zero { offset, length }),
+            false => data.next().map(|data| WriteOp::Data { offset, data }),
+        };
+        self.header.writes.iter().map(write_of).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_has_a_checksum_for_each_block_of_the_disk_and_refuses_other_data() {
+        let data = Bytes::from_iter((0..8192_u32).map(|at| at.to_le_bytes()[1]));
+        let writes = [
+            WriteOp::zero(0..512),
+            WriteOp::Data {
+                offset: 3584,
+                data: data.clone(),
+            },
+        ];
+        let record = Record::new(Sequence(1), &writes);
+        let blocks = [&data[..512], &data[512..4608], &data[4608..]];
+        assert_eq!(record.header.checksums, blocks.map(crc));
+
+        let joined = |payload: Vec<u8>| Record::from_parts(record.header.clone(), payload.into());
+        assert_eq!(joined(data.to_vec()).unwrap().writes().unwrap(), writes);
+        assert_eq!(joined(data[1..].to_vec()), None);
+        assert_eq!(joined([&data[..8191], &[0]].concat()), None);
+    }
+}
