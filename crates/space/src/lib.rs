@@ -1,0 +1,31 @@
+//! How a drive's space is shared out. Agents enforce these rules, and the controller plans by them.
+//!
+//! ```text
+//! |<--------------------------------- capacity ---------------------------------->|
+//! |<----------- used ------------>|          |      |<-------- reserved --------->|
+//! | live, kept, other | reclaimable | promised | .... |   headroom   |   reserve   |
+//! ```
+//!
+//! The *reserve* is a file that lets disks be served and moved away once their drive is full. The *headroom*
+//! is free space that only guests may take, because a replica can wait for space and a guest cannot. Both
+//! are [`Margins`]. An [`Account`] adds up the rest. `journal/capacity.md` has the reasons for the figures.
+
+mod account;
+mod margins;
+
+pub use account::{Account, FillMax};
+pub use margins::Margins;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// The space that a copy takes beside an image of `data_bytes`: its small files, its logs, and the file
+/// system's map of the image.
+pub fn overhead_bytes(data_bytes: u64) -> u64 {
+    48 * KIB + (data_bytes / 128).min(16 * MIB) + data_bytes / 4096
+}
+
+/// The space that a copy takes in all, if its image takes `data_bytes`.
+pub fn copy_bytes(data_bytes: u64) -> u64 {
+    data_bytes.saturating_add(overhead_bytes(data_bytes))
+}
