@@ -16,7 +16,7 @@ A standby's stream crosses up to three bottlenecks, and each needed a rule of it
 | bottleneck | what starved the standby | the rule |
 | --- | --- | --- |
 | the owner's link | The mirrored writes of moves went first, and could fill the link. | Standbys earn one byte for each byte of mirrored writes (`pacing/token_bucket.rs`). |
-| a capped rack | A standby's grant followed its stream's rate, which cannot rise above the grant. | It follows what the guest writes, and a standby that is a second behind asks for all that it can get (`decide/grants.rs`). |
+| a capped rack | A standby's grant followed its stream's rate, which cannot rise above the grant. | It follows what the guest writes, and a standby that is a second behind asks for all that it can get (`moves/grants.rs`). |
 | the link into the standby's host | TCP gave the standby no more than each of the moves that came in. | That host reads its moves more slowly once a standby is late (`pacing/downlink.rs`). |
 
 No share is set aside while standbys do not use it, so an evacuation loses nothing to idle ones. The third rule waits for a standby to be

@@ -37,7 +37,7 @@ The third was chosen. It needs no new state in the disks' records, because it on
 ## How a migration ends
 
 `virsh migrate` can fail although the destination runs. So its result only counts as evidence. The source is asked once its job has ended, then the destination, and then the source
-again. A pure function makes a verdict from the two answers and the attachments (`decide/machines/verdict.rs`), and its tests go through every case.
+again. A pure function makes a verdict from the two answers and the attachments (`vms/verdict.rs`), and its tests go through every case.
 
 My first design asked both hosts at the same time. It was wrong. One host's answer could then be from before the switch and the other's from after it, so that neither or both seemed to
 run the machine, and the verdict fenced the real VM. For the same reason, a call from the hook starts the questions over.

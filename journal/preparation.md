@@ -50,7 +50,7 @@ further behind, so the estimate now adds what its guest writes meanwhile, as if 
 
 ## Knowing when to power off
 
-`host wait --safe` and `evacuate --wait` use one list of obstacles (`controller/assess/power_off.rs`). A host that is silent is not safe, because it may only be cut off from the
+`host wait --safe` and `evacuate --wait` use one list of obstacles (`controller/hosts/power_off.rs`). A host that is silent is not safe, because it may only be cut off from the
 controllers and still have guests. `host wait` trusts only a report that the host made after the question arrived, since an older one could miss a guest that has just connected.
 
 ## Limits

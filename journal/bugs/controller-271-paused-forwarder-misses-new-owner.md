@@ -27,7 +27,7 @@ Finding 28 has the same kind of cause. "Safe" was worked out from the roles in t
 
 ## Fix
 
-`left_behind` in `assess/power_off.rs` looks at each retired copy. A host whose last report has a guest of that disk must be the owner, have a session with the owner, or be named in the record and have seen the revision that wrote it.
+`left_behind` in `hosts/power_off.rs` looks at each retired copy. A host whose last report has a guest of that disk must be the owner, have a session with the owner, or be named in the record and have seen the revision that wrote it.
 A guest that has been fenced does not count. A leader that has never heard a host says that it does not know.
 
 Two wrong guesses were dropped before they were built:

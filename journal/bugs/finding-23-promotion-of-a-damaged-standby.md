@@ -25,7 +25,7 @@ Only the last was built.
 
 ## Fix
 
-`decide/comparison.rs` admits a promotion, whoever has ordered it. The planner treats a queued promotion as under way, because it needs no link. My first plan left it among the
+`moves/comparison.rs` admits a promotion, whoever has ordered it. The planner treats a queued promotion as under way, because it needs no link. My first plan left it among the
 queued moves, whose destinations are chosen anew in each round, so a comparison that was nearly done could have been given up for a copy.
 
 A difference is stored as `disk verify` stores it, which fails the move and raises `copy_differs`. Nobody knows which copy is right, so both stay. An evacuation then copies the owner to another host.

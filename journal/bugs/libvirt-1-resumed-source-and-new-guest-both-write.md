@@ -14,7 +14,7 @@ not enough. On NBD the owner does not know that the old guest runs, so it would 
 
 ## Fix
 
-An owner cannot tell the old guest's writes after the switch from those before it. Only the source's hypervisor knows whether it has resumed. So `decide/machines/arrival.rs` lets the new guest become
+An owner cannot tell the old guest's writes after the switch from those before it. Only the source's hypervisor knows whether it has resumed. So `vms/arrival.rs` lets the new guest become
 the writer only if the source has just shown that it has not resumed, or once the source is known to have ended its guest.
 
 - The registry holds the owner's request for a takeover at any other time.

@@ -12,7 +12,7 @@ Each disk had a takeover of its own, and the verdict gave the other disks to a g
 
 ## Fix
 
-The transaction that records the first takeover also fences the source on the migration's other disks (`decide/machines/arrival.rs`). A guest that has lost one disk is marked as a second boot on
+The transaction that records the first takeover also fences the source on the migration's other disks (`vms/arrival.rs`). A guest that has lost one disk is marked as a second boot on
 the next that it asks for. If another host owns one of the disks, that owner might not hear of the fence. So it must first enforce that the new guest has read, which makes the old guest's next write
 there wait for the registry.
 

@@ -13,7 +13,7 @@ Since the fix of controller 13, mending placed all of a unit's standbys on one h
 
 ## Fix
 
-While a unit is apart, mending replaces only its standbys on a host where one of them is out of service (`decide/mending.rs`).
+While a unit is apart, mending replaces only its standbys on a host where one of them is out of service (`standbys/mending.rs`).
 
 ## Test
 

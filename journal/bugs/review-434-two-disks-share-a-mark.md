@@ -13,7 +13,7 @@ The mark in a guest's rings has 8,191 values, and [depended on the disk's random
 ## Fix
 
 A deleted disk's tombstone keeps its name, and the place where its marks ended. The controller chooses the last bits of a new disk's id so that its marks go on from there
-(`device/marks.rs`, `decide/new_disks.rs`). The guests of a name's disks are thus kept apart as those of one disk are.
+(`device/marks.rs`, `disks/new_disks.rs`). The guests of a name's disks are thus kept apart as those of one disk are.
 
 ## Test
 

@@ -8,7 +8,7 @@ One disk of a protected VM is promoted, and its new host is to be evacuated. Tha
 
 ## Cause
 
-`stranded` in `render/evacuations.rs` says nothing of a VM if one of its disks is to move. It does not ask whether the plan brings them together.
+`stranded` in `intents/view.rs` says nothing of a VM if one of its disks is to move. It does not ask whether the plan brings them together.
 
 ## Fix
 

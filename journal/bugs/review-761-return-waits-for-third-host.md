@@ -14,7 +14,7 @@ A return waited while any retired copy of the disk was reported to be comparing.
 
 ## Fix
 
-It waits only for the host to which it is about to send the disk or its standby (`controller/tasks/planning.rs`).
+It waits only for the host to which it is about to send the disk or its standby (`controller/reconciler/planning.rs`).
 
 ## Test
 

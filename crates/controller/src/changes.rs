@@ -2,7 +2,7 @@
 //! record.
 //!
 //! These functions do not check whether the record is settled. What a controller changes on its own
-//! authority goes through `decide::revise`, which does.
+//! authority goes through `disks::revise`, which does.
 
 use tidewater_ownership::{
     BackupId, Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Move, MoveId,
@@ -11,7 +11,7 @@ use tidewater_ownership::{
 
 use crate::cluster::Cluster;
 use crate::store::{RegistryUpdate, ReportedFigures, Versioned};
-use crate::{assess, clock};
+use crate::{clock, moves};
 
 /// The change that keeps the copy at `location` until an operator discards it. `owned` is the epoch
 /// of its newest writes. If the copy has a role, a new copy on the same host takes that role.
@@ -118,7 +118,7 @@ pub(crate) fn reported_figures(cluster: &Cluster, id: MoveId) -> ReportedFigures
             .moves
             .get(&id)
             .and_then(|entry| cluster.under_way(entry))
-            .is_none_or(|(record, _)| assess::is_move_reported(cluster, record)),
+            .is_none_or(|(record, _)| moves::is_move_reported(cluster, record)),
     }
 }
 

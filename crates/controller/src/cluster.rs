@@ -238,7 +238,7 @@ impl Cluster<'_> {
 
     /// Like [`Cluster::is_missing`], but false for a copy that may be on a missing drive.
     pub(crate) fn is_gone(&self, location: &CopyLocation) -> bool {
-        self.is_missing(location) && !crate::assess::may_be_on_missing_drive(self, location)
+        self.is_missing(location) && !crate::hosts::may_be_on_missing_drive(self, location)
     }
 
     /// How far the owner's host has got with the first contents of a new disk, if it is copying them.

@@ -25,11 +25,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, State};
 use crate::config::Config;
-use crate::decide::LAST_REPORT_TIMEOUT;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
+use crate::moves::{self, LAST_REPORT_TIMEOUT};
 use crate::relay::Relay;
 use crate::state_lock::StateLock;
 use crate::store::{
@@ -37,7 +37,7 @@ use crate::store::{
 };
 use crate::tries::Tries;
 use crate::verifications::Verifications;
-use crate::{assess, decide, render};
+use crate::{disks, standbys};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
 /// to try again. The value is a judgement, and was not measured.
@@ -295,13 +295,13 @@ impl Controller {
         for _ in 0..CONFLICTS_MAX {
             let time_left = deadline.saturating_duration_since(Instant::now());
             self.wait_at_most(time_left, |cluster| {
-                !decide::awaits_last_report(cluster, only)
+                !moves::awaits_last_report(cluster, only)
             })
             .await;
             // The answer has the very figures that are then stored. In a large evacuation, a later look
             // would find that further moves have ended.
             let (answer, unstored) =
-                self.read(|cluster| (look(cluster), decide::finalize_stats(cluster, only)));
+                self.read(|cluster| (look(cluster), moves::finalize_stats(cluster, only)));
             let stored = self.store.commit_all(unstored, "controller").await?;
             self.reach(stored.latest).await?;
             if stored.conflicts == 0 {
@@ -504,7 +504,7 @@ impl Controller {
             (cluster.moves_under_way()).all(|(record, _)| has_figures(cluster, record))
         })
         .await;
-        self.await_reports(assess::have_sources_reported).await;
+        self.await_reports(moves::have_sources_reported).await;
     }
 
     /// Gives the source of move `id` time to tell a new leader what the move has sent.
@@ -515,7 +515,7 @@ impl Controller {
                 .moves
                 .get(&id)
                 .and_then(|entry| cluster.under_way(entry));
-            under_way.is_none_or(|(record, _)| assess::is_move_reported(cluster, record))
+            under_way.is_none_or(|(record, _)| moves::is_move_reported(cluster, record))
         })
         .await;
     }
@@ -524,8 +524,8 @@ impl Controller {
     /// former owner a moment to report as the new standby.
     pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
         let show = |cluster: &Cluster| match cluster.record(name) {
-            Ok(record) if assess::awaits_successor(cluster, record) => None,
-            found => Some(found.map(|record| render::disk(cluster, record))),
+            Ok(record) if standbys::awaits_successor(cluster, record) => None,
+            found => Some(found.map(|record| disks::disk(cluster, record))),
         };
         match self.read_briefly(show) {
             Some(shown) => shown,
@@ -578,5 +578,5 @@ impl Controller {
 
 /// Whether this leader has had the reports that show the disk's owner, lag and progress.
 fn has_figures(cluster: &Cluster, record: &DiskRecord) -> bool {
-    assess::is_lag_reported(cluster, record) && assess::is_move_reported(cluster, record)
+    standbys::is_lag_reported(cluster, record) && moves::is_move_reported(cluster, record)
 }

@@ -2,52 +2,56 @@
 //! through it.
 //!
 //! Several controllers can share one registry. All of them serve requests, and the elected *leader*
-//! also receives the hosts' reports and runs the background tasks. Each module below depends on
-//! those that are listed before it.
+//! also receives the hosts' reports and runs the background tasks.
+//!
+//! These modules hold the state:
 //!
 //! - `store` reads and writes the registry's entries, and caches them in the *catalog*.
 //! - `fleet` is soft state: what the hosts have reported to the leader.
 //! - `cluster` joins the two into a read-only view at one instant.
-//! - `assess` derives facts from that view, such as the state of a move or the lag of a standby.
-//! - `changes` has the building blocks for changing a disk record.
-//! - `roll_call` settles disks after their owners or the registry have rebooted.
-//! - [`planner`] places disks and orders moves. It works on plain data of its own.
-//! - `decide` checks changes and builds the registry updates for them.
-//! - `render` builds responses, alerts and the agents' orders.
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
-//! - `host_tasks` has a host do something once, and waits for the result.
-//!   `libvirt` waits for the hosts' libvirt services.
-//! - `tries` keeps the tries of one request apart, and `verifications` lets those of one `disk verify` share their work.
-//! - `tasks` acts in the background, and `http` on request.
 //!
-//! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
-//! compare-and-swap.
+//! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `upgrades` and
+//! `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
+//! `intents` says where copies should be, and `reconciler` brings them there with the hosts and links that
+//! [`planner`] allots. `tasks` starts the background work, and `http` acts on request.
+//!
+//! A function that takes a `Cluster` does no I/O. Every write to the registry is conditional on the entries that it
+//! was decided from, so a decision that has become outdated fails with a conflict.
 
-mod assess;
 mod changes;
+mod checks;
 mod clock;
 mod cluster;
 mod config;
 mod controller;
-mod decide;
+mod disks;
 mod domains;
+mod failover;
 mod failure;
 mod fleet;
 mod followers;
 mod host_tasks;
+mod hosts;
 mod http;
 mod inbox;
+mod intents;
 mod libvirt;
+mod monitoring;
+mod moves;
 pub mod planner;
 mod reading;
+mod reconciler;
 mod relay;
-mod render;
 mod roll_call;
+mod standbys;
 mod state_lock;
 mod store;
 mod tasks;
 mod tries;
+mod upgrades;
 mod verifications;
+mod vms;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};

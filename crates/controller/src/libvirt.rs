@@ -3,12 +3,12 @@
 use tidewater_api::libvirt::{Task, TaskId};
 use tidewater_ownership::HostName;
 
-use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
+use crate::vms;
 
 /// A task in a host's orders. Dropping this takes it out of them, which cancels it.
 struct Listed<'a> {
@@ -59,9 +59,7 @@ impl Controller {
                     "the registry is being read again",
                 )));
             } else if cluster.is_libvirt_down(host) {
-                return Some(Err(ApiError::conflict(assess::libvirt_problem(
-                    cluster, host,
-                ))));
+                return Some(Err(ApiError::conflict(vms::libvirt_problem(cluster, host))));
             }
             let outcome = cluster.libvirt(host)?.outcome(id)?;
             Some(outcome.clone().map_err(ApiError::conflict))

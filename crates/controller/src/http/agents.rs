@@ -21,7 +21,7 @@ use crate::controller::{CONFLICTS_MAX, Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::inbox::IngestResult;
 use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
-use crate::{decide, render, roll_call};
+use crate::{hosts, roll_call, upgrades};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -140,7 +140,7 @@ async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResu
     // The cluster admits this controller's own version, so most reports need not take the lock.
     if version != Version::CURRENT {
         controller.reach(Default::default()).await?;
-        controller.read(|cluster| decide::admit_agent(cluster, host.as_str(), version))?;
+        controller.read(|cluster| upgrades::admit_agent(cluster, host.as_str(), version))?;
     }
     let report = report.map_err(ApiError::invalid)?;
     // Early builds of version 9 have its number but lack some of its messages, so that a sync standby
@@ -407,7 +407,7 @@ async fn orders(
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
         let orders = controller.read_briefly(|cluster| {
-            (is_loaded && is_ready(cluster)).then(|| render::orders(cluster, &host))
+            (is_loaded && is_ready(cluster)).then(|| hosts::orders(cluster, &host))
         });
         let is_over = Instant::now() >= deadline;
         match orders {

@@ -24,11 +24,11 @@ use super::reply::{Reply, Routes, Shared};
 use crate::changes;
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
-use crate::decide::expect_version;
-use crate::decide::failover::companions;
+use crate::failover::companions;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Seconds, WaitingRequest};
 use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
+use crate::upgrades::expect_version;
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.

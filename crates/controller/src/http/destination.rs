@@ -6,9 +6,9 @@ use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Purpose};
+use crate::{checks, reconciler};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -46,10 +46,10 @@ pub(super) fn choose(
     purpose: Purpose,
 ) -> ApiResult<HostName> {
     let name = &record.name;
-    let mut disk = decide::planner_disk(cluster, record);
+    let mut disk = reconciler::planner_disk(cluster, record);
     let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
-        let mut sites = decide::sites(cluster, cluster.catalog.hosts.keys());
+        let mut sites = reconciler::sites(cluster, cluster.catalog.hosts.keys());
         if is_replaced {
             sites.release(&disk);
             disk.job = None;
@@ -65,8 +65,10 @@ pub(super) fn choose(
             "{name} is already on {to}. Choose another host"
         )));
     }
-    decide::expect_usable(cluster, to)?;
-    let site = decide::sites(cluster, [to].into_iter()).hosts.remove(to);
+    checks::expect_usable(cluster, to)?;
+    let site = reconciler::sites(cluster, [to].into_iter())
+        .hosts
+        .remove(to);
     let site = site.unwrap_or_default();
     let has_promise = |job: &planner::Job| (job.background || is_replaced) && job.to == *to;
     if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(has_promise) {

@@ -9,15 +9,13 @@ use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, Star
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::assess;
 use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
-use crate::render;
+use crate::reconciler::{forecast, plan_once};
 use crate::store::EvacuationEntry;
-use crate::tasks::{forecast, plan_once};
+use crate::{checks, intents, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -43,7 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
                 moves: Vec::new(),
                 other_moves: Vec::new(),
                 unsafe_hosts: Vec::new(),
-                ..render::evacuation(cluster, entry)
+                ..intents::evacuation(cluster, entry)
             })
             .collect())
     });
@@ -60,7 +58,7 @@ async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> R
     controller.await_move_stats().await;
     controller
         .read_moves(None, |cluster| {
-            Ok(Json(render::evacuation(
+            Ok(Json(intents::evacuation(
                 cluster,
                 cluster.evacuation_entry(&id)?,
             )))
@@ -84,7 +82,7 @@ async fn evacuate(
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;
         return Ok(Json(
-            controller.read(|cluster| render::dry_run(cluster, &entry, forecast)),
+            controller.read(|cluster| intents::dry_run(cluster, &entry, forecast)),
         ));
     }
     let id = order(&controller, &caller, &request).await?;
@@ -106,7 +104,7 @@ async fn order(
     let mut blocked = None;
     if let Some(entry) = &new {
         let forecast = forecast(controller, entry).await?;
-        blocked = Some(controller.read(|cluster| render::unplaced(cluster, entry, &forecast)));
+        blocked = Some(controller.read(|cluster| intents::unplaced(cluster, entry, &forecast)));
     }
     let decision = controller.decide(caller, |cluster| {
         let entry = propose(cluster, request)?;
@@ -123,7 +121,7 @@ async fn order(
                 "cannot evacuate {disk}, since {reason}"
             )));
         }
-        Ok(decide::order_evacuation(cluster, entry))
+        Ok(intents::order_evacuation(cluster, entry))
     });
     decision.await
 }
@@ -167,7 +165,7 @@ pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Ev
     // compare-and-swap.
     plan_once(controller).await?;
     let show = |cluster: &Cluster| {
-        Ok(Json(render::evacuation(
+        Ok(Json(intents::evacuation(
             cluster,
             cluster.evacuation_entry(id)?,
         )))
@@ -183,7 +181,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         hosts.insert(host);
     }
     for rack in &request.racks {
-        decide::expect_rack(cluster, rack)?;
+        checks::expect_rack(cluster, rack)?;
         let members = cluster
             .catalog
             .hosts
@@ -201,7 +199,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         hold: request.hold,
         all_at_once: request.all_at_once,
         give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        started_at: assess::start_time(cluster),
+        started_at: intents::start_time(cluster),
         ended_at: None,
         error: None,
         is_preparing: request.prepare,
@@ -213,8 +211,8 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         bytes_seeded: None,
     };
     if !entry.is_preparing {
-        entry.homes = assess::homes(cluster, &entry);
-        entry.machine_homes = assess::machine_homes(cluster, &entry);
+        entry.homes = intents::homes(cluster, &entry);
+        entry.machine_homes = vms::machine_homes(cluster, &entry);
     }
     Ok(entry)
 }
@@ -235,9 +233,9 @@ async fn return_evacuation(
     let uncordons = controller.read_current(|cluster| {
         // Any refusal is left to the decision, which knows what to do about a repeated request.
         let entry = (cluster.evacuation_entry(&id).ok()).filter(|_| caller.may_act(cluster));
-        let due = entry.filter(|it| matches!(decide::existing_return(cluster, it), Ok(None)));
-        let mut updates = due.map_or_else(Vec::new, |entry| decide::uncordons(cluster, entry));
-        updates.extend(due.and_then(|entry| decide::reserve_return(cluster, entry)));
+        let due = entry.filter(|it| matches!(intents::existing_return(cluster, it), Ok(None)));
+        let mut updates = due.map_or_else(Vec::new, |entry| intents::uncordons(cluster, entry));
+        updates.extend(due.and_then(|entry| intents::reserve_return(cluster, entry)));
         Ok(updates)
     });
     controller
@@ -245,17 +243,17 @@ async fn return_evacuation(
         .await?;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.evacuation_entry(&id)?;
-        if let Some(existing) = decide::existing_return(cluster, entry)? {
+        if let Some(existing) = intents::existing_return(cluster, entry)? {
             let existing = join(cluster.evacuation_entry(&existing)?, request.hold)?;
             return Ok((cluster.new_update(), existing));
         }
-        if !decide::uncordons(cluster, entry).is_empty() {
+        if !intents::uncordons(cluster, entry).is_empty() {
             return Err(ApiError::unavailable("a host has just changed"));
         }
-        let new = decide::reserved_return(cluster, entry)
+        let new = intents::reserved_return(cluster, entry)
             .ok_or_else(|| ApiError::unavailable("the evacuation has just changed"))?;
         Ok((
-            decide::order_return(cluster, entry, new, request.hold),
+            intents::order_return(cluster, entry, new, request.hold),
             new.clone(),
         ))
     });
@@ -285,8 +283,8 @@ async fn start_evacuation(
         let started = EvacuationEntry {
             state: EvacuationState::Running,
             is_preparing: false,
-            homes: assess::homes(cluster, entry),
-            machine_homes: assess::machine_homes(cluster, entry),
+            homes: intents::homes(cluster, entry),
+            machine_homes: vms::machine_homes(cluster, entry),
             ..entry.value.clone()
         };
         let edit = cluster.new_update().replace(&*id, Some(entry), &started);
@@ -356,7 +354,7 @@ async fn set_state(
             return Err(has_ended(entry));
         }
         let changed = match state.is_final() && entry.state != state {
-            true => decide::ended(cluster, entry, state),
+            true => intents::ended(cluster, entry, state),
             false => EvacuationEntry {
                 state,
                 ..entry.value.clone()

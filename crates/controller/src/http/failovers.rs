@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::{decide, render};
+use crate::{checks, failover};
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(start_failover, show_failover))
@@ -24,11 +24,11 @@ async fn start_failover(
     Path(host): Path<HostName>,
 ) -> Reply<Failover> {
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_host(cluster, &host)?;
-        Ok((decide::failover::order(cluster, &host, false)?, ()))
+        checks::expect_host(cluster, &host)?;
+        Ok((failover::order(cluster, &host, false)?, ()))
     });
     decision.await?;
-    controller.read(|cluster| render::failover(cluster, &host).map(Json))
+    controller.read(|cluster| failover::failover(cluster, &host).map(Json))
 }
 
 /// The host's latest failover. Once it has ended, it lists the disks that still depend on the host.
@@ -44,6 +44,6 @@ async fn show_failover(State(controller): Shared, Path(host): Path<HostName>) ->
         controller.await_hosts().await;
     }
     controller
-        .read_current(|cluster| render::failover(cluster, &host).map(Json))
+        .read_current(|cluster| failover::failover(cluster, &host).map(Json))
         .await
 }

@@ -16,11 +16,10 @@ use super::disks::attachments::ready_attachment;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::machines;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::LibvirtStatus;
-use crate::render;
 use crate::store::{Versioned, VmEntry};
+use crate::vms;
 
 /// The most disks that a domain may have. All of them are attached in one transaction of the registry.
 const DISKS_MAX: usize = 100;
@@ -103,8 +102,8 @@ async fn report_domains(
         controller.replan.notify_one();
     }
     let updates = controller.read(|cluster| {
-        let noted = machines::note_service(cluster, &host).into_iter();
-        Vec::from_iter(noted.chain(machines::observe(cluster, &host)))
+        let noted = vms::note_service(cluster, &host).into_iter();
+        Vec::from_iter(noted.chain(vms::observe(cluster, &host)))
     });
     controller.commit_all(updates, &caller.name).await.map(Json)
 }
@@ -126,7 +125,7 @@ async fn libvirt_orders(
     loop {
         controller.reach(Default::default()).await?;
         controller.read_briefly(|cluster| machine.check(cluster, &host))?;
-        let orders = controller.read_briefly(|cluster| render::libvirt_orders(cluster, &host));
+        let orders = controller.read_briefly(|cluster| vms::libvirt_orders(cluster, &host));
         if Some(orders.token) != known.token || Instant::now() >= deadline {
             return Ok(Json(orders));
         }
@@ -171,7 +170,7 @@ async fn admit_domain(
         expect_ready(cluster, &host)?;
         Ok((
             version(cluster),
-            machines::hosts_to_ask(cluster, &host, &request)?,
+            vms::hosts_to_ask(cluster, &host, &request)?,
         ))
     });
     let (checked_version, others) = checked.await?;
@@ -183,7 +182,7 @@ async fn admit_domain(
     .await?;
 
     let source =
-        controller.read(|cluster| machines::migration_source(cluster, &host, &request).cloned());
+        controller.read(|cluster| vms::migration_source(cluster, &host, &request).cloned());
     let is_surveyed = match &source {
         Some(source) => survey(&controller, source).await,
         None => false,
@@ -191,9 +190,9 @@ async fn admit_domain(
 
     let caller = caller.without_request();
     let decision = controller.decide(&caller, |cluster| {
-        let update = machines::admit(cluster, &host, &request, is_surveyed)?;
-        let is_unchanged = machines::hosts_to_ask(cluster, &host, &request)?.is_subset(&others)
-            && machines::migration_source(cluster, &host, &request) == source.as_ref()
+        let update = vms::admit(cluster, &host, &request, is_surveyed)?;
+        let is_unchanged = vms::hosts_to_ask(cluster, &host, &request)?.is_subset(&others)
+            && vms::migration_source(cluster, &host, &request) == source.as_ref()
             && (others.is_empty() || version(cluster) == checked_version);
         let changed = || ApiError::unavailable("the VM has just changed");
         is_unchanged.then_some((update, ())).ok_or_else(changed)
@@ -225,7 +224,7 @@ async fn hand_domain_over(
     controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     let caller = caller.without_request();
     let decision = controller.decide(&caller, |cluster| {
-        Ok((machines::hand_over(cluster, &host, &request)?, ()))
+        Ok((vms::hand_over(cluster, &host, &request)?, ()))
     });
     decision.await.map(Json)
 }
@@ -328,7 +327,7 @@ async fn show_definition(
         if entry.definition.is_none() || entry.has_left_its_disks() {
             return Err(missing());
         }
-        machines::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
+        vms::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
             Err(ApiError::not_found(format!(
                 "the registry's definition of {vm} does not use {}, to which an adoption may have switched \
                  the guest. Define the domain on {host} by hand",
@@ -370,7 +369,7 @@ async fn store_definition(
             definition: Some(definition.digest()),
             ..entry.value.clone()
         };
-        machines::note_switches(cluster, &mut changed, &definition);
+        vms::note_switches(cluster, &mut changed, &definition);
         let update = cluster
             .new_update()
             .replace(vm.as_str(), Some(entry), &changed);

@@ -6,7 +6,7 @@ use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
-use crate::render;
+use crate::{moves, standbys};
 
 /// Encodes the metrics. A follower has no reports, so it gives only those about itself.
 pub(super) fn render(cluster: &Cluster) -> String {
@@ -58,7 +58,7 @@ fn moves(cluster: &Cluster, scrape: &mut Scrape) {
         .moves_under_way()
         .filter_map(|(_, job)| cluster.catalog.moves.get(&job.id));
     let moves: Vec<_> = entries
-        .map(|entry| render::show_move(cluster, entry))
+        .map(|entry| moves::show_move(cluster, entry))
         .collect();
     let states = count(
         [Queued, Copying, Mirroring, Ready, Switching],
@@ -97,7 +97,7 @@ fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
         current,
         behind,
         worst,
-    } = render::standbys(cluster);
+    } = standbys::standbys(cluster);
     let states = [(Seeding, seeding), (Current, current), (Behind, behind)];
     scrape.family(
         "standbys",

@@ -14,9 +14,9 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{EventLog, HEARING_SECONDS};
-use crate::render;
+use crate::hosts;
+use crate::monitoring::refresh_alerts;
 use crate::store::Backup;
-use crate::tasks::refresh_alerts;
 
 /// The health check fails once the registry has not responded for this long. It is asked every
 /// second.
@@ -62,7 +62,7 @@ async fn metrics(State(controller): Shared) -> impl IntoResponse {
 #[utoipa::path(get, path = "/v1/status", tag = "monitoring", responses((status = OK, body = Status)))]
 async fn status(State(controller): Shared) -> Reply<Status> {
     controller
-        .read_current(|cluster| Ok(Json(render::status(cluster, &controller.address))))
+        .read_current(|cluster| Ok(Json(hosts::status(cluster, &controller.address))))
         .await
 }
 

@@ -8,13 +8,11 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::assess;
 use crate::changes::{GIVE_UP_SECONDS, make_way_for, new_move};
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
-use crate::render;
+use crate::{checks, disks, intents, moves};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -43,7 +41,7 @@ async fn list_moves(
     controller.catch_up().await?;
     controller.await_move_stats().await;
     let listed = controller.read_moves(None, |cluster| {
-        decide::check_move_filter(cluster, &filter)?;
+        checks::check_move_filter(cluster, &filter)?;
         let catalog = &cluster.catalog;
         let entries = catalog
             .index
@@ -57,7 +55,7 @@ async fn list_moves(
                     .active
                     .is_none_or(|active| active == entry.ending.is_none())
         });
-        let moves = entries.map(|entry| render::show_move(cluster, entry));
+        let moves = entries.map(|entry| moves::show_move(cluster, entry));
         let moves = moves.filter(|shown| {
             filter
                 .host
@@ -92,7 +90,7 @@ async fn move_with_dirty_map(controller: &Controller, id: MoveId) -> Reply<Move>
             .unwrap_or_default();
         Ok(Json(Move {
             dirty_map,
-            ..render::show_move(cluster, entry)
+            ..moves::show_move(cluster, entry)
         }))
     });
     shown.await
@@ -111,7 +109,7 @@ async fn start_move(
     destination::await_sizes(&controller, disk, request.to.as_ref()).await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(disk)?;
-        if let Some(job) = assess::move_in_the_way(cluster, record) {
+        if let Some(job) = intents::move_in_the_way(cluster, record) {
             return Err(ApiError::conflict(format!(
                 "cannot move {disk}: {}",
                 Refusal::Moving(job.id)
@@ -132,7 +130,7 @@ async fn start_move(
         let id = job.id;
         let mut changes = Vec::from_iter(make_way_for(record, &job));
         changes.push(Change::StartMove(job));
-        Ok((decide::revise(cluster, record, &changes)?, id))
+        Ok((disks::revise(cluster, record, &changes)?, id))
     });
     move_with_dirty_map(&controller, decision.await?).await
 }
@@ -222,11 +220,11 @@ async fn steer(
         let entry = cluster.move_entry(id)?;
         if let Some((record, _)) = cluster.under_way(entry) {
             return Ok((
-                decide::revise(cluster, record, std::slice::from_ref(&change))?,
+                disks::revise(cluster, record, std::slice::from_ref(&change))?,
                 (),
             ));
         }
-        match render::show_move(cluster, entry).state {
+        match moves::show_move(cluster, entry).state {
             state if wanted.contains(&state) => Ok((cluster.new_update(), ())),
             MoveState::Completed => Err(ApiError::conflict(format!(
                 "move {id} has already handed {} over to {}. To undo that, start a move back",

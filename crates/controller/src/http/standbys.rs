@@ -10,15 +10,13 @@ use utoipa_axum::routes;
 use super::destination;
 use super::disks::creation::once_serving;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::assess;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::decide;
-use crate::decide::{OWNER_TIMEOUT, PromotionObstacle};
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
-use crate::render;
+use crate::standbys::{self, OWNER_TIMEOUT, PromotionObstacle};
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
+use crate::{checks, disks};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -32,7 +30,7 @@ pub(super) fn routes() -> Routes {
 async fn summarize_standbys(State(controller): Shared) -> Reply<Standbys> {
     controller.await_figures().await;
     controller
-        .read_current(|cluster| Ok(Json(render::standbys(cluster))))
+        .read_current(|cluster| Ok(Json(standbys::standbys(cluster))))
         .await
 }
 
@@ -60,7 +58,7 @@ async fn add_standby(
             )));
         }
         // A disk that has lost its standby stays in its unit, and so needs the new one beside the others.
-        let beside_siblings = assess::standbys_host(assess::unit(cluster, record));
+        let beside_siblings = standbys::standbys_host(standbys::unit(cluster, record));
         let to = request.to.as_ref().or(beside_siblings);
         if let Some(host) = beside_siblings.filter(|host| to != Some(host)) {
             return Err(ApiError::conflict(format!(
@@ -68,11 +66,11 @@ async fn add_standby(
             )));
         }
         let host = destination::choose(cluster, record, to, Purpose::Standby)?;
-        let changes = decide::standby_changes(record, &host, mode)?;
-        Ok((decide::revise(cluster, record, &changes)?, ()))
+        let changes = standbys::standby_changes(record, &host, mode)?;
+        Ok((disks::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Deletes the standby, and takes the disk out of its VM's common points. For a disk that lost its standby with a host, ends the alert about that.
@@ -108,18 +106,18 @@ async fn remove_standby(
         let has_lost_standby = cluster.catalog.lost_standbys.contains_key(&record.id);
         if record.standby.is_none() && (has_lost_standby || leave_unit.is_some()) {
             let edit = match leave_unit {
-                Some(change) => decide::revise(cluster, record, &[change])?,
+                Some(change) => disks::revise(cluster, record, &[change])?,
                 None => cluster.new_update().expect(&record.id, Some(record)),
             };
             let note = format!("{disk} needs no standby");
             return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
         }
         let mut changes = Vec::from_iter([Change::RemoveStandby].into_iter().chain(leave_unit));
-        changes.extend(decide::await_removed_standby(cluster, record));
-        Ok((decide::revise(cluster, record, &changes)?, ()))
+        changes.extend(standbys::await_removed_standby(cluster, record));
+        Ok((disks::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Makes the standby the owner, and waits for that. Refused if a flushed write could be lost.
@@ -203,8 +201,8 @@ fn promotion(
     record: &Versioned<DiskRecord>,
     is_owner_alive: bool,
 ) -> ApiResult<(RegistryUpdate, MoveId)> {
-    decide::expect_settled(cluster, record)?;
-    let standby = decide::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
+    checks::expect_settled(cluster, record)?;
+    let standby = standbys::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
         let disk = &record.name;
         let advice = match &obstacle {
             PromotionObstacle::Refused(_) => String::new(),
@@ -222,13 +220,13 @@ fn promotion(
         };
         ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
-    let (changes, id) = decide::start_promotion(record, standby, false, Change::Abort);
+    let (changes, id) = standbys::start_promotion(record, standby, false, Change::Abort);
     if changes.is_empty() {
         return Ok((cluster.new_update(), id));
     }
-    let reason = Some(decide::PROMOTED_INSTEAD);
+    let reason = Some(standbys::PROMOTED_INSTEAD);
     Ok((
-        decide::revise_within(cluster, cluster.new_update(), record, &changes, reason)?,
+        disks::revise_within(cluster, cluster.new_update(), record, &changes, reason)?,
         id,
     ))
 }

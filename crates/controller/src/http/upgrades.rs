@@ -19,7 +19,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::followers::FOLLOWER_HEADER;
-use crate::{decide, render, roll_call};
+use crate::{roll_call, upgrades};
 
 /// How long a new leader listens before it lists the followers. Each calls four times a second.
 const FOLLOWERS_HEARD_AFTER: Duration = Duration::from_secs(2);
@@ -65,7 +65,7 @@ pub(super) async fn check_caller(
     }
     // An earlier try of the agent's request may have taken effect, so this is no final refusal.
     let admit = || {
-        let admitted = controller.read(|it| decide::admit_agent(it, "this agent", version));
+        let admitted = controller.read(|it| upgrades::admit_agent(it, "this agent", version));
         admitted.map_err(ApiError::unavailable)
     };
     controller.reach(Default::default()).await?;
@@ -80,7 +80,7 @@ pub(super) async fn check_caller(
 #[utoipa::path(get, path = "/v1/upgrade", tag = "upgrades", responses((status = OK, body = Upgrade)))]
 async fn show_upgrade(State(controller): Shared) -> Reply<Upgrade> {
     let controllers = await_daemons(&controller).await;
-    let upgrade = controller.read_current(|cluster| Ok(render::upgrade(cluster, &controllers)));
+    let upgrade = controller.read_current(|cluster| Ok(upgrades::upgrade(cluster, &controllers)));
     Ok(Json(upgrade.await?))
 }
 
@@ -94,14 +94,14 @@ async fn finish_upgrade(
 ) -> Reply<Upgrade> {
     let controllers = await_daemons(&controller).await;
     let decision = |cluster: &Cluster| {
-        let upgrade = render::upgrade(cluster, &controllers);
-        Ok((decide::finish_upgrade(cluster, &upgrade, request)?, ()))
+        let upgrade = upgrades::upgrade(cluster, &controllers);
+        Ok((upgrades::finish_upgrade(cluster, &upgrade, request)?, ()))
     };
     controller.decide(&caller, decision).await?;
     // Until the hosts have heard of it, a restore would undo the upgrade.
     (controller.wait_at_most(REPORT_TIMEOUT, roll_call::is_version_remembered)).await;
     Ok(Json(
-        controller.read(|it| render::upgrade(it, &controllers)),
+        controller.read(|it| upgrades::upgrade(it, &controllers)),
     ))
 }
 

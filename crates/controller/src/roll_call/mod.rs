@@ -10,6 +10,7 @@
 mod arrivals;
 mod names;
 mod reminders;
+pub(crate) mod task;
 mod updates;
 
 use std::collections::BTreeSet;
@@ -30,7 +31,7 @@ pub(crate) use updates::{UnprovenRecords, record_unknown_disk, store_settlement}
 use self::arrivals::forgotten_hosts;
 use crate::cluster::Cluster;
 use crate::fleet::{Seconds, UP_SECONDS};
-use crate::{assess, changes, clock};
+use crate::{changes, clock, hosts};
 
 /// No copy has really won an epoch above this. A host that says so could use up the numbers.
 const EPOCH_MAX: Epoch = Epoch(1 << 52);
@@ -55,7 +56,7 @@ impl Absentees {
         let (waived, silent): (Vec<_>, Vec<_>) = hosts
             .filter(|host| {
                 !cluster.has_reported_since(host, cluster.fleet.generation_since)
-                    || assess::lacks_index(cluster, host)
+                    || hosts::lacks_index(cluster, host)
             })
             .cloned()
             .partition(|host| cluster.is_waived(host));
@@ -137,7 +138,7 @@ fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
 /// This decides only what the operator is told.
 pub(crate) fn is_overdue(cluster: &Cluster, disk: DiskId, since: Seconds, host: &HostName) -> bool {
     cluster.is_out_of_touch(host)
-        || assess::lacks_index(cluster, host)
+        || hosts::lacks_index(cluster, host)
         || (cluster.now - since >= OPENING_SECONDS && is_opening(cluster, disk, host))
 }
 
@@ -223,7 +224,7 @@ pub(crate) fn hold<T>(
     let unreported = record.copies().map(|(location, _)| location).filter(|at| {
         cluster.copy_report(at).is_none()
             && is_evidence(&at.host)
-            && assess::may_be_on_missing_drive(cluster, at)
+            && hosts::may_be_on_missing_drive(cluster, at)
     });
     unreadable.extend(unreported.cloned());
     let watched = record.standby_locations().chain([&record.owner]);

@@ -1,4 +1,4 @@
-//! The registry's entry for the failover of a host. `decide::failover` describes its stages.
+//! The registry's entry for the failover of a host. `failover` describes its stages.
 
 use std::collections::{BTreeMap, BTreeSet};
 

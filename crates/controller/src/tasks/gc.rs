@@ -21,7 +21,7 @@ use crate::store::{
     Entry, EvacuationEntry, FailoverEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate,
     RequestEntry, ScrubEntry, Tombstone,
 };
-use crate::{assess, clock, decide};
+use crate::{clock, disks, moves, standbys, vms};
 
 /// The period of the loop. It and the multiples below are judgements, and were not measured.
 const TICK: Duration = Duration::from_millis(500);
@@ -48,7 +48,7 @@ pub(super) async fn run(controller: &Controller) {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
         let mut updates = controller.read(|cluster| {
-            let mut updates = decide::store_late_stats(cluster);
+            let mut updates = moves::store_late_stats(cluster);
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
                 updates.extend(expired_copies(cluster, &controller.config));
                 updates.extend(expired_results(cluster));
@@ -72,7 +72,8 @@ fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpd
     let mut newly_seeded = HashSet::new();
     controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
         let standbys = (cluster.catalog.records(disks)).flat_map(|disk| disk.standby_locations());
-        let unrecorded = standbys.filter(|standby| assess::has_unrecorded_point(cluster, standby));
+        let unrecorded =
+            standbys.filter(|standby| standbys::has_unrecorded_point(cluster, standby));
         newly_seeded.extend(unrecorded.map(|standby| standby.host.clone()));
     });
     // The other hosts take turns, so that the registry sees no bursts. A host that has fallen silent is
@@ -130,12 +131,12 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
             // A move that is queued for that host will take the copy over.
             let destination = record.moving.as_ref().map(|job| &job.to.host);
             let mut expired = (record.retired.iter().filter(is_expired))
-                .filter(|retired| !assess::may_hold_last_common_point(cluster, record, retired));
+                .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired));
             let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
             let copy = unwanted.location.copy;
             cluster
                 .is_serving(record)
-                .then(|| decide::revise(cluster, record, &[Change::Discard { copy }]).ok())?
+                .then(|| disks::revise(cluster, record, &[Change::Discard { copy }]).ok())?
         });
     discards.collect()
 }
@@ -222,7 +223,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     ));
     // A host that reports does this for its own machines at once.
     let diskless = (catalog.machines.all()).filter(|(vm, _)| catalog.of_vm(vm).next().is_none());
-    updates.extend(diskless.map(|(vm, _)| decide::machines::forget_machine(cluster, vm)));
+    updates.extend(diskless.map(|(vm, _)| vms::forget_machine(cluster, vm)));
     updates
 }
 

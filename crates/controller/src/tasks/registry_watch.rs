@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::failure::ApiError;
+use crate::monitoring;
 use crate::store::{Catalog, CatalogChange, Entry, Generation, Incompatible, RETRY_DELAY};
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
@@ -152,7 +153,7 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
             state.fleet.generation_since = state.fleet.now();
         }
         if state.leading {
-            let wakeups = super::events::apply_changes(&mut state, applied);
+            let wakeups = monitoring::events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
             if wakeups.every_host {
                 controller.notify_all();

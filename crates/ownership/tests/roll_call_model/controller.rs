@@ -114,7 +114,7 @@ impl World {
         Some(self.hold(roll, &answers, flaw, |call| record.settle(call)))
     }
 
-    /// `tasks/roll_calls.rs`: holds one roll call, and stores its result.
+    /// `roll_call/task.rs`: holds one roll call, and stores its result.
     pub(crate) fn call_roll(&mut self, mut roll: Roll, scenario: &Scenario) -> Option<()> {
         let is_overruled = roll.contains(&Attendance::Waived);
         if scenario.flaw == Some(Flaw::WaitTimesOut) {
@@ -234,7 +234,7 @@ impl World {
         self.revise(&Change::Discard { copy })
     }
 
-    /// `decide/revise.rs`: carries out an operator's order, unless the record refuses it.
+    /// `disks/revise.rs`: carries out an operator's order, unless the record refuses it.
     pub(crate) fn obey(&mut self, order: Order) -> Option<()> {
         let record = self.settled()?.clone();
         let change = match order {
@@ -275,7 +275,7 @@ impl World {
         };
         self.revise(&change)?;
 
-        // `decide/kept.rs`: a dropped replica may have writes that an unfit owner has lost. Dropping
+        // `disks/kept.rs`: a dropped replica may have writes that an unfit owner has lost. Dropping
         // it overrules the roll call, as a waiver does.
         let owner = self.find(record.owner.copy);
         if owner.is_none_or(|(_, owner)| !record.approves_owner(owner.doubt())) {

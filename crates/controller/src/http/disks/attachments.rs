@@ -14,11 +14,11 @@ use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::{self, attachments};
+use crate::disks::{self, attachments};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::render;
 use crate::store::Versioned;
+use crate::{checks, vms};
 
 /// The most disks that one transaction of the registry can hand over.
 const HANDOVER_DISKS_MAX: usize = 100;
@@ -62,11 +62,11 @@ async fn attach_disk(
     controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
-        decide::expect_up(cluster, &host)?;
+        checks::expect_up(cluster, &host)?;
         let record = cluster.record(&disk)?;
         expect_socket_fits(cluster, &disk, &host)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
-        let edit = decide::revise_within(cluster, edit, record, &attach, None)?;
+        let edit = disks::revise_within(cluster, edit, record, &attach, None)?;
         attachments::expect_source(cluster, record, &options)?;
         let after = attached(record).map_err(ApiError::conflict)?;
         let made = after.attachments.on(&host);
@@ -164,7 +164,7 @@ pub(in crate::http) fn ready_attachment(
         ));
     }
     let entry = cluster.host_entry(host).map_err(|why| why.to_string())?;
-    let nbd_export = render::export_name(record, number);
+    let nbd_export = vms::export_name(record, number);
     let nbd_socket = socket.with_extension("nbd").display().to_string();
     let path = utf8_percent_encode(&nbd_socket, RESERVED_IN_QUERY).to_string();
     Ok(Attachment {
@@ -174,7 +174,7 @@ pub(in crate::http) fn ready_attachment(
         socket,
         nbd_socket,
         nbd_socket_uri: format!("nbd+unix:///{nbd_export}?socket={path}"),
-        nbd_uri: render::uri(cluster, host, &nbd_export),
+        nbd_uri: disks::uri(cluster, host, &nbd_export),
         nbd_address: entry.registration.nbd_address.clone(),
         nbd_export,
         nbd_tls: cluster.uses_tls,
@@ -210,7 +210,7 @@ async fn until_enforced(controller: &Controller, disks: &[&DiskName]) -> ApiResu
         let record = cluster.record(disk).map_err(ApiError::unavailable)?;
         let owner = &record.owner.host;
         match cluster.are_fences_enforced(record) {
-            true => Ok(render::disk(cluster, record)),
+            true => Ok(disks::disk(cluster, record)),
             false => Err(ApiError::unavailable(format!(
                 "the change to {disk} is in the registry, but its owner {owner} has not confirmed it, so the \
                  old guest may still write. Start the agent on {owner} or promote the standby, and run \
@@ -238,7 +238,7 @@ async fn detach_disk(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     controller
-        .read_current(|cluster| decide::expect_host(cluster, &host))
+        .read_current(|cluster| checks::expect_host(cluster, &host))
         .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
@@ -262,7 +262,7 @@ async fn detach_disk(
             expect_vacant(cluster, record)?;
         }
         let detach = [Change::Detach(host.clone())];
-        Ok((decide::revise(cluster, record, &detach)?, ()))
+        Ok((disks::revise(cluster, record, &detach)?, ()))
     });
     decision.await?;
     if force {
@@ -277,5 +277,5 @@ async fn detach_disk(
         })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
-    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }

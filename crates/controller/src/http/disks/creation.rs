@@ -16,14 +16,14 @@ use tidewater_version::Version;
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
-use crate::assess;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::{self, NewDisk, new_record};
+use crate::disks::{self, NewDisk, new_record};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
+use crate::{checks, hosts, upgrades};
 
 /// Linux's `PATH_MAX`.
 const PATH_BYTES_MAX: usize = 4096;
@@ -55,7 +55,7 @@ async fn create_disk(
             size_bytes,
             origin,
             host,
-        } = decide::new_disk(cluster, &request)?;
+        } = disks::new_disk(cluster, &request)?;
         let (name, vm) = (request.name.clone(), request.vm.clone());
         let record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
         Ok((insertion(cluster, &record)?, record.id))
@@ -95,7 +95,7 @@ async fn import_disk(
     let id = controller.decide(&caller, |cluster| {
         let (origin, vm) = (origin_of(cluster, &request, &owner)?, request.vm.clone());
         let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
-        decide::expect_usable(cluster, host)?;
+        checks::expect_usable(cluster, host)?;
         Ok((insertion(cluster, &record)?, record.id))
     });
     await_created(&controller, id.await?, name).await.map(Json)
@@ -106,7 +106,7 @@ fn origin_of(cluster: &Cluster, request: &ImportDisk, owner: &CopyLocation) -> A
     let (path, host) = (request.path.clone(), &owner.host);
     let (is_declared_raw, is_moved) = (request.is_declared_raw, request.is_moved);
     if is_moved {
-        decide::expect_version(cluster, Version::OWN_IMAGES, "`disk import --move`")?;
+        upgrades::expect_version(cluster, Version::OWN_IMAGES, "`disk import --move`")?;
     }
     if request.is_qcow2 {
         Ok(Origin::Qcow2 { path })
@@ -174,15 +174,15 @@ pub(in crate::http) async fn await_created(
     let began = Instant::now();
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
-        Some(record) if !record.deleted => decide::expect_responsive(cluster, &record.owner)
+        Some(record) if !record.deleted => checks::expect_responsive(cluster, &record.owner)
             .err()
-            .or_else(|| assess::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
+            .or_else(|| hosts::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {
                 let is_raw = matches!(record.origin, Origin::Import { .. } | Origin::Raw { .. });
                 let is_quick = record.origin == Origin::Zeroes
                     || (is_raw && cluster.filling(record).is_none());
                 (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;
-                assess::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
+                hosts::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
             })
             .map(Err),
         _ => {

@@ -9,9 +9,9 @@ use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::Caller;
+use crate::disks;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::render;
 use crate::roll_call::{self, Absentees};
 use crate::store::{RegistryUpdate, Versioned};
 
@@ -47,7 +47,7 @@ async fn force_start_disk(
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_serving).await;
     controller
-        .read_current(|cluster| Ok(render::disk(cluster, cluster.record(&disk)?)))
+        .read_current(|cluster| Ok(disks::disk(cluster, cluster.record(&disk)?)))
         .await
         .map(Json)
 }

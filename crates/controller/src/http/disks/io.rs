@@ -11,10 +11,10 @@ use tidewater_ownership::{Change, DiskName};
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
+use crate::disks;
 use crate::failure::ApiError;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::{decide, render};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -36,10 +36,10 @@ async fn limit_disk(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         let change = Change::SetIoLimits(request.applied_to(record.io_limits));
-        Ok((decide::revise(cluster, record, &[change])?, ()))
+        Ok((disks::revise(cluster, record, &[change])?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// The counters of the requests that the disk's owner has served. They start again at zero when the

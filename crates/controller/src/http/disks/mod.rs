@@ -20,10 +20,9 @@ use utoipa_axum::routes;
 use self::in_use::{await_guest_counts, expect_unused};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::decide;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::render;
-use crate::tasks::plan_once;
+use crate::reconciler::plan_once;
+use crate::{checks, disks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -43,7 +42,7 @@ async fn list_disks(
     let range = after(&paging, |cursor| cursor.parse::<DiskName>().ok())?;
     controller.await_figures().await;
     let disks = controller.read_current(|cluster| {
-        decide::check_disk_filter(cluster, &filter)?;
+        checks::check_disk_filter(cluster, &filter)?;
         let ids = cluster.catalog.names.range(range).map(|(_, id)| &id.0);
         let records = cluster
             .catalog
@@ -51,7 +50,7 @@ async fn list_disks(
             .filter(|record| matches(record, &filter));
         Ok(page(
             &paging,
-            records.map(|record| render::disk(cluster, record)),
+            records.map(|record| disks::disk(cluster, record)),
             |disk| disk.name.to_string(),
         ))
     });
@@ -105,13 +104,13 @@ async fn delete_disk(
     let decision = controller.decide(&caller, |cluster| {
         counted.clone()?;
         let record = cluster.record(&disk)?;
-        decide::machines::expect_not_being_adopted(cluster, record)?;
+        vms::expect_not_being_adopted(cluster, record)?;
         if !force {
             expect_unused(cluster, record)?;
         }
         Ok((
-            decide::revise(cluster, record, &decide::deletion(cluster, record))?,
-            render::disk(cluster, record),
+            disks::revise(cluster, record, &disks::deletion(cluster, record))?,
+            disks::disk(cluster, record),
         ))
     });
     let deleted = decision.await?;
@@ -130,7 +129,7 @@ async fn delete_disk(
     // before the host can return and delete it.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);
-        record.is_some_and(|record| decide::keep_unreached_copy(cluster, record).is_some())
+        record.is_some_and(|record| disks::keep_unreached_copy(cluster, record).is_some())
     });
     if is_unreached && let Err(error) = plan_once(&controller).await {
         tracing::warn!(%disk, %error, "cannot plan after deleting a disk");

@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 use crate::controller::Caller;
 use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::{render, roll_call};
+use crate::{disks, roll_call};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(restore_name))
@@ -39,7 +39,7 @@ async fn restore_name(
         let mut renamed = record.value.clone();
         renamed.name = name.clone();
         let update = roll_call::rename(cluster, cluster.new_update(), record, name);
-        Ok((update, render::disk(cluster, &renamed)))
+        Ok((update, disks::disk(cluster, &renamed)))
     });
     decision.await.map(Json)
 }

@@ -9,16 +9,13 @@ use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, 
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion};
-use crate::assess;
 use crate::changes::new_copy_on;
-use crate::clock;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::roll_call;
 use crate::store::Versioned;
+use crate::{checks, clock, disks, roll_call, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -41,26 +38,26 @@ async fn recover_disk(
         let kept = request
             .from
             .as_ref()
-            .and_then(|host| decide::kept_copy(cluster, &disk, host));
+            .and_then(|host| disks::kept_copy(cluster, &disk, host));
         let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_retired).await;
     let decision = controller.decide(&caller, |cluster| {
         if let Some(host) = &request.from {
-            decide::expect_host(cluster, host)?;
+            checks::expect_host(cluster, host)?;
         }
         let (old, (source, mut from)) = choose_copy(cluster, &disk, request.from.as_ref())?;
-        decide::expect_up(cluster, &source.host)?;
+        checks::expect_up(cluster, &source.host)?;
         if from.role != CopyRole::Standby {
             expect_not_overtaken(cluster, old, source)?;
-            from.is_unfinished = decide::is_unfinished(cluster, source);
+            from.is_unfinished = disks::is_unfinished(cluster, source);
             from.may_be_overtaken = may_be_overtaken(cluster, old, source);
         }
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
-        let new = decide::new_record(
+        let new = disks::new_record(
             cluster,
             name,
             recovered_size_bytes(cluster, old, source),
@@ -120,7 +117,7 @@ async fn discard_copy(
 ) -> Reply<()> {
     let decision = controller.decide(&caller, |cluster| {
         let (record, change) = choose_discard(cluster, &disk, &host)?;
-        Ok((decide::revise(cluster, record, &[change])?, ()))
+        Ok((disks::revise(cluster, record, &[change])?, ()))
     });
     decision.await.map(Json)
 }
@@ -154,7 +151,7 @@ fn choose_discard<'a>(
             },
         ));
     }
-    let (record, kept) = decide::kept_copy(cluster, disk, host).ok_or_else(|| {
+    let (record, kept) = disks::kept_copy(cluster, disk, host).ok_or_else(|| {
         ApiError::not_found(format!(
             "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
         ))
@@ -177,7 +174,7 @@ fn choose_copy<'a>(
     disk: &DiskName,
     from: Option<&HostName>,
 ) -> ApiResult<(&'a Versioned<DiskRecord>, Source<'a>)> {
-    let kept = from.and_then(|host| decide::kept_copy(cluster, disk, host));
+    let kept = from.and_then(|host| disks::kept_copy(cluster, disk, host));
     let Some((record, kept)) = kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) else {
         let record = cluster.record(disk)?;
         return Ok((record, choose_unkept(cluster, record, from)?));
@@ -185,8 +182,8 @@ fn choose_copy<'a>(
     let whole = choose_unkept(cluster, record, from)
         .ok()
         .filter(|(other, _)| {
-            (decide::is_unfinished(cluster, &kept.location)
-                || decide::is_superseded(cluster, record, kept, other))
+            (disks::is_unfinished(cluster, &kept.location)
+                || disks::is_superseded(cluster, record, kept, other))
                 && expect_not_overtaken(cluster, record, other).is_ok()
         });
     let kept = described(&kept.location, CopyRole::Stale, None);
@@ -195,7 +192,8 @@ fn choose_copy<'a>(
 
 /// When the disk had the contents of its stale copy `old`, if that is known.
 fn stale_copy_date(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> Option<Timestamp> {
-    assess::point_taken_at(cluster, &old.location).or_else(|| handed_over_at(cluster, record, old))
+    standbys::point_taken_at(cluster, &old.location)
+        .or_else(|| handed_over_at(cluster, record, old))
 }
 
 /// When a move took the disk from `old`, if that is how it was retired. A copy that a roll call or a rebuild
@@ -260,8 +258,8 @@ fn choose_unkept<'a>(
         Some(host) => record.standby_locations().find(|at| at.host == *host),
         None => newest_standby(cluster, record),
     };
-    let seeded = standby.filter(|location| assess::is_seeded(cluster, record, location));
-    let forgotten = decide::forgotten_standby(cluster, record, from);
+    let seeded = standby.filter(|location| standbys::is_seeded(cluster, record, location));
+    let forgotten = disks::forgotten_standby(cluster, record, from);
     let durable = |at: &CopyLocation| cluster.copy_report(at).map(|copy| copy.durable);
     let newer = forgotten.filter(|at| {
         durable(at) > seeded.and_then(durable) && roll_call::is_genuine(cluster, record, at)
@@ -270,9 +268,9 @@ fn choose_unkept<'a>(
         let (_, from) = described(
             standby,
             CopyRole::Standby,
-            assess::point_taken_at(cluster, standby),
+            standbys::point_taken_at(cluster, standby),
         );
-        let age_seconds = assess::measured_lag(cluster, record, standby);
+        let age_seconds = standbys::measured_lag(cluster, record, standby);
         return Ok((
             standby,
             RecoveredFrom {
@@ -290,7 +288,7 @@ fn choose_unkept<'a>(
     let is_stale = |retired: &&Retired| {
         !retired.discard
             && (retired.owned.is_some()
-                || assess::point_taken_at(cluster, &retired.location).is_some())
+                || standbys::point_taken_at(cluster, &retired.location).is_some())
     };
     let stale = record
         .retired
@@ -338,7 +336,7 @@ fn newest_standby<'a>(cluster: &Cluster, record: &'a DiskRecord) -> Option<&'a C
         cluster.is_owner_lost(record)
             && record.in_sync().is_none()
             && !record.differs(replacement.copy)
-            && assess::is_seeded(cluster, record, replacement)
+            && standbys::is_seeded(cluster, record, replacement)
             && durable(standby).is_some_and(|old| durable(replacement) > Some(old))
     };
     standbys.find(is_newer).or(Some(standby))

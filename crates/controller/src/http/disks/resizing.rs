@@ -11,11 +11,10 @@ use utoipa_axum::routes;
 use super::creation::check_size;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::render;
+use crate::{checks, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(resize_disk))
@@ -43,7 +42,7 @@ async fn resize_disk(
         false => Ok(()),
     };
     let grow = |cluster: &Cluster| {
-        let edit = decide::revise(
+        let edit = disks::revise(
             cluster,
             cluster.record(&disk)?,
             &[Change::Grow { size_bytes }],
@@ -74,7 +73,7 @@ async fn resize_disk(
             Some(error) => Some(Err(ApiError::unavailable(format!(
                 "{disk} will grow once {host} is over this: {error}"
             )))),
-            None => decide::expect_responsive(cluster, &record.owner)
+            None => checks::expect_responsive(cluster, &record.owner)
                 .err()
                 .map(Err),
         }
@@ -95,11 +94,11 @@ async fn resize_disk(
     controller
         .wait_at_most(REPORT_TIMEOUT, standby_has_grown)
         .await;
-    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
-    render::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
+    standbys::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
 /// Asks the hosts of the owner and the replicas whether their file systems allow an image of
@@ -125,7 +124,7 @@ async fn expect_fit(
         let outcome = controller.until(|cluster| match host_task.state(cluster) {
             HostTaskState::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
             HostTaskState::Running if cluster.is_up(host) => {
-                decide::expect_responsive(cluster, location).err().map(Err)
+                checks::expect_responsive(cluster, location).err().map(Err)
             }
             HostTaskState::Running if *copy != record.owner.copy => Some(Ok(())),
             HostTaskState::Running => Some(Err(refuse("it is down. Bring it back first"))),

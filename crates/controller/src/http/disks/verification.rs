@@ -8,10 +8,10 @@ use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
+use crate::{checks, disks};
 
 /// Has the owner compare each replica with what it should hold. A difference raises an alert, which
 /// lasts until a later verification finds none.
@@ -91,7 +91,7 @@ async fn verify(
             (HostTaskState::Running, Some(record)) => cluster
                 .is_owner_lost(record)
                 .then(|| refuse(&format!("{} does not serve it", owner.host)))
-                .or_else(|| decide::expect_responsive(cluster, &owner).err())
+                .or_else(|| checks::expect_responsive(cluster, &owner).err())
                 .map(Err),
             _ => Some(Err(ApiError::unavailable(
                 "the disk changed hands while it was verified",
@@ -128,7 +128,7 @@ async fn verify(
         let decision = controller.decide(&caller, |cluster| {
             let record = cluster.catalog.disks.get(&id);
             let record = record.ok_or_else(|| refuse("it has been deleted"))?;
-            Ok((decide::revise(cluster, record, &change)?, ()))
+            Ok((disks::revise(cluster, record, &change)?, ()))
         });
         decision.await?;
     }

@@ -9,8 +9,8 @@ use utoipa_axum::routes;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
+use crate::hosts;
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::{assess, render};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(retire_drive))
@@ -47,7 +47,7 @@ async fn retire_drive(
         Ok((update.note(format!("drive {id} of {host} is retired")), ()))
     });
     decision.await?;
-    let show = |cluster: &Cluster| Ok(render::host(cluster, &host, cluster.host_entry(&host)?));
+    let show = |cluster: &Cluster| Ok(hosts::host(cluster, &host, cluster.host_entry(&host)?));
     controller.read_current(show).await.map(Json)
 }
 
@@ -61,7 +61,7 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
     if !cluster.is_up(host) {
         return Err(refuse(format!("{host} is down. Start its agent first")));
     }
-    let mut drives = assess::reported_drives(cluster, host).iter();
+    let mut drives = hosts::reported_drives(cluster, host).iter();
     if !drives.any(|drive| drive.id == Some(id) && drive.problem.is_none()) {
         return Ok(());
     }

@@ -15,14 +15,12 @@ use tidewater_ownership::HostName;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use crate::assess;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::render;
 use crate::store::HostEntry;
+use crate::{checks, hosts};
 
 /// How long to wait for a report that is known to be new. That takes two, and they come a second apart.
 const NEXT_REPORT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -47,7 +45,7 @@ async fn list_hosts(
     controller.await_hosts().await;
     let hosts = controller.read_current(|cluster| {
         if let Some(rack) = &filter.rack {
-            decide::expect_rack(cluster, rack)?;
+            checks::expect_rack(cluster, rack)?;
         }
         let hosts = cluster.catalog.hosts.range(range);
         let hosts = hosts.filter(|(_, entry)| {
@@ -58,7 +56,7 @@ async fn list_hosts(
         });
         Ok(page(
             &paging,
-            hosts.map(|(name, entry)| render::host(cluster, name, entry)),
+            hosts.map(|(name, entry)| hosts::host(cluster, name, entry)),
             |host| host.name.to_string(),
         ))
     });
@@ -72,13 +70,12 @@ async fn list_hosts(
 async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.now);
-    let is_unsafe =
-        |cluster: &Cluster| assess::power_off_obstacles(cluster, &host).next().is_some();
+    let is_unsafe = |cluster: &Cluster| hosts::power_off_obstacles(cluster, &host).next().is_some();
     let has_reported = |cluster: &Cluster| cluster.has_reported_since(&host, asked_at);
     let report =
         controller.wait_at_most(NEXT_REPORT_TIMEOUT, |it| has_reported(it) || is_unsafe(it));
     let survey = async {
-        controller.read(|cluster| assess::has_libvirt(cluster, &host) && !is_unsafe(cluster))
+        controller.read(|cluster| hosts::has_libvirt(cluster, &host) && !is_unsafe(cluster))
             && matches!(
                 timeout(REPORT_TIMEOUT, controller.ask_libvirt(&host, Task::Survey)).await,
                 Ok(Ok(_))
@@ -86,10 +83,10 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
     };
     let (_, is_surveyed) = tokio::join!(report, survey);
     let shown = controller.read_current(|cluster| {
-        let listed = render::host(cluster, &host, cluster.host_entry(&host)?);
-        let mut unsafe_reasons = render::unsafe_reasons(cluster, &host);
+        let listed = hosts::host(cluster, &host, cluster.host_entry(&host)?);
+        let mut unsafe_reasons = hosts::unsafe_reasons(cluster, &host);
         let is_current =
-            has_reported(cluster) && (is_surveyed || !assess::has_libvirt(cluster, &host));
+            has_reported(cluster) && (is_surveyed || !hosts::has_libvirt(cluster, &host));
         if unsafe_reasons.is_empty() && !is_current {
             unsafe_reasons.push("its next report is late".to_owned());
         }
@@ -139,7 +136,7 @@ async fn set_cordon(
             )));
         }
         let changed = match cordoned {
-            true => decide::cordoned(cluster, host, entry),
+            true => hosts::cordoned(cluster, host, entry),
             false => HostEntry {
                 cordoned,
                 ..entry.value.clone()
@@ -153,7 +150,7 @@ async fn set_cordon(
             .new_update()
             .replace(host, Some(entry), &changed)
             .note(note);
-        Ok((edit, render::host(cluster, host, &changed)))
+        Ok((edit, hosts::host(cluster, host, &changed)))
     });
     decision.await.map(Json)
 }

@@ -7,11 +7,10 @@ use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
-use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::render;
 use crate::store::RackEntry;
+use crate::{checks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -23,7 +22,7 @@ pub(in crate::http) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/racks", tag = "hosts", responses((status = OK, body = [Rack])))]
 async fn list_racks(State(controller): Shared) -> Reply<Vec<Rack>> {
     controller
-        .read_current(|cluster| Ok(Json(render::racks(cluster))))
+        .read_current(|cluster| Ok(Json(hosts::racks(cluster))))
         .await
 }
 
@@ -40,7 +39,7 @@ async fn set_rack_uplink(
     let decision = controller.decide(&caller, |cluster| {
         // A cap outlasts its rack's last host, and can still be changed or lifted then.
         if !cluster.catalog.racks.contains_key(name) {
-            decide::expect_rack(cluster, name)?;
+            checks::expect_rack(cluster, name)?;
         }
         let edit = match bytes_per_second {
             Some(0) => {
@@ -56,7 +55,7 @@ async fn set_rack_uplink(
             ),
             None => cluster.new_update().delete::<RackEntry>(name),
         };
-        let hosts = render::racks(cluster)
+        let hosts = hosts::racks(cluster)
             .iter()
             .find(|rack| rack.name == name)
             .map_or(0, |rack| rack.hosts);

@@ -12,11 +12,10 @@ use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::render;
 use crate::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
+use crate::{checks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(remove_host))
@@ -70,7 +69,7 @@ async fn remove_host(
             .delete::<HighWaterMarksEntry>(&host);
         Ok((
             edit.note(format!("{host} is removed")),
-            render::host(cluster, &host, entry),
+            hosts::host(cluster, &host, entry),
         ))
     });
     decision.await.map(Json)
@@ -85,7 +84,7 @@ fn remaining_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<Registry
         )));
     }
     for record in cluster.catalog.on_host(host) {
-        decide::expect_settled(cluster, record)?;
+        checks::expect_settled(cluster, record)?;
     }
     let mut owned = cluster
         .catalog
@@ -101,5 +100,5 @@ fn remaining_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<Registry
             record.name
         )));
     }
-    decide::removal_steps(cluster, host)
+    hosts::removal_steps(cluster, host)
 }

@@ -9,9 +9,9 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 use utoipa_axum::routes;
 
+use crate::checks;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::Waiver;
@@ -36,7 +36,7 @@ async fn waive_hosts(
             .flat_map(|call| call.waiting.iter().flat_map(|waiting| &waiting.hosts))
             .collect();
         for host in request.hosts.iter().filter(|host| !awaited.contains(host)) {
-            decide::expect_host(cluster, host)?;
+            checks::expect_host(cluster, host)?;
         }
         let known = cluster.catalog.hosts.keys().chain(awaited);
         let silent = known.filter(|host| request.silent && cluster.is_out_of_touch(host));

@@ -12,11 +12,10 @@ use utoipa_axum::routes;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide::{self, machines};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::disks::creation::{check_size, insertion};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::render;
+use crate::{checks, disks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(adopt_vm, cancel_adoption))
@@ -36,12 +35,12 @@ async fn adopt_vm(
     let vm = vm.as_str();
     controller.await_hosts().await;
     let under_way = controller.read_current(|cluster| {
-        decide::expect_host(cluster, &host)?;
-        machines::expect_adoptable(cluster, vm, &host)?;
+        checks::expect_host(cluster, &host)?;
+        vms::expect_adoptable(cluster, vm, &host)?;
         let entry = cluster.catalog.machines.get(vm);
         Ok(entry
             .and_then(|it| it.adopting())
-            .map(|_| render::vm(cluster, vm)))
+            .map(|_| vms::vm(cluster, vm)))
     });
     if let Some(shown) = under_way.await? {
         return Ok(Json(shown));
@@ -49,13 +48,13 @@ async fn adopt_vm(
     let local = local_disks(&controller, vm, &host).await?;
     let decision = controller.decide(&caller, |cluster| {
         let create = |target: &str, size_bytes| {
-            decide::expect_usable(cluster, &host)?;
+            checks::expect_usable(cluster, &host)?;
             check_size(size_bytes)?;
             let name = format!("{vm}-{target}")
                 .parse()
                 .map_err(ApiError::invalid)?;
             let owner = new_copy_on(&host);
-            let record = decide::new_record(
+            let record = disks::new_record(
                 cluster,
                 name,
                 size_bytes,
@@ -65,13 +64,10 @@ async fn adopt_vm(
             )?;
             Ok((insertion(cluster, &record)?, record.id))
         };
-        Ok((
-            machines::begin_adoption(cluster, vm, &host, &local, create)?,
-            (),
-        ))
+        Ok((vms::begin_adoption(cluster, vm, &host, &local, create)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| render::vm(cluster, vm))))
+    Ok(Json(controller.read(|cluster| vms::vm(cluster, vm))))
 }
 
 /// Tells the host to stop an adoption. Its state stays `running`, and a disk may still be switched over, until
@@ -84,9 +80,9 @@ async fn cancel_adoption(
     Extension(caller): Extension<Caller>,
     Path(vm): Path<String>,
 ) -> Reply<Vm> {
-    let cancel = |cluster: &Cluster| Ok((machines::cancel_adoption(cluster, &vm)?, ()));
+    let cancel = |cluster: &Cluster| Ok((vms::cancel_adoption(cluster, &vm)?, ()));
     controller.decide(&caller, cancel).await?;
-    Ok(Json(controller.read(|cluster| render::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
 }
 
 /// Asks libvirt on `host` which of the domain's disks are to be adopted.

@@ -17,7 +17,7 @@ use crate::failure::ApiError;
 use crate::http::destination::await_sizes;
 use crate::http::evacuations::plan_and_show;
 use crate::http::reply::{Reply, Routes, Shared, after, page};
-use crate::{assess, decide, render};
+use crate::{checks, disks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -42,7 +42,7 @@ async fn list_vms(
     let range = after(&paging, |cursor| Some(cursor.to_owned()))?;
     controller.await_libvirt().await;
     let listed = controller.read_current(|cluster| {
-        let on_host = (filter.host.as_ref()).map(|host| assess::vms_on(cluster, host));
+        let on_host = (filter.host.as_ref()).map(|host| vms::vms_on(cluster, host));
         let vms = (cluster.catalog.vm_names(range))
             .filter(|name| name.starts_with(filter.prefix.as_deref().unwrap_or_default()))
             .filter(|name| {
@@ -50,7 +50,7 @@ async fn list_vms(
                     .as_ref()
                     .is_none_or(|vms| vms.contains(name.as_str()))
             })
-            .map(|name| render::vm(cluster, name));
+            .map(|name| vms::vm(cluster, name));
         Ok(Json(page(&paging, vms, |vm| vm.name.clone())))
     });
     listed.await
@@ -62,8 +62,8 @@ async fn list_vms(
 async fn show_vm(State(controller): Shared, Path(vm): Path<String>) -> Reply<Vm> {
     controller.await_libvirt().await;
     let shown = controller.read_current(|cluster| {
-        decide::expect_vm(cluster, &vm)?;
-        Ok(Json(render::vm(cluster, &vm)))
+        checks::expect_vm(cluster, &vm)?;
+        Ok(Json(vms::vm(cluster, &vm)))
     });
     shown.await
 }
@@ -81,12 +81,12 @@ async fn move_vm(
     let to = request.to.as_ref();
     controller.await_hosts().await;
     controller.await_libvirt().await;
-    let disks = controller.read(|cluster| render::vm(cluster, &vm).disks);
+    let disks = controller.read(|cluster| vms::vm(cluster, &vm).disks);
     join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_vm(cluster, &vm)?;
-        let to = decide::machines::choose_host(cluster, &vm, to)?;
-        decide::machines::order_vm_move(cluster, &vm, &to, request.give_up_seconds)
+        checks::expect_vm(cluster, &vm)?;
+        let to = vms::choose_host(cluster, &vm, to)?;
+        vms::order_vm_move(cluster, &vm, &to, request.give_up_seconds)
     });
     plan_and_show(&controller, &decision.await?).await
 }
@@ -104,11 +104,11 @@ async fn restart_vm(
     controller.await_hosts().await;
     controller.await_libvirt().await;
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_vm(cluster, &vm)?;
-        Ok((decide::machines::order_restart(cluster, &vm, &host)?, ()))
+        checks::expect_vm(cluster, &vm)?;
+        Ok((vms::order_restart(cluster, &vm, &host)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| render::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
 }
 
 /// Makes a disk part of a VM, or of none. Refused while the disk is moving.
@@ -128,7 +128,7 @@ async fn set_vm(
         let record = cluster.record(&disk)?;
         let update = match record.vm == vm {
             true => cluster.new_update(),
-            false => decide::revise(cluster, record, &[Change::SetVm(vm.clone())])?,
+            false => disks::revise(cluster, record, &[Change::SetVm(vm.clone())])?,
         };
         Ok((update, ()))
     });

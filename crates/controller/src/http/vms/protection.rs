@@ -11,7 +11,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::http::destination;
 use crate::http::reply::{Reply, Shared};
 use crate::store::Versioned;
-use crate::{assess, decide, planner, render};
+use crate::{checks, planner, reconciler, standbys, vms};
 
 /// Gives every disk of the VM a standby on one host, and has those keep a point in common. Repeating the
 /// request adds the disks that the VM has gained, or moves the standbys to another host.
@@ -34,16 +34,16 @@ pub(super) async fn protect_vm(
         destination::await_sizes(&controller, &disk, request.to.as_ref()).await;
     }
     let decision = controller.decide(&caller, |cluster| {
-        decide::expect_vm(cluster, &vm)?;
+        checks::expect_vm(cluster, &vm)?;
         let records = Vec::from_iter(cluster.catalog.of_vm(&vm));
         let mut standbys = records.iter().filter_map(|record| record.standby.as_ref());
         let is_sync = request.sync || standbys.any(|standby| standby.mode == Mode::Sync);
         let mode = if is_sync { Mode::Sync } else { Mode::Async };
         let host = choose_host(cluster, &vm, &records, request.to.as_ref())?;
-        Ok((decide::protect(cluster, &records, &host, mode)?, ()))
+        Ok((standbys::protect(cluster, &records, &host, mode)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| render::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
 }
 
 /// Checks that `to` can take the standbys. Without `to`, this keeps the host that has most of them already,
@@ -65,13 +65,13 @@ fn choose_host(
     let lacks_copy_on = |host: &HostName, record: &DiskRecord| {
         record.standby_locations().all(|at| at.host != *host)
     };
-    let Some(host) = to.or_else(|| assess::standbys_host(records.iter().copied())) else {
+    let Some(host) = to.or_else(|| standbys::standbys_host(records.iter().copied())) else {
         let disks = Vec::from_iter(
             records
                 .iter()
-                .map(|record| decide::planner_disk(cluster, record)),
+                .map(|record| reconciler::planner_disk(cluster, record)),
         );
-        let sites = decide::sites(cluster, cluster.catalog.hosts.keys());
+        let sites = reconciler::sites(cluster, cluster.catalog.hosts.keys());
         let place = planner::place_standbys(&sites, &Vec::from_iter(&disks));
         return place.map_err(|why| refuse(why.to_string()));
     };
@@ -81,10 +81,10 @@ fn choose_host(
         )));
     }
     let lacking = records.iter().filter(|record| lacks_copy_on(host, record));
-    let disks = Vec::from_iter(lacking.map(|record| decide::planner_disk(cluster, record)));
+    let disks = Vec::from_iter(lacking.map(|record| reconciler::planner_disk(cluster, record)));
     if !disks.is_empty() {
-        decide::expect_usable(cluster, host)?;
-        let site = decide::sites(cluster, [host].into_iter())
+        checks::expect_usable(cluster, host)?;
+        let site = reconciler::sites(cluster, [host].into_iter())
             .hosts
             .remove(host);
         if !site.is_some_and(|site| site.can_take(host, &Vec::from_iter(&disks))) {

@@ -24,7 +24,7 @@ use crate::http::disks::creation::{await_created, insertion};
 use crate::http::disks::recovery::recovered_size_bytes;
 use crate::http::reply::{Reply, Shared};
 use crate::store::RegistryUpdate;
-use crate::{assess, clock, decide, render};
+use crate::{checks, clock, disks, standbys, vms};
 
 /// How long to wait for a report that shows a common point, which a host that has just started or has just
 /// got one has yet to send. Hosts report every second.
@@ -42,25 +42,25 @@ pub(super) async fn recover_vm(
     controller.await_hosts().await;
     let is_reported = |cluster: &Cluster| {
         !choose_standby(cluster, &vm).is_ok_and(|(record, at)| {
-            cluster.is_up(&at.host) && assess::lacks_common_point(cluster, record, at)
+            cluster.is_up(&at.host) && standbys::lacks_common_point(cluster, record, at)
         })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
     let source = controller.read_current(|cluster| {
         let (record, standby) = choose_standby(cluster, &vm)?;
         if let Some((host, copies)) = promoted_point(cluster, record)
-            && (*host == standby.host || assess::lacks_common_point(cluster, record, standby))
+            && (*host == standby.host || standbys::lacks_common_point(cluster, record, standby))
         {
-            decide::expect_up(cluster, host)?;
+            checks::expect_up(cluster, host)?;
             // No owner measures the age of such a point.
             return Ok((host.clone(), copies, None, None));
         }
-        decide::expect_up(cluster, &standby.host)?;
-        if !assess::is_seeded(cluster, record, standby) {
+        checks::expect_up(cluster, &standby.host)?;
+        if !standbys::is_seeded(cluster, record, standby) {
             return Err(refusal(&vm, "its standbys are still seeding"));
         }
-        let age_seconds = assess::measured_lag(cluster, record, standby);
-        let taken_at = assess::point_taken_at(cluster, standby);
+        let age_seconds = standbys::measured_lag(cluster, record, standby);
+        let taken_at = standbys::point_taken_at(cluster, standby);
         // A VM of one disk takes no cuts, so it has only that disk's point while a second disk is seeded.
         if request.partial && is_only_point(cluster, record, standby) {
             return Ok((
@@ -70,9 +70,9 @@ pub(super) async fn recover_vm(
                 taken_at,
             ));
         }
-        let copies = assess::standbys_on(cluster, record, &standby.host).or_else(|| {
+        let copies = standbys::standbys_on(cluster, record, &standby.host).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
-            let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
+            let there = standbys::unit(cluster, record).flat_map(|it| it.standby_locations());
             let there = there.filter(|at| at.host == standby.host);
             (request.partial).then(|| there.map(|at| at.copy).collect())
         });
@@ -115,7 +115,7 @@ pub(super) async fn recover_vm(
         }
     }
     let recovered_from = Some(from);
-    let shown = controller.read(|cluster| render::vm(cluster, request.new_name.as_str()));
+    let shown = controller.read(|cluster| vms::vm(cluster, request.new_name.as_str()));
     Ok(Json(Vm {
         recovered_from,
         ..shown
@@ -163,11 +163,11 @@ fn promoted_point<'a>(
 ) -> Option<(&'a HostName, Vec<CopyId>)> {
     let hosts = BTreeSet::from_iter(possible_holders(record).map(|at| &at.host));
     let points = hosts.into_iter().filter_map(|host| {
-        let holders = assess::unit(cluster, record).map(|it| holder(cluster, it, host));
+        let holders = standbys::unit(cluster, record).map(|it| holder(cluster, it, host));
         let holders: Vec<_> = holders.collect::<Option<_>>()?;
         let taken_at = holders.iter().filter_map(|at| pinned_at(cluster, at)).min();
         let copies = Vec::from_iter(holders.iter().map(|at| at.copy));
-        let standbys = assess::standbys_on(cluster, record, host);
+        let standbys = standbys::standbys_on(cluster, record, host);
         (standbys.as_ref() != Some(&copies)).then_some((taken_at, host, copies))
     });
     points.max().map(|(_, host, copies)| (host, copies))
@@ -178,7 +178,7 @@ fn choose_standby<'a>(
     cluster: &'a Cluster,
     vm: &str,
 ) -> ApiResult<(&'a DiskRecord, &'a CopyLocation)> {
-    decide::expect_vm(cluster, vm)?;
+    checks::expect_vm(cluster, vm)?;
     let members = cluster
         .catalog
         .of_vm(vm)
@@ -188,9 +188,9 @@ fn choose_standby<'a>(
     let best = standbys.min_by_key(|(record, at)| {
         let has_point =
             (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
-        let is_seeded = assess::is_seeded(cluster, record, at);
+        let is_seeded = standbys::is_seeded(cluster, record, at);
         (
-            assess::lacks_common_point(cluster, record, at),
+            standbys::lacks_common_point(cluster, record, at),
             !has_point,
             !is_seeded,
         )
@@ -202,10 +202,10 @@ fn choose_standby<'a>(
 fn is_only_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let has_point_there = |other: &DiskRecord| {
         let mut standbys = other.standby_locations();
-        standbys.any(|at| at.host == standby.host && assess::is_seeded(cluster, other, at))
+        standbys.any(|at| at.host == standby.host && standbys::is_seeded(cluster, other, at))
     };
-    assess::lacks_common_point(cluster, record, standby)
-        && assess::unit(cluster, record).all(|it| it.id == record.id || !has_point_there(it))
+    standbys::lacks_common_point(cluster, record, standby)
+        && standbys::unit(cluster, record).all(|it| it.id == record.id || !has_point_there(it))
 }
 
 /// Has `host` hold the common point of its `standbys` open, until the returned handle is dropped.
@@ -233,8 +233,8 @@ async fn hold_common_point<'a>(
         ),
         HostTaskState::Done(Err(why)) => Some(Err(refusal(vm, why))),
         HostTaskState::Running => {
-            let check = |at| decide::expect_responsive(cluster, at);
-            let able = decide::expect_up(cluster, host)
+            let check = |at| checks::expect_responsive(cluster, at);
+            let able = checks::expect_up(cluster, host)
                 .and_then(|()| locations.iter().try_for_each(check));
             able.err().map(Err)
         }
@@ -286,7 +286,7 @@ fn new_disks(
             from,
             cut: cut.id,
         });
-        let new = decide::new_record(
+        let new = disks::new_record(
             cluster,
             name,
             recovered_size_bytes(cluster, old, source),
@@ -316,7 +316,7 @@ async fn delete_all(
         let records = cluster.catalog.records(disks.iter().map(|(id, _)| id));
         let mut update = cluster.new_update();
         for record in records.filter(|record| !record.deleted) {
-            update = decide::revise_within(cluster, update, record, &[Change::Delete], None)?;
+            update = disks::revise_within(cluster, update, record, &[Change::Delete], None)?;
         }
         Ok((update, ()))
     };

@@ -18,7 +18,7 @@ use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
-use crate::{changes, decide, render};
+use crate::{changes, checks, disks};
 
 /// How much overwritten data an export may keep, unless the request says otherwise. It is a judgement.
 /// If all of it is in scattered blocks, its index takes about 200 MB of memory.
@@ -61,7 +61,7 @@ pub(super) async fn begin_backup(
         });
         let shown = disks.iter().map(|(record, export)| BackupDisk {
             disk: record.name.clone(),
-            uri: render::uri(
+            uri: disks::uri(
                 cluster,
                 &export.exporter.host,
                 backup_export(&record.name, *id),
@@ -112,7 +112,7 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
             let mut update = cluster.new_update();
             for record in &records {
                 let stored = &cluster.catalog.disks[&record.id];
-                update = decide::revise_within(cluster, update, stored, &changes, None)?;
+                update = disks::revise_within(cluster, update, stored, &changes, None)?;
             }
             Ok((update, records))
         });
@@ -155,7 +155,7 @@ fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>>
 }
 
 fn expect_responsive_owners(cluster: &Cluster, records: &[DiskRecord]) -> ApiResult<()> {
-    (records.iter()).try_for_each(|record| decide::expect_responsive(cluster, &record.owner))
+    (records.iter()).try_for_each(|record| checks::expect_responsive(cluster, &record.owner))
 }
 
 fn has_one_owner(records: &[DiskRecord]) -> bool {

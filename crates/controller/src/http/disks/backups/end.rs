@@ -10,9 +10,9 @@ use tidewater_api::{BackupSubject, EndBackup, EndedBackup, GivenUpExport};
 use tidewater_ownership::{Backup, BackupChange, BackupState, CopyLocation, DiskRecord};
 
 use super::{records_of, revise_each};
+use crate::checks;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState, TASKS_PER_HOST_MAX};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
@@ -182,7 +182,7 @@ async fn ask(
     let outcome = controller.until(|cluster| match host_task.state(cluster) {
         HostTaskState::Done(outcome) => Some(Ok(outcome.map(drop))),
         HostTaskState::Running if cluster.is_up(host) => {
-            decide::expect_responsive(cluster, at).err().map(Err)
+            checks::expect_responsive(cluster, at).err().map(Err)
         }
         HostTaskState::Running => Some(Ok(Err(format!("{host} is down")))),
         HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),

@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
-use crate::{decide, render};
+use crate::{checks, disks};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -42,7 +42,7 @@ async fn list_backups(
                 name: backup.name.clone(),
                 since: backup.since.clone(),
                 state: state.to_owned(),
-                uri: (backup.exporter()).map(|at| render::uri(cluster, &at.host, export)),
+                uri: (backup.exporter()).map(|at| disks::uri(cluster, &at.host, export)),
             }
         });
         Ok(backups.collect())
@@ -55,7 +55,7 @@ fn records_of(cluster: &Cluster, subject: &BackupSubject) -> ApiResult<Vec<DiskR
     let mut records = match subject {
         BackupSubject::Disk(disk) => vec![cluster.record(disk)?.value.clone()],
         BackupSubject::Vm(vm) => {
-            decide::expect_vm(cluster, vm)?;
+            checks::expect_vm(cluster, vm)?;
             Vec::from_iter(cluster.catalog.of_vm(vm).map(|record| record.value.clone()))
         }
     };
@@ -72,7 +72,7 @@ fn revise_each(
     for (disk, change) in changes {
         let record = cluster.catalog.disks.get(&disk);
         let record = record.ok_or_else(|| ApiError::conflict("the disk has been deleted"))?;
-        update = decide::revise_within(cluster, update, record, &[Change::Backup(change)], None)?;
+        update = disks::revise_within(cluster, update, record, &[Change::Backup(change)], None)?;
     }
     Ok(update)
 }

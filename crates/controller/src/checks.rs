@@ -1,0 +1,122 @@
+//! Checks that a request's names exist, and that its disks and hosts can be used. Each error tells
+//! the operator what to do next.
+//!
+//! A name that does not exist is an error even where it only filters a list. An empty list would
+//! let a mistyped name pass for a host with no disks, or for a disk with no moves.
+
+use tidewater_api::{DiskFilter, MoveFilter};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::{disks, hosts};
+
+/// Fails unless `host` has joined. A host that was removed still counts while a disk keeps a
+/// copy on it.
+pub(crate) fn expect_host(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+    if cluster.catalog.count_on(host) == 0 {
+        cluster.host_entry(host)?;
+    }
+    Ok(())
+}
+
+/// Fails unless some host is in `rack`.
+pub(crate) fn expect_rack(cluster: &Cluster, rack: &str) -> ApiResult<()> {
+    if cluster
+        .catalog
+        .hosts
+        .values()
+        .any(|host| host.registration.rack == rack)
+    {
+        return Ok(());
+    }
+    Err(ApiError::not_found(format!(
+        "no host is in rack {rack}. `tidewater host list` shows the racks"
+    )))
+}
+
+/// Fails unless some disk has the label `vm`.
+pub(crate) fn expect_vm(cluster: &Cluster, vm: &str) -> ApiResult<()> {
+    if cluster.catalog.of_vm(vm).next().is_some() {
+        return Ok(());
+    }
+    Err(ApiError::not_found(format!(
+        "no disk belongs to a VM {vm}. `tidewater disk list` shows each disk's VM"
+    )))
+}
+
+/// Fails if `filter` names a host or a VM that does not exist.
+pub(crate) fn check_disk_filter(cluster: &Cluster, filter: &DiskFilter) -> ApiResult<()> {
+    if let Some(host) = &filter.host {
+        expect_host(cluster, host)?;
+    }
+    filter
+        .vm
+        .as_ref()
+        .map_or(Ok(()), |vm| expect_vm(cluster, vm))
+}
+
+/// Fails if `filter` names a disk, a host or an evacuation that does not exist. A disk that was
+/// deleted or a host that was removed still counts while the history has a move of it.
+pub(crate) fn check_move_filter(cluster: &Cluster, filter: &MoveFilter) -> ApiResult<()> {
+    let history = || cluster.catalog.moves.values();
+    if let Some(disk) = &filter.disk
+        && let Err(unknown) = cluster.record(disk)
+        && !history().any(|entry| entry.name == *disk)
+    {
+        return Err(unknown);
+    }
+    if let Some(host) = &filter.host
+        && let Err(unknown) = cluster.host_entry(host)
+        && !history().any(|entry| entry.from == *host || entry.job.to.host == *host)
+    {
+        return Err(unknown);
+    }
+    if let Some(id) = &filter.evacuation {
+        cluster.evacuation_entry(id)?;
+    }
+    Ok(())
+}
+
+/// Fails unless a roll call has settled the record since the registry last started cold.
+pub(crate) fn expect_settled(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    if cluster.catalog.is_settled(record) {
+        return Ok(());
+    }
+    let subject = format!("disk {}", record.name);
+    Err(match cluster.waiting(record) {
+        Some(waiting) => ApiError::conflict(disks::explain_wait(&subject, waiting)),
+        None => ApiError::unavailable(format!(
+            "the registry has restarted, and the hosts of {subject} have yet to report"
+        )),
+    })
+}
+
+/// Fails unless `host`, which an operator has named, can take a new copy. A cordon only steers
+/// automatic placement, so it is no obstacle.
+pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+    cluster.host_entry(host)?;
+    if let Some(evacuation) = cluster.catalog.emptying(host) {
+        return Err(ApiError::conflict(format!(
+            "{host} is being evacuated. Choose another host, or cancel evacuation {}",
+            evacuation.id
+        )));
+    }
+    expect_up(cluster, host)
+}
+
+/// Fails unless `host` has reported recently.
+pub(crate) fn expect_up(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+    if cluster.is_up(host) {
+        return Ok(());
+    }
+    Err(ApiError::conflict(format!(
+        "{host} is down. Start its agent, and check that it can reach a controller"
+    )))
+}
+
+/// Ends a wait for work on the copy at `location` if its drive hangs. This is no refusal, because that work
+/// may still be done when the drive recovers.
+pub(crate) fn expect_responsive(cluster: &Cluster, location: &CopyLocation) -> ApiResult<()> {
+    hosts::hung_drive(cluster, location).map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
+}

@@ -1,0 +1,265 @@
+//! Copies that may hold flushed writes which their disk's owner lacks.
+//!
+//! Such a copy is *kept*: it serves nobody, raises an alert, can be recovered from, and is deleted
+//! only on an operator's order. Its disk's record lists it, even after the disk has been deleted.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Position, Retired,
+};
+
+use crate::changes::keep;
+use crate::cluster::Cluster;
+use crate::hosts;
+use crate::roll_call::{is_genuine, reported_copies, spare_name};
+use crate::store::Versioned;
+
+/// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
+/// be the best that is left.
+pub(crate) fn may_lack_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let state = cluster.copy_report(&record.owner).map(|copy| copy.state);
+    cluster.is_owner_lost(record)
+        || state == Some(CopyState::Stale)
+        || cluster.may_have_lost_writes(record)
+}
+
+/// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
+/// writes that no owner can serve. A standby that is in sync makes the other replicas expendable,
+/// and whoever deletes a disk gives up its standby too.
+pub(super) fn keep_dropped_replicas(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let standby = before.standby.as_ref().map(|standby| &standby.location);
+    let is_needed = |replica: &CopyLocation| {
+        if Some(replica) == standby {
+            !after.deleted
+        } else {
+            before.in_sync().is_none()
+        }
+    };
+    let may_hold_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;
+    // A standby is a whole copy, and may be the last one even if the owner is only out of reach.
+    let may_be_last = |replica: &CopyLocation| {
+        after.standby.is_none()
+            && !after.deleted
+            && before.standby_locations().any(|at| at == replica)
+            && may_lack_owner(cluster, before)
+    };
+    let dropped = before.replicas().filter(|replica| {
+        (cluster.may_have_lost_writes(before) || may_be_last(replica))
+            && is_needed(replica)
+            && after.replicas().all(|remaining| remaining != *replica)
+            && after.keep_reason(replica.copy).is_none()
+            && (!cluster.is_up(&replica.host)
+                || hosts::may_be_on_missing_drive(cluster, replica)
+                || cluster.copy_report(replica).is_some_and(may_hold_data))
+    });
+    dropped
+        .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
+        .collect()
+}
+
+/// The changes that take back the seeds of the replicas which `after` no longer has, if those replicas
+/// were never made. The seeds are then ordinary stale copies again.
+pub(super) fn spare_unused_seeds(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let is_unused = |seed: &&Retired| {
+        seed.is_seed()
+            && !after.deleted
+            && is_untouched_seed(cluster, before, seed)
+            && after.replicas().all(|at| at.host != seed.location.host)
+    };
+    let spare = |seed: &Retired| Change::Spare {
+        copy: seed.location.copy,
+    };
+    after.retired.iter().filter(is_unused).map(spare).collect()
+}
+
+/// The change that saves a former owner's image from becoming a seed, because the present owner is lost.
+///
+/// The image is an ordinary stale copy again. But one that a failover has left is kept, once the owner's
+/// host has reported less than that image holds.
+pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    cluster.is_owner_lost(record).then_some(())?;
+    let untouched = |old: &&Retired| is_untouched_seed(cluster, record, old);
+    record.retired.iter().filter(untouched).find_map(|old| {
+        let furthest = cluster.copy_report(&old.location)?.furthest;
+        let is_newest = !old.stopped_first
+            && record.in_sync().is_none()
+            && cluster.is_up(&record.owner.host)
+            && cluster.copy_report(&record.owner)?.durable < furthest;
+        let copy = old.location.copy;
+        match is_newest {
+            true => Some(keep(&old.location, old.owned?, KeepReason::AheadOfOwner)),
+            false => old.discard.then_some(Change::Spare { copy }),
+        }
+    })
+}
+
+/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
+fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
+    let is_empty = |replica: &CopyLocation| {
+        (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
+    };
+    old.owned.is_some()
+        && old.kept.is_none()
+        && old.successor.is_none()
+        && cluster.is_up(&old.location.host)
+        && cluster.copy_report(&old.location).is_some()
+        && !cluster.is_missing(&old.location)
+        && (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
+}
+
+/// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
+/// for lost, and may want it if that host returns. So the newest copies on hosts that are down, or
+/// on missing drives, are kept.
+pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
+    let standbys = record
+        .standby_locations()
+        .filter(|_| may_lack_owner(cluster, record));
+    let newest = std::iter::once(&record.owner).chain(standbys);
+    let away = newest.filter(|location| {
+        record.epoch > Epoch::UNINITIALIZED
+            && !(record.is_written_off() && **location == record.owner)
+            && cluster.catalog.hosts.contains_key(&location.host)
+            && (!cluster.is_up(&location.host) || hosts::may_be_on_missing_drive(cluster, location))
+    });
+    let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
+    std::iter::once(Change::Delete).chain(keeps).collect()
+}
+
+/// The change that keeps a deleted disk's last copy, if its host turns out to have been down.
+/// A host that has just died still counts as up when the disk is deleted.
+pub(crate) fn keep_unreached_copy(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let host = &record.owner.host;
+    let is_unreached = record.deleted
+        && record.epoch > Epoch::UNINITIALIZED
+        && !record.is_written_off()
+        && record.retired.iter().any(|retired| {
+            retired.location == record.owner && retired.discard && retired.kept.is_none()
+        })
+        && cluster.catalog.hosts.contains_key(host)
+        && cluster.is_known_down(host);
+    is_unreached.then(|| keep(&record.owner, record.epoch, KeepReason::DeletedWhileAway))
+}
+
+/// Every kept copy, with its disk's record and the reason why it is kept.
+pub(crate) fn kept_copies<'a>(
+    cluster: &'a Cluster,
+) -> impl Iterator<Item = (&'a Versioned<DiskRecord>, &'a Retired, KeepReason)> {
+    cluster
+        .catalog
+        .records(&cluster.catalog.index.keeping)
+        .flat_map(|record| {
+            record
+                .kept_copies()
+                .map(move |(retired, reason)| (record, retired, reason))
+        })
+}
+
+/// The name by which an operator addresses the kept copies of `record`. A deleted disk keeps its name only
+/// while that can mean no other disk, and is `NAME.ID` otherwise.
+pub(crate) fn kept_name(cluster: &Cluster, record: &DiskRecord) -> DiskName {
+    let is_namesake = |other: &DiskRecord| other.name == record.name && other.id != record.id;
+    let is_ambiguous = record.deleted
+        && (cluster.catalog.names.contains_key(&record.name)
+            || kept_copies(cluster).any(|(other, retired, _)| {
+                is_namesake(other) && !cluster.is_missing(&retired.location)
+            }));
+    match is_ambiguous {
+        true => spare_name(record),
+        false => record.name.clone(),
+    }
+}
+
+/// The copy on `host` that is kept for the disk with this [`kept_name`], which may have been deleted. If
+/// there are several, this is the newest that the host still has, and a whole one if there is any.
+pub(crate) fn kept_copy<'a>(
+    cluster: &'a Cluster,
+    disk: &DiskName,
+    host: &HostName,
+) -> Option<(&'a Versioned<DiskRecord>, &'a Retired)> {
+    let is_meant = |record: &DiskRecord| {
+        (record.deleted && spare_name(record) == *disk)
+            || (record.name == *disk && kept_name(cluster, record) == *disk)
+    };
+    kept_copies(cluster)
+        .filter(|(record, retired, _)| retired.location.host == *host && is_meant(record))
+        .map(|(record, retired, _)| (record, retired))
+        .max_by_key(|(record, retired)| {
+            (
+                !cluster.is_missing(&retired.location),
+                record.id,
+                !is_unfinished(cluster, &retired.location),
+                retired.owned,
+            )
+        })
+}
+
+/// Whether a recovery should use `other` and not `kept`, because the disk's owner does not serve and `other`
+/// is a stale copy from a later epoch. While the owner serves, a recovery is a way to look at what was kept.
+///
+/// A standby never counts. An operator who had been shown that could go on to discard the kept copy unseen,
+/// whereas a stale copy is discarded first.
+pub(crate) fn is_superseded(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    kept: &Retired,
+    other: &CopyLocation,
+) -> bool {
+    let epoch = |at: &CopyLocation| {
+        let owned = record.retired_copy(at.copy).and_then(|old| old.owned);
+        owned.max(cluster.copy_report(at).map(|copy| copy.durable.epoch))
+    };
+    !record.deleted
+        && !cluster.is_serving(record)
+        && (record.retired_copy(other.copy)).is_some_and(Retired::is_expendable)
+        && epoch(&kept.location).is_some_and(|kept| epoch(other) > Some(kept))
+}
+
+/// Whether the copy has never owned the disk and has no recovery point, so that its image may be
+/// incomplete.
+pub(crate) fn is_unfinished(cluster: &Cluster, location: &CopyLocation) -> bool {
+    cluster.copy_report(location).is_some_and(|copy| {
+        copy.epochs.won == Epoch::UNINITIALIZED && copy.point_taken_at.is_none()
+    })
+}
+
+/// The newest standby that the record does not list, while no roll call has confirmed an owner. If `host`
+/// is given, only the standby there counts.
+pub(crate) fn forgotten_standby<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    host: Option<&HostName>,
+) -> Option<&'a CopyLocation> {
+    let is_offered = |location: &CopyLocation, copy: &CopyReport| match cluster.waiting(record) {
+        Some(waiting) => (waiting.candidates.iter()).any(|listed| listed.host == location.host),
+        // A disk whose owner has been waived no longer waits, but its roll call leaves such a standby unlisted.
+        None => {
+            record.provisional.is_some()
+                && copy.state == CopyState::Replica
+                && (host.is_some() || is_genuine(cluster, record, location))
+        }
+    };
+    let standbys = reported_copies(cluster, record.id).filter(|(location, copy)| {
+        record.role(location.copy).is_none()
+            && copy.point_taken_at.is_some()
+            && host.is_none_or(|host| location.host == *host)
+            && is_offered(location, copy)
+    });
+    Some(standbys.max_by_key(|(_, copy)| copy.durable)?.0)
+}
+
+/// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
+/// was removed has none until it returns.
+pub(crate) fn has_kept_copy(cluster: &Cluster, location: &CopyLocation) -> bool {
+    match cluster.host_status(&location.host) {
+        Some(_) => cluster.copy_report(location).is_some() && !cluster.is_gone(location),
+        None => cluster.catalog.hosts.contains_key(&location.host),
+    }
+}

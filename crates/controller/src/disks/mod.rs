@@ -1,0 +1,17 @@
+//! Disks: their creation and attachments, the copies that are kept, and the rules for changing a record.
+
+pub(crate) mod attachments;
+mod kept;
+mod new_disks;
+mod revise;
+mod view;
+mod waiting;
+
+pub(crate) use kept::{
+    deletion, forgotten_standby, has_kept_copy, is_superseded, is_unfinished, keep_unreached_copy,
+    kept_copies, kept_copy, kept_name, may_lack_owner, save_seed,
+};
+pub(crate) use new_disks::{NewDisk, new_disk, new_record};
+pub(crate) use revise::{revise, revise_within};
+pub(crate) use view::{disk, explain, uri};
+pub(crate) use waiting::{explain_wait, waiting};

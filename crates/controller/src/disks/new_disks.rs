@@ -1,0 +1,150 @@
+//! Decides what a new disk is made from, how large it is, and which host gets it.
+
+use tidewater_api::CreateDisk;
+use tidewater_ownership::{
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_own_serial,
+};
+use tidewater_version::Version;
+
+use crate::checks::{expect_settled, expect_usable};
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::reconciler::sites;
+use crate::{planner, vms};
+
+/// What a request to create a disk has left open.
+#[derive(Debug)]
+pub(crate) struct NewDisk {
+    pub size_bytes: u64,
+    pub origin: Origin,
+    pub host: HostName,
+}
+
+/// Completes `request`, or says why no such disk can be made.
+pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<NewDisk> {
+    let template = match &request.from {
+        Some(name) => Some(&cluster.record(name)?.value),
+        None => None,
+    };
+    let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
+        .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
+    let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
+    let data_bytes = template.map_or(0, |it| cluster.allocated_bytes(&it.owner));
+
+    let name = &request.name;
+    let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
+    let host = match request.host.as_ref().or_else(with_vm) {
+        Some(host) => host.clone(),
+        None => planner::place_new(&sites(cluster, cluster.catalog.hosts.keys()), data_bytes)
+            .map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")))?,
+    };
+    expect_usable(cluster, &host)?;
+    // On the template's own host the copy may share its blocks, and so need no space.
+    let needs_room = template.is_some_and(|template| template.owner.host != host);
+    let has_room = || {
+        let sites = sites(cluster, [&host].into_iter());
+        sites.hosts.values().all(|it| it.has_room_for(data_bytes))
+    };
+    if needs_room && !has_room() {
+        return Err(ApiError::conflict(format!(
+            "{host} has no room for {name}, which needs {data_bytes} bytes. Free some space, or \
+             choose another host"
+        )));
+    }
+    Ok(NewDisk {
+        size_bytes,
+        origin,
+        host,
+    })
+}
+
+/// Returns the origin of a copy of `template`, if one of `size_bytes` can be made now.
+fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResult<Origin> {
+    let (name, owner) = (&template.name, &template.owner.host);
+    let refuse = |why: String| Err(ApiError::conflict(format!("cannot copy {name}: {why}")));
+    expect_settled(cluster, template)?;
+    if template.epoch == Epoch::UNINITIALIZED {
+        refuse("it is still being created".to_owned())
+    } else if !cluster.is_up(owner) {
+        refuse(format!("its owner, {owner}, is down"))
+    } else if size_bytes < template.size_bytes {
+        let bytes = template.size_bytes;
+        refuse(format!(
+            "it has {bytes} bytes, and a copy cannot be smaller"
+        ))
+    } else {
+        Ok(Origin::Template {
+            disk: template.id,
+            name: name.clone(),
+        })
+    }
+}
+
+/// The host on which the VM runs or, failing that, the host that has the VM's largest disk or is about to
+/// get it. A host that is cordoned or being evacuated is passed over.
+fn host_of_vm<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
+    let catalog = cluster.catalog;
+    let is_open = |host: &HostName| {
+        catalog.hosts.get(host).is_none_or(|entry| !entry.cordoned)
+            && catalog.emptying(host).is_none()
+    };
+    let disks = catalog.of_vm(vm).map(|record| {
+        let destination = record.foreground_move().map(|job| &job.to.host);
+        (record.size_bytes, destination.unwrap_or(&record.owner.host))
+    });
+    let largest = disks
+        .filter(|(_, host)| is_open(host))
+        .max_by_key(|it| it.0);
+    let runs_on = vms::vm_host(cluster, vm).filter(|host| is_open(host));
+    runs_on.or(largest.map(|(_, host)| host))
+}
+
+/// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
+pub(crate) fn new_record(
+    cluster: &Cluster,
+    name: DiskName,
+    size_bytes: u64,
+    origin: Origin,
+    owner: CopyLocation,
+    vm: Option<String>,
+) -> ApiResult<DiskRecord> {
+    vm.as_deref()
+        .map(str::parse::<DiskName>)
+        .transpose()
+        .map_err(ApiError::invalid)?;
+    if crate::roll_call::is_disputed(cluster, &name) {
+        return Err(ApiError::conflict(format!(
+            "two disks claim the name {name}. `tidewater alerts` says how to give it to one"
+        )));
+    }
+    let catalog = cluster.catalog;
+    let mut id = new_disk_id(cluster);
+    if catalog.cluster_version() >= Version::OWN_SERIALS {
+        id = with_own_serial(id, &name);
+    }
+    Ok(DiskRecord {
+        vm,
+        created_in: Some(catalog.mark().generation),
+        ..DiskRecord::new(id, name, size_bytes, origin, owner)
+    })
+}
+
+/// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,
+/// that order suggests which of two disks keeps their name.
+///
+/// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
+fn new_disk_id(cluster: &Cluster) -> DiskId {
+    // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
+    const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
+    const MILLISECOND: u128 = 1 << 80;
+    let id = DiskId::now_v7().as_u128();
+    let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
+    let highest = cluster
+        .catalog
+        .highest_disk_id(limit)
+        .map(|it| it.as_u128());
+    DiskId::from_u128(match highest.filter(|highest| *highest >= id) {
+        Some(highest) => (highest / MILLISECOND + 1) * MILLISECOND + id % MILLISECOND,
+        None => id,
+    })
+}

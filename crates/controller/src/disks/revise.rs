@@ -1,0 +1,122 @@
+//! The rules that every change by a controller keeps to, beyond those of the disk record itself.
+
+use tidewater_ownership::{AttachMode, Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
+use tidewater_version::Version;
+
+use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
+use crate::checks::expect_settled;
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::intents::discard_prepared_copies;
+use crate::store::{RegistryUpdate, Versioned};
+use crate::upgrades::expect_version;
+use crate::{changes, standbys};
+
+/// A new registry update that applies `changes` to `record`. See [`revise_within`].
+pub(crate) fn revise(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    changes: &[Change],
+) -> ApiResult<RegistryUpdate> {
+    revise_within(cluster, cluster.new_update(), record, changes, None)
+}
+
+/// Adds `changes` to `update`. A move that they abort is given `reason`.
+///
+/// This enforces the rules that need more than the record itself:
+/// - A record that is not settled is not changed.
+/// - A replica that may be newer than its owner is kept, not dropped.
+/// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
+/// - A seed that was never used is a stale copy again.
+/// - A copy that was only prepared is discarded when its move ends.
+/// - There are no successors and no runs until every daemon knows of them.
+/// - A disk of a VM that is being recovered is not attached before all are made.
+/// - A copy is not discarded while a disk is being recovered from it.
+pub(crate) fn revise_within(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    record: &Versioned<DiskRecord>,
+    changes: &[Change],
+    reason: Option<&str>,
+) -> ApiResult<RegistryUpdate> {
+    expect_settled(cluster, record)?;
+    let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
+    if changes.iter().any(|it| matches!(it, Change::Attach(..))) {
+        expect_whole_recovery(cluster, record)?;
+    }
+    let needs_runs = |change: &Change| {
+        matches!(
+            change,
+            Change::Attach(_, AttachMode::Successor) | Change::Resume(..) | Change::Bind { .. }
+        )
+    };
+    if changes.iter().any(needs_runs) {
+        expect_version(
+            cluster,
+            Version::HANDOVERS,
+            "migrating or restoring a guest",
+        )?;
+    }
+    let mut changes = changes.to_vec();
+    let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
+    let after = changes
+        .iter()
+        .try_fold(record.value.clone(), apply)
+        .map_err(refuse)?;
+
+    changes.extend(keep_dropped_replicas(cluster, record, &after));
+    changes.extend(spare_unused_seeds(cluster, record, &after));
+    changes.extend(discard_prepared_copies(cluster, record, &after));
+
+    let is_new = |(location, role): &(&CopyLocation, Role)| {
+        matches!(role, Role::Incoming | Role::Standby)
+            && record.role(location.copy).is_none()
+            && !after.is_rebuilding(location.copy)
+    };
+    for (new, _) in after.copies().filter(is_new) {
+        // A cordon that commits first makes this update conflict, so no evacuation overlooks the
+        // new copy.
+        update = update.expect(&new.host, Some(cluster.host_entry(&new.host)?));
+        // Discarding a retired copy lets the new copy take its files as a seed. That is not done
+        // while the retired copy may be all that is left of the disk.
+        let seeds = after.retired.iter().filter(|retired| {
+            retired.location.host == new.host
+                && retired.is_expendable()
+                && !may_lack_owner(cluster, record)
+                && !standbys::may_hold_last_common_point(cluster, record, retired)
+        });
+        changes.extend(seeds.map(|seed| Change::Discard {
+            copy: seed.location.copy,
+        }));
+    }
+    let (update, after) =
+        changes::apply_to_record(cluster, update, record, &changes, reason).map_err(refuse)?;
+    for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
+        if let Some(recovery) = cluster.catalog.recovery_from(location.copy) {
+            return Err(ApiError::conflict(format!(
+                "disk {} is being recovered from the copy of {} on {}. Wait for that to end",
+                recovery.name, record.name, location.host
+            )));
+        }
+    }
+    Ok(update)
+}
+
+/// Refuses a disk that was recovered together with another which has not been made yet. If that one fails, the
+/// disk is deleted with it, so that no partial VM is left.
+fn expect_whole_recovery(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    let Origin::CommonPoint { cut: own, .. } = record.origin else {
+        return Ok(());
+    };
+    let mut siblings = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
+    let unfinished = siblings.find(|other| {
+        other.epoch == Epoch::UNINITIALIZED
+            && matches!(other.origin, Origin::CommonPoint { cut, .. } if cut == own)
+    });
+    unfinished.map_or(Ok(()), |other| {
+        Err(ApiError::conflict(format!(
+            "cannot attach {}: {} is still being recovered with it. Wait for `tidewater vm recover` to end",
+            record.name, other.name
+        )))
+    })
+}

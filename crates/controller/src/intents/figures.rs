@@ -1,0 +1,109 @@
+//! An evacuation's counts of bytes and its estimate. Each is true, is marked as a bound, or is left out.
+
+use tidewater_api::EvacuationState;
+use tidewater_ownership::DiskRecord;
+
+use super::remaining::RemainingWork;
+use crate::cluster::Cluster;
+use crate::fleet::{FRESH_SECONDS, Seconds};
+use crate::planner::{self, Disk, MoveStage, Sites};
+use crate::store::{EvacuationEntry, Versioned};
+use crate::{intents, moves, reconciler, vms};
+
+/// How fast an owner compares one disk with its standby, if the drives keep up. That was measured for
+/// `journal/bugs/finding-23-promotion-of-a-damaged-standby.md`.
+const COMPARED_BYTES_PER_SECOND: f64 = 1e9;
+
+/// All that the evacuation's moves have sent, and whether some source has yet to report on that.
+pub(super) fn bytes_sent(cluster: &Cluster, entry: &EvacuationEntry) -> (u64, bool) {
+    let ids = cluster
+        .catalog
+        .index
+        .moves_of
+        .get(&entry.id)
+        .into_iter()
+        .flatten();
+    let moves = ids.filter_map(|id| cluster.catalog.moves.get(id));
+    moves.fold((0, false), |(sum, is_unheard), job| {
+        let sent = moves::move_stats(cluster, job).bytes_sent;
+        (
+            sum.saturating_add(sent),
+            is_unheard || moves::is_unheard(cluster, job),
+        )
+    })
+}
+
+/// The disks that the evacuation has yet to move or to protect anew, and the hosts that send them.
+pub(super) fn work_left(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    remaining: &RemainingWork,
+) -> (Sites, Vec<Disk>) {
+    let as_ordered = |record: &Versioned<DiskRecord>| {
+        let mut disk = reconciler::planner_disk(cluster, record);
+        let must_move = remaining.disks.contains_key(&record.id);
+        disk.order = must_move.then(planner::Order::default);
+        disk.home = (entry.homes.get(&record.id))
+            .and_then(|it| it.owner.clone().filter(|_| entry.is_return()));
+        // A return's promotion leaves the standby where it belongs.
+        let is_exchanged = disk.home.is_some() && disk.home == disk.standby;
+        disk.standby_must_leave = remaining.standbys.contains_key(&record.id) && !is_exchanged;
+        // Another order's move is none of this work, unless it takes the disk away.
+        disk.job.take_if(|job| {
+            !must_move || (job.background && intents::own_move(entry, record).is_none())
+        });
+        disk
+    };
+    let mut disks = Vec::from_iter(remaining.records().map(as_ordered));
+    assume_unreported_full(cluster, &mut disks);
+    let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
+    let hosts = disks.iter().map(|disk| &disk.owner).chain(destinations);
+    let hosts = std::collections::BTreeSet::from_iter(hosts);
+    (reconciler::bare_sites(cluster, hosts.into_iter()), disks)
+}
+
+/// Counts each disk whose owner has not reported as full of data, because it may be.
+pub(super) fn assume_unreported_full(cluster: &Cluster, disks: &mut [Disk]) {
+    for disk in disks {
+        let record = cluster.catalog.disks.get(&disk.id);
+        if let Some(record) = record.filter(|it| cluster.copy_report(&it.owner).is_none()) {
+            disk.allocated_bytes = record.size_bytes;
+            (disk.job.iter_mut()).for_each(|job| job.bytes_remaining = record.size_bytes);
+        }
+    }
+}
+
+/// How long `disks` should take, if nothing that they need is out of reach. The caller must know that none is blocked.
+pub(super) fn seconds_left(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    sites: &Sites,
+    disks: &[Disk],
+) -> Option<Seconds> {
+    let is_started = entry.state == EvacuationState::Running;
+    (is_started || (entry.is_preparing && !entry.state.is_final())).then_some(())?;
+    let mut comparing: Seconds = 0.0;
+    for disk in disks {
+        let record = cluster.catalog.disks.get(&disk.id)?;
+        let is_stuck =
+            |job: &planner::Job| job.silent_seconds >= FRESH_SECONDS || job.waits_for_space;
+        let is_away = |home| cluster.is_known_down(home);
+        if !disk.is_served
+            || disk.job.as_ref().is_some_and(is_stuck)
+            || disk.home.iter().any(is_away)
+        {
+            return None;
+        }
+        let has_begun = |job: &tidewater_ownership::Move| job.admitted && record.is_promotion(job);
+        if disk.is_promoted() && !record.moving.as_ref().is_some_and(has_begun) {
+            let job = (disk.job.as_ref()).filter(|job| job.stage == MoveStage::Comparing);
+            let whole = disk.allocated_bytes as f64 / COMPARED_BYTES_PER_SECOND;
+            let rest = whole - job.map_or(0.0, |job| job.seconds_admitted);
+            // An owner does not report how far a comparison has got.
+            comparing = comparing.max((rest >= 0.0).then_some(rest)?);
+        }
+    }
+    let seconds = comparing + planner::seconds_left(sites, disks)?;
+    // Nothing but machines may be left, and their migrations are not estimated.
+    (seconds > 0.0 || vms::machines_left(cluster, entry).is_empty()).then_some(seconds)
+}

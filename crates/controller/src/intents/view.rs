@@ -1,0 +1,397 @@
+//! Evacuations and their dry runs, as operators see them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
+use tidewater_ownership::{self as ownership, DiskRecord};
+
+use super::figures;
+use super::forecast::Forecast;
+use super::remaining::RemainingWork;
+use crate::changes::new_move;
+use crate::cluster::Cluster;
+use crate::hosts::unsafe_reasons;
+use crate::moves::{self, show_move};
+use crate::planner::{self, MachineWait, Step, Wait};
+use crate::store::{EvacuationEntry, MoveEntry, Versioned};
+use crate::{intents, standbys, vms};
+
+/// The latest move that the evacuation has made of each disk, unless that was withdrawn.
+fn latest_moves<'a>(
+    cluster: &'a Cluster,
+    evacuation: &str,
+) -> impl Iterator<Item = &'a Versioned<MoveEntry>> {
+    let latest = cluster
+        .catalog
+        .index
+        .evacuated
+        .get(evacuation)
+        .into_iter()
+        .flatten();
+    let latest = latest.filter_map(|(_, (_, id))| cluster.catalog.moves.get(id));
+    latest.filter(|entry| !entry.ending.as_ref().is_some_and(|it| it.is_withdrawn))
+}
+
+/// An evacuation as the API shows it.
+pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
+    let is_active = !entry.state.is_final();
+    // An evacuation that was cancelled or has failed must not appear to have emptied its hosts.
+    let remaining = match entry.state {
+        EvacuationState::Completed => RemainingWork::default(),
+        _ => intents::remaining_work(cluster, entry),
+    };
+    let machines = match is_active {
+        true => vms::machines_left(cluster, entry),
+        false => Vec::new(),
+    };
+    let moves = moves_of(cluster, entry);
+    let others = (remaining.disks.values().filter(|_| is_active))
+        .filter_map(|record| other_move(cluster, entry, record));
+    let other_moves = others.filter_map(|job| cluster.catalog.moves.get(&job.id));
+    let (sites, disks) = figures::work_left(cluster, entry, &remaining);
+    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, entry);
+    let blocked = match is_active {
+        true => blocked(cluster, entry, &remaining),
+        false => Vec::new(),
+    };
+    let state = match entry.announced_state() {
+        EvacuationState::Preparing if intents::is_prepared(cluster, entry, &remaining) => {
+            EvacuationState::Prepared
+        }
+        state => state,
+    };
+    Evacuation {
+        id: entry.id.clone(),
+        state,
+        is_preparing: entry.is_preparing && is_active,
+        hold: Some(entry.hold),
+        returns: entry.returns.clone(),
+        vm: entry.vm.as_ref().map(|(vm, _)| vm.clone()),
+        vms_left: machines
+            .iter()
+            .map(|(vm, _)| vm_left(cluster, &entry.id, vm))
+            .collect(),
+        hosts: match &entry.vm {
+            Some((_, to)) => vec![to.clone()],
+            None => (entry.returns.as_ref())
+                .and_then(|original| cluster.catalog.evacuations.get(original))
+                .map_or(&entry.hosts, |original| &original.hosts)
+                .clone(),
+        },
+        disks_left: remaining.disks.len() as u64,
+        standbys_left: remaining.standbys.len() as u64,
+        bytes_sent,
+        bytes_seeded: intents::bytes_seeded(cluster, entry),
+        bytes_remaining: planner::bytes_left(&sites, &disks),
+        is_unheard: is_unheard
+            || (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none()),
+        seconds_left: figures::seconds_left(cluster, entry, &sites, &disks)
+            .filter(|_| blocked.is_empty()),
+        blocked,
+        moves,
+        other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
+        unsafe_hosts: unsafe_hosts(cluster, entry),
+        started_at: entry.started_at,
+        ended_at: entry.ended_at,
+        error: entry.error.clone(),
+    }
+}
+
+/// A VM that `evacuation` has yet to migrate. An error from before that evacuation is left out.
+fn vm_left(cluster: &Cluster, evacuation: &str, vm: &str) -> Vm {
+    let mut shown = vms::vm(cluster, vm);
+    let failure = cluster
+        .catalog
+        .machines
+        .get(vm)
+        .and_then(|it| it.failure.as_ref());
+    if let Some(machine) = &mut shown.machine
+        && failure.is_some_and(|failure| failure.evacuation.as_deref() != Some(evacuation))
+    {
+        machine.error = None;
+    }
+    shown
+}
+
+/// The hosts that a completed evacuation has emptied, and that must stay on. A host that has been
+/// uncordoned is back in use, and no longer the evacuation's concern.
+fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
+    let is_cordoned = |host| (cluster.catalog.hosts.get(host)).is_some_and(|host| host.cordoned);
+    let emptied = (entry.hosts.iter())
+        .filter(|host| entry.state == EvacuationState::Completed && is_cordoned(*host));
+    let hosts = emptied.map(|host| UnsafeHost {
+        host: host.clone(),
+        reasons: unsafe_reasons(cluster, host),
+    });
+    hosts.filter(|host| !host.reasons.is_empty()).collect()
+}
+
+/// Shows what the planner would do first for an evacuation that has not been started. Nothing is
+/// changed.
+pub(crate) fn dry_run(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    forecast: Forecast,
+) -> Evacuation {
+    let mut blocked = unplaced(cluster, entry, &forecast);
+    blocked.extend(stranded(cluster, entry, &forecast));
+    let Forecast {
+        sites, mut plan, ..
+    } = forecast;
+    let remaining = intents::remaining_work(cluster, entry);
+    plan.disks.retain(|disk| {
+        remaining.disks.contains_key(&disk.id) || remaining.standbys.contains_key(&disk.id)
+    });
+    plan.disks
+        .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+    figures::assume_unreported_full(cluster, &mut plan.disks);
+    let (mut moves, mut other_moves) = (Vec::new(), Vec::new());
+    for disk in &mut plan.disks {
+        let (Some(record), Some(job)) = (remaining.disks.get(&disk.id), &disk.job) else {
+            continue;
+        };
+        // A move of the same hosts' evacuation or preparation would go on.
+        let goes_on = |it: &&ownership::Move| {
+            !job.planned || disk.home.is_some() || (it.to.host == job.to && !it.is_return)
+        };
+        match record.moving.as_ref().filter(goes_on) {
+            Some(begun) => {
+                let shown = cluster
+                    .catalog
+                    .moves
+                    .get(&begun.id)
+                    .map(|it| show_move(cluster, it));
+                match job.planned && disk.home.is_none() {
+                    true => moves.extend(shown),
+                    false => other_moves.extend(shown),
+                }
+            }
+            None if disk.home.is_none() => moves.extend(dry_run_move(cluster, record, disk)),
+            None => {}
+        }
+    }
+    Evacuation {
+        state: EvacuationState::Planned,
+        moves,
+        other_moves,
+        bytes_remaining: planner::bytes_left(&sites, &plan.disks),
+        seconds_left: figures::seconds_left(cluster, entry, &sites, &plan.disks)
+            .filter(|_| blocked.is_empty()),
+        blocked,
+        ..evacuation(cluster, entry)
+    }
+}
+
+/// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
+/// none. What other evacuations are waiting for does not block `entry`.
+pub(crate) fn unplaced(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    forecast: &Forecast,
+) -> Vec<Blocked> {
+    let remaining = intents::remaining_work(cluster, entry);
+    let disks = forecast.plan.waiting.iter().filter_map(|(disk, wait)| {
+        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
+        matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
+            disk: record.name.clone(),
+            reason: wait.to_string(),
+        })
+    });
+    let homeless = forecast.homeless_machines.iter().filter_map(|vm| {
+        Some(Blocked {
+            disk: cluster.catalog.of_vm(vm).next()?.name.clone(),
+            reason: format!(
+                "its VM {vm} must leave too, and {}",
+                MachineWait::NoDestination
+            ),
+        })
+    });
+    disks.chain(homeless).collect()
+}
+
+/// The disks and standbys that an evacuation would accept, but could not move until their owners serve
+/// again, until another order's hold has ended, until a host has room for the standby that a promotion
+/// leaves behind, or until their VMs' disks and standbys have each been brought together.
+fn stranded(cluster: &Cluster, entry: &EvacuationEntry, forecast: &Forecast) -> Vec<Blocked> {
+    let remaining = intents::remaining_work(cluster, entry);
+    let mut replacements = BTreeMap::new();
+    for decision in forecast.plan.decisions.iter().flatten() {
+        for step in &decision.steps {
+            if let Step::RehomeStandby(host) = step {
+                replacements.insert(decision.disk, host);
+            }
+        }
+    }
+    let jobs = (forecast.plan.disks.iter()).filter_map(|it| Some((it.id, &it.job.as_ref()?.to)));
+    let destinations = BTreeMap::from_iter(jobs);
+    let needs_reunion = |record: &Versioned<DiskRecord>| {
+        let (vm, standby) = (record.vm.as_ref()?, record.standby.as_ref()?);
+        let stays = |member: &Versioned<DiskRecord>| {
+            !remaining.disks.contains_key(&member.id) && member.foreground_move().is_none()
+        };
+        let needs_point = record.needs_common_point()
+            && !standbys::has_no_point_to_lose(cluster, record, &standby.location);
+        // A disk that has nowhere to go is listed for that reason.
+        let owners = standbys::unit(cluster, record).map(|member| match stays(member) {
+            true => Some(&member.owner.host),
+            false => destinations.get(&member.id).copied(),
+        });
+        let owners = owners.collect::<Option<BTreeSet<_>>>()?;
+        if !needs_point || !remaining.standbys.contains_key(&record.id) {
+            return None;
+        } else if owners.len() > 1 {
+            return Some(format!(
+                "a new standby gets no common point while the disks of {vm} are on several hosts. \
+                 Run `tidewater vm move {vm}`"
+            ));
+        } else if !standbys::unit(cluster, record).all(stays) {
+            return None;
+        }
+        let begun = standby.replacement.as_ref().map(|at| &at.host);
+        let host = replacements.get(&record.id).copied().or(begun)?;
+        let stays_elsewhere = |member: &Versioned<DiskRecord>| {
+            !remaining.standbys.contains_key(&member.id)
+                && member.standby_locations().all(|at| at.host != *host)
+        };
+        (standbys::unit(cluster, record).any(stays_elsewhere))
+            .then(|| standbys::lone_standby_advice(vm, host, standby.mode))
+    };
+    let stranded = remaining.records().filter_map(|record| {
+        let problem = moves::source_problem(cluster, record).map(|it| it.to_string());
+        let is_in_the_way = |job: &&ownership::Move| {
+            let of_host = cluster.catalog.evacuation_of(&record.owner.host);
+            let is_other =
+                job.evacuation.is_none() || job.evacuation.as_ref() != of_host.map(|it| &it.id);
+            is_other
+                && remaining.disks.contains_key(&record.id)
+                && awaits_operator(cluster, job)
+                && !intents::gives_way(cluster, record, job, intents::claim(cluster, entry, None))
+        };
+        let hold = record.moving.as_ref().filter(is_in_the_way);
+        let homeless = forecast
+            .homeless_successors
+            .get(&record.id)
+            .map(Wait::to_string);
+        let hold = hold.map(|job| wait_for_move(cluster, job));
+        Some(Blocked {
+            disk: record.name.clone(),
+            reason: (problem.or(hold).or(homeless)).or_else(|| needs_reunion(record))?,
+        })
+    });
+    stranded.collect()
+}
+
+/// The move that the plan has for `disk`. A destination that holds a stale copy
+/// is sent only what differs. That is not known beforehand, so the move is counted as what the
+/// copy there lacks in size, and the plan's own figure is lowered to match.
+fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
+    let to = disk.job.as_ref()?.to.clone();
+    let needed = disk.bytes_needed_on(&to);
+    let (bytes_remaining, waiting) = match cluster.copy_report(&record.owner) {
+        Some(_) if disk.is_promoted() => (
+            disk.bytes_to_reach(&to),
+            Some(format!(
+                "its standby on {to} is compared with it, takes over, and then seeds a new one"
+            )),
+        ),
+        Some(_) => {
+            let note = || format!("plus whatever differs from the copy that {to} has");
+            (needed, (needed < disk.allocated_bytes).then(note))
+        }
+        None => (
+            record.size_bytes,
+            Some(format!("at most, since {} has not reported", disk.owner)),
+        ),
+    };
+    disk.job.as_mut()?.bytes_remaining = bytes_remaining;
+    let shown = show_move(
+        cluster,
+        &MoveEntry::new(record, new_move(record, &to), None),
+    );
+    Some(Move {
+        state: MoveState::Queued,
+        bytes_remaining,
+        waiting,
+        ..shown
+    })
+}
+
+/// The evacuation's own moves, in the order of their rank.
+fn moves_of(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Move> {
+    let mut moves = Vec::from_iter(latest_moves(cluster, &entry.id));
+    moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
+    moves
+        .into_iter()
+        .map(|entry| show_move(cluster, entry))
+        .collect()
+}
+
+/// Whether the last round of planning has let `entry` act on the disk.
+fn has_turn(cluster: &Cluster, entry: &EvacuationEntry, record: &DiskRecord) -> bool {
+    let steering = cluster.fleet.steering.get(&record.id);
+    steering.is_some_and(|it| {
+        it.mover
+            .iter()
+            .chain(&it.returning)
+            .any(|id| *id == entry.id)
+    })
+}
+
+/// The disk's move, if another order has made it and `entry` must wait for it.
+fn other_move<'a>(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    record: &'a DiskRecord,
+) -> Option<&'a ownership::Move> {
+    let is_free = intents::own_move(entry, record).is_some() || has_turn(cluster, entry, record);
+    record.moving.as_ref().filter(|_| !is_free)
+}
+
+/// Names the move of another order, and says what ends the wait for it.
+fn wait_for_move(cluster: &Cluster, job: &ownership::Move) -> String {
+    let (id, to) = (job.id, &job.to.host);
+    let order = (job.evacuation.as_ref()).map(|order| format!(" of evacuation {order}"));
+    let order = order.unwrap_or_default();
+    match awaits_operator(cluster, job) {
+        true => format!(
+            "move {id}{order} to {to} is held. Run `tidewater move complete {id}` or `tidewater move abort {id}`"
+        ),
+        false => format!("it waits for move {id}{order} to {to}"),
+    }
+}
+
+/// Whether only an operator releases the hold of `job`.
+fn awaits_operator(cluster: &Cluster, job: &ownership::Move) -> bool {
+    let holds = |id| (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.hold);
+    job.held && !job.background && !job.may_fail_over && job.evacuation.as_ref().is_none_or(holds)
+}
+
+/// The disks that should leave and have no move of `entry`, or that have met an obstacle, each with the reason.
+fn blocked(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Blocked> {
+    let reason = |record: &DiskRecord| {
+        let obstacle = cluster.fleet.obstacles.blocked.get(&record.id);
+        let obstacle = obstacle.map(|(reason, _)| reason.clone());
+        let must_move = remaining.disks.contains_key(&record.id);
+        let steering = cluster.fleet.steering.get(&record.id);
+        let rival = steering.and_then(|it| it.returning.as_ref().or(it.mover.as_ref()));
+        if let Some(job) = other_move(cluster, entry, record).filter(|_| must_move) {
+            Some(wait_for_move(cluster, job))
+        } else if record.moving.is_some() {
+            obstacle
+        } else if intents::is_spared(cluster, &entry.id, record.id) {
+            Some("its move was aborted".to_owned())
+        } else if let Some(rival) = rival.filter(|_| must_move && !has_turn(cluster, entry, record))
+        {
+            Some(format!("evacuation {rival} comes first"))
+        } else {
+            cluster.fleet.waiting.get(&record.id).cloned().or(obstacle)
+        }
+    };
+    let blocked = remaining.records().filter_map(|record| {
+        Some(Blocked {
+            disk: record.name.clone(),
+            reason: reason(record)?,
+        })
+    });
+    blocked.collect()
+}

@@ -1,0 +1,665 @@
+//! Works out which alerts are firing. Each message says what needs an operator's attention, and
+//! what to do about it.
+//!
+//! The alerts are computed afresh in each check. `tasks::alerting` runs the checks, and
+//! `tasks::events` compares the result with the previous one.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_api::{AlertKind, MoveState, Revocation, Waiting};
+use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
+
+use super::guest_alerts::{check_guests, check_machines};
+use crate::cluster::Cluster;
+use crate::disks::{self, explain, explain_wait};
+use crate::failover::held_back_alert;
+use crate::fleet::{AlertKey, HEARING_SECONDS, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED};
+use crate::hosts::{self, drive_alert, space_alert};
+use crate::standbys::{self, lag_seconds};
+use crate::{clock, moves, roll_call};
+
+/// How long before a certificate expires its alert starts. A month is a judgement.
+const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
+/// No common name in a certificate is longer than this.
+const NAME_CHARACTERS_MAX: usize = 64;
+
+/// How long a move may be without contact before its alert starts. It is a judgement, and is a
+/// tenth of the default time after which the move gives up.
+const STUCK_SECONDS: f64 = 60.0;
+
+/// Keeps the message about a host that is down to a few lines.
+const DISKS_NAMED_MAX: usize = 10;
+/// If more disks than this wait for the same command, they share one alert. It is a judgement.
+const WAITING_DISKS_LISTED_MAX: usize = 100;
+
+/// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
+const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
+    it was at any one moment, so check the file system of a disk that is made from it. If \
+    its host has a whole copy too, `disk recover` uses that one. To read this one then, copy the image \
+    file that `disk show` lists, and import it";
+
+/// The alerts whose conditions hold, each with its message.
+#[derive(Debug, Default)]
+pub(crate) struct Firing {
+    pub messages: BTreeMap<AlertKey, String>,
+    /// For some of the alerts, the command that deals with the problem.
+    pub commands: BTreeMap<AlertKey, String>,
+}
+
+impl Firing {
+    pub(super) fn about_disk(
+        &mut self,
+        kind: AlertKind,
+        record: &DiskRecord,
+        host: &HostName,
+        message: String,
+    ) {
+        self.messages.insert(
+            (kind, Some(record.name.clone()), Some(host.clone())),
+            message,
+        );
+    }
+
+    pub(super) fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
+        self.messages.insert((kind, None, host.cloned()), message);
+    }
+
+    /// Adds an alert if the store has any `troubles`.
+    pub(crate) fn about_registry(&mut self, troubles: &[String]) {
+        if !troubles.is_empty() {
+            let message = format!(
+                "the registry's store needs repair ({}). While it is unavailable, no handoff can be \
+                 decided, and a guest whose sync standby fails has to wait",
+                troubles.join("; ")
+            );
+            self.about_host(AlertKind::RegistryUnhealthy, None, message);
+        }
+    }
+
+    fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
+        let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
+        if let Some(at) = expires_at.filter(is_near) {
+            let holder = host.map_or("the leading controller", HostName::as_str);
+            let advice = "Renew it in place with `tidewater tls issue`";
+            let message = format!("the certificate of {holder} expires at {at}. {advice}");
+            self.about_host(AlertKind::CertificateExpiry, host, message);
+        }
+    }
+}
+
+/// Tells the operator how to get the disk back when its owner's copy, which is in `state`, cannot
+/// serve. It names the newest copies that are known.
+fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
+    let disk = &record.name;
+    let host = &record.owner.host;
+    if let Some(standby) = record.in_sync().filter(|_| record.rebuilding.is_some()) {
+        return format!(
+            "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
+             `tidewater standby promote {disk}`",
+            standby.host
+        );
+    }
+    let recover = format!("`tidewater disk recover {disk} --as NEW");
+    let mut ways = Vec::new();
+    if record.standby.is_some() || disks::forgotten_standby(cluster, record, None).is_some() {
+        ways.push(format!("from the standby's point with {recover}`"));
+    }
+    let kept = record
+        .kept_copies()
+        .max_by_key(|(retired, _)| retired.owned);
+    let stale = (record.retired.iter())
+        .filter(|it| it.is_expendable() && it.owned.is_some() && !cluster.is_missing(&it.location));
+    if let Some(((kept, _), stale)) = kept.zip(stale.max_by_key(|it| it.owned))
+        && disks::is_superseded(cluster, record, kept, &stale.location)
+    {
+        let host = &stale.location.host;
+        ways.push(format!(
+            "from the stale copy on {host}, which is newer than any that is kept, with {recover} --from {host}`"
+        ));
+    }
+    ways.push(match (kept, state) {
+        (Some((kept, _)), _) => {
+            let host = &kept.location.host;
+            format!("from the copy that is kept on {host} with {recover} --from {host}`")
+        }
+        (None, CopyState::Quarantined | CopyState::Stale) => {
+            format!("from this copy with {recover} --from {host}`")
+        }
+        _ => format!("from any stale copy with {recover} --from HOST`"),
+    });
+    format!(
+        "Unless its data can be put back, make a new, older disk {}{}",
+        ways.join(", or "),
+        advice_for_destination(record)
+    )
+}
+
+/// Names a move's destination that may be newer than the lost owner, in sentences to append to a
+/// message. It is empty if there is none.
+fn advice_for_destination(record: &DiskRecord) -> String {
+    let job = record.moving.as_ref();
+    let Some(job) = job.filter(|job| job.admitted && !record.is_promotion(job)) else {
+        return String::new();
+    };
+    let (disk, host, id) = (&record.name, &job.to.host, job.id);
+    format!(
+        ". The unfinished copy on {host} may hold flushed writes that no other copy has. It is \
+         kept after `tidewater move abort {id}`, and `tidewater disk recover {disk} --as NEW \
+         --from {host}` then makes a disk of it. {UNFINISHED_IMAGE_WARNING}"
+    )
+}
+
+/// Alerts on each waiting disk. Many disks that one command would start share one alert.
+fn check_waiting_disks(cluster: &Cluster, firing: &mut Firing) {
+    let mut by_command = BTreeMap::<_, Vec<_>>::new();
+    for record in cluster
+        .catalog
+        .records(cluster.fleet.roll_calls.open.keys())
+    {
+        if let Some(waiting) = cluster.waiting(record) {
+            by_command
+                .entry(&waiting.command)
+                .or_default()
+                .push((record, waiting));
+        }
+    }
+    let mut fire = |disk, host, subject: &str, waiting: &Waiting| {
+        let key = (AlertKind::DiskWaiting, disk, host);
+        firing.commands.insert(key.clone(), waiting.command.clone());
+        firing.messages.insert(key, explain_wait(subject, waiting));
+    };
+    for disks in by_command.into_values() {
+        if disks.len() > WAITING_DISKS_LISTED_MAX {
+            let (_, waiting) = disks
+                .iter()
+                .min_by_key(|(record, _)| record.id)
+                .expect("it is not empty");
+            let subject = format!("each of {} disks", disks.len());
+            fire(None, waiting.hosts.first().cloned(), &subject, waiting);
+            continue;
+        }
+        for (record, waiting) in disks {
+            let (disk, host) = (record.name.clone(), record.owner.host.clone());
+            fire(Some(disk), Some(host), record.name.as_str(), waiting);
+        }
+    }
+}
+
+/// Alerts on each disk that waits for an operator to say whether it has its name.
+fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
+    for (name, records) in roll_call::disputes(cluster) {
+        for record in records {
+            let (disk, host) = (&record.name, &record.owner.host);
+            let command = format!("tidewater disk restore-name {disk}");
+            let message = format!(
+                "{disk} on {host} and another disk have both been called {name}, and the registry has \
+                 forgotten which came later. Their guests go on, but that name opens neither. Look at \
+                 both, and if this is the one that you mean, run `{command}`. Neither is deleted"
+            );
+            let key = (AlertKind::DiskWaiting, Some(disk.clone()), None);
+            firing.commands.insert(key.clone(), command);
+            firing.messages.insert(key, message);
+        }
+    }
+}
+
+/// Checks every alert except those of [`check_hosts`] and [`check_standbys`]. `own_expiry` is when this
+/// controller's certificate expires.
+pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
+    let mut firing = Firing::default();
+    firing.about_certificate(None, own_expiry);
+    for (record, job) in cluster.moves_under_way() {
+        if moves::silent_seconds(cluster, record, job) >= STUCK_SECONDS
+            && moves::move_state(cluster, record, job) <= MoveState::Copying
+        {
+            let id = job.id;
+            let to = &job.to.host;
+            let message = match moves::source_problem(cluster, record) {
+                Some(problem) => format!("move {id} cannot go on, since {problem}"),
+                None if moves::is_waiting_for_room(cluster, record, job) => format!(
+                    "move {id} to {to} has waited for room on a drive for over a minute. Make room, \
+                     or run `tidewater move abort {id}`"
+                ),
+                None => format!(
+                    "move {id} has had no contact between {} and {to} for over a minute. Check \
+                     both, or run `tidewater move abort {id}`",
+                    record.owner.host
+                ),
+            };
+            firing.about_disk(AlertKind::MoveStuck, record, to, message);
+        }
+    }
+    check_blocked_disks(cluster, &mut firing);
+    check_kept_copies(cluster, &mut firing);
+    check_written_off_disks(cluster, &mut firing);
+    check_lost_standbys(cluster, &mut firing);
+    check_differences(cluster, &mut firing);
+    check_waiting_disks(cluster, &mut firing);
+    check_disputed_names(cluster, &mut firing);
+    if let Some(message) = held_back_alert(cluster) {
+        firing.about_host(AlertKind::FailoverHeldBack, None, message);
+    }
+    firing
+}
+
+/// Alerts on disks that have been blocked for long. The disks of one host share an alert, because one cause
+/// can block thousands.
+fn check_blocked_disks(cluster: &Cluster, firing: &mut Firing) {
+    let mut by_host = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (disk, (reason, since)) in &cluster.fleet.obstacles.blocked {
+        if let Some(record) = cluster.catalog.disks.get(disk)
+            && cluster.now - since >= STUCK_SECONDS
+        {
+            let disks = by_host.entry(&record.owner.host).or_default();
+            disks.insert(&record.name, reason);
+        }
+    }
+    for (host, disks) in by_host {
+        let (disk, reason) = disks.first_key_value().expect("it is not empty");
+        let others = match disks.len() - 1 {
+            0 => String::new(),
+            count => format!(", like {count} more of that host's disks"),
+        };
+        let message = format!(
+            "{disk} on {host} has been blocked for over a minute{others}: {reason}. \
+             `tidewater evacuation list` shows what waits for it"
+        );
+        firing.about_host(AlertKind::MoveStuck, Some(host), message);
+    }
+}
+
+/// Checks `hosts`, with their copies and their guests.
+pub(crate) fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) {
+    let is_registered = |host: &&HostName| cluster.catalog.hosts.contains_key(*host);
+    for host in hosts.iter().filter(is_registered) {
+        check_host(cluster, host, firing);
+        check_guests(cluster, host, firing);
+        check_machines(cluster, host, firing);
+    }
+}
+
+/// Checks the standbys of `disks`.
+pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut Firing) {
+    // In a cluster of one rack there is no better place for a standby.
+    let has_several_racks = cluster.catalog.has_several_racks();
+    for record in cluster.catalog.records(disks) {
+        if let Some(standby) = &record.standby {
+            check_standby(cluster, record, &standby.location, firing);
+            if has_several_racks {
+                check_standby_rack(cluster, record, &standby.location, firing);
+            }
+        }
+    }
+}
+
+fn check_standby_rack(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+    firing: &mut Firing,
+) {
+    let disk = &record.name;
+    let owner = &record.owner.host;
+    let host = &standby.host;
+    let owners_rack = cluster.catalog.rack_of(owner);
+    if let Some(rack) = cluster
+        .catalog
+        .rack_of(host)
+        .filter(|rack| owners_rack == Some(rack))
+    {
+        let message = format!(
+            "{disk} on {owner} and its standby on {host} are both in rack {rack}, so one \
+             failure could take both. Move the disk to another rack, or remove the standby and \
+             add it in another"
+        );
+        firing.about_disk(AlertKind::StandbySharesRack, record, host, message);
+    }
+}
+
+fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
+    for (id, lost) in &cluster.catalog.lost_standbys {
+        let Some(record) = cluster.catalog.disks.get(id) else {
+            continue;
+        };
+        let disk = &record.name;
+        let host = &lost.host;
+        let message = format!(
+            "{disk} has lost its standby on {host}. Run `tidewater standby add \
+             {disk}`, or `tidewater standby remove {disk}` if it needs none"
+        );
+        firing.about_disk(AlertKind::StandbyLost, record, host, message);
+    }
+    for (id, unprotected) in &cluster.fleet.unprotected {
+        let lost = cluster.catalog.lost_standbys.get(id).map(|lost| &lost.host);
+        if let Some(why) = &unprotected.obstacle
+            && let Some(record) = cluster.catalog.disks.get(id)
+            && let Some(host) = lost.or(record.standby.as_ref().map(|it| &it.location.host))
+        {
+            let disk = &record.name;
+            let message =
+                format!("{disk} needs a new standby in place of that on {host}, but {why}");
+            firing.about_disk(AlertKind::StandbyLost, record, host, message);
+        }
+    }
+}
+
+/// Alerts on each copy that a verification found to differ, for as long as the disk relies on it.
+fn check_differences(cluster: &Cluster, firing: &mut Firing) {
+    for record in cluster.catalog.records(&cluster.catalog.index.differing) {
+        let is_in_use = |found: &&Difference| record.role(found.replica.copy).is_some();
+        for found in record.differences.iter().filter(is_in_use) {
+            let (disk, owner, host) = (&record.name, &found.owner, &found.replica.host);
+            let advice = if found.repaired_in.is_some() {
+                format!(
+                    "A repair was started. Run `tidewater disk verify {disk}` to confirm it. If the \
+                     owner is lost, `tidewater disk recover {disk} --as NEW` makes a disk of a \
+                     standby, which may still be damaged"
+                )
+            } else {
+                format!(
+                    "Either may be the wrong one, so check the storage of both hosts. If the \
+                     owner's is right, run `tidewater disk verify {disk} --repair`. If a standby's \
+                     is, make a disk of it with `tidewater disk recover {disk} --as NEW`"
+                )
+            };
+            let message = format!("the copies of {disk} on {owner} and {host} differ. {advice}");
+            firing.about_disk(AlertKind::CopyDiffers, record, host, message);
+        }
+    }
+}
+
+fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
+    for (record, retired, reason) in disks::kept_copies(cluster) {
+        if !disks::has_kept_copy(cluster, &retired.location) {
+            continue;
+        }
+        let disk = disks::kept_name(cluster, record);
+        let host = &retired.location.host;
+        let mut message = format!(
+            "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
+             because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
+             --from {host}`. It is kept until you run `tidewater disk discard-copy {disk} \
+             --host {host}`",
+            explain(reason)
+        );
+        if disks::is_unfinished(cluster, &retired.location) {
+            message = format!("{message}. {UNFINISHED_IMAGE_WARNING}");
+        }
+        (firing.messages).insert(
+            (AlertKind::CopyKept, Some(disk), Some(host.clone())),
+            message,
+        );
+    }
+}
+
+/// Alerts on each disk that was written off and has a move's destination. No host reports such a
+/// disk's owner as missing, unless the removed host has returned.
+fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
+    let keeping = cluster.catalog.records(&cluster.catalog.index.keeping);
+    for record in keeping.filter(|record| record.is_written_off()) {
+        let advice = advice_for_destination(record);
+        if !advice.is_empty() {
+            let host = &record.owner.host;
+            let message = format!("{} was written off with {host}{advice}", record.name);
+            firing.about_disk(AlertKind::CopyMissing, record, host, message);
+        }
+    }
+}
+
+/// Names the disks whose owner is on `host`, which is down, and says which can be promoted. The
+/// result is sentences to append to a message, and is empty if the host owns no disk.
+fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
+    let (promotable, others): (Vec<_>, Vec<_>) = (cluster.catalog.on_host(host))
+        .filter(|record| record.owner.host == *host && !record.deleted)
+        .partition(|record| standbys::check_failover(cluster, record).is_ok());
+    let (recoverable, others): (Vec<_>, Vec<_>) = (others.into_iter())
+        .partition(|record| disks::forgotten_standby(cluster, record, None).is_some());
+    let groups = [
+        (
+            promotable,
+            &*format!(
+                "`tidewater failover --host {host}` or `tidewater standby promote DISK` brings \
+                 these of its disks back"
+            ),
+        ),
+        (
+            recoverable,
+            "These of its disks have a standby that the registry has forgotten, from which \
+             `tidewater disk recover DISK --as NEW` makes a new disk",
+        ),
+        (
+            others,
+            "These of its disks have no standby that can be promoted",
+        ),
+    ];
+    let mut advice = String::new();
+    for (records, what) in groups.iter().filter(|(records, _)| !records.is_empty()) {
+        let names = records.iter().take(DISKS_NAMED_MAX);
+        let names: Vec<_> = names.map(|record| record.name.as_str()).collect();
+        advice += &format!(". {what}: {}", names.join(", "));
+        if let more @ 1.. = records.len() - names.len() {
+            advice += &format!(" and {more} more (`tidewater disk list --host {host}`)");
+        }
+    }
+    advice
+}
+
+fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    if cluster.is_known_down(host) && !cluster.is_off_on_purpose(host) {
+        let mut message = format!(
+            "{host} has stopped reporting. Check its agent and its network{}",
+            advice_for_owned_disks(cluster, host)
+        );
+        if cluster.catalog.live_copies_on(host).next().is_none()
+            && !cluster.may_have_died_with_guests(host)
+        {
+            message +=
+                &format!(". If it is to stay off, `tidewater host cordon {host}` ends this alert");
+        }
+        firing.about_host(AlertKind::HostDown, Some(host), message);
+    }
+    if let Some((kind, message)) = space_alert(cluster, host) {
+        firing.about_host(kind, Some(host), message);
+    }
+    if let Some(message) = drive_alert(cluster, host) {
+        firing.about_host(AlertKind::DriveUnavailable, Some(host), message);
+    }
+    let Some(status) = cluster.host_status(host) else {
+        return;
+    };
+    let expires_at = status.certificate_expires_at.map(clock::from_unix_seconds);
+    firing.about_certificate(Some(host), expires_at);
+    if let Some(lost) = &status.lost_revocation {
+        check_revocation(cluster, host, lost, firing);
+    }
+    for copy in status
+        .troubled
+        .iter()
+        .filter_map(|copy| status.copies.get(copy))
+    {
+        check_copy(cluster, host, copy, firing);
+    }
+}
+
+/// Adds the one alert for lost revocations, if the registry lacks the one that `host` enforces.
+fn check_revocation(cluster: &Cluster, host: &HostName, lost: &Revocation, firing: &mut Firing) {
+    let mut stored = cluster.catalog.revocations.values();
+    if firing
+        .messages
+        .contains_key(&(AlertKind::RevocationLost, None, None))
+        || stored.any(|stored| stored.includes(lost))
+    {
+        return;
+    }
+    // A host chooses this name, so it is cut short and quoted.
+    let name = String::from_iter(lost.name.chars().take(NAME_CHARACTERS_MAX));
+    let message = format!(
+        "the registry has lost a revocation of {} {name:?}, which {host} still enforces but cannot prove. The \
+         controllers accept that certificate until you revoke it again. That host's \
+         revocations.json has the details",
+        lost.role
+    );
+    firing.about_host(AlertKind::RevocationLost, None, message);
+}
+
+fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mut Firing) {
+    let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
+        return;
+    };
+    let disk = &record.name;
+    if let Some((path, why)) = copy
+        .imported_path
+        .as_ref()
+        .zip(copy.in_place_problem.as_ref())
+    {
+        let message = format!(
+            "the copy of {disk} on {host} is still in {}, and cannot make an image of its own: {why}. \
+             Leave that file alone. The agent tries again, so remove the cause, or move the copy to \
+             another host",
+            path.display()
+        );
+        firing.about_disk(AlertKind::ImageInPlace, record, host, message);
+    }
+    let advice = match record.role(copy.copy) {
+        Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
+        Some(Role::Standby) => {
+            "If it does not catch up, remove the standby and add it again".to_owned()
+        }
+        Some(Role::Incoming) => {
+            "If it does not catch up, abort the move and start it again".to_owned()
+        }
+        _ => return,
+    };
+    let state = match record.owner.copy == copy.copy && cluster.is_owner_placeholder(record) {
+        true => CopyState::Quarantined,
+        false => copy.state,
+    };
+    let (kind, what) = match (state, &copy.error) {
+        (CopyState::Quarantined, _) => (
+            AlertKind::CopyQuarantined,
+            "came back older than it was".to_owned(),
+        ),
+        _ if record.owner.copy == copy.copy && cluster.is_owner_unfinished(record) => (
+            AlertKind::CopyQuarantined,
+            "came back as it was before it had received the whole disk".to_owned(),
+        ),
+        (CopyState::Missing, Some(error)) if copy.cannot_open => {
+            let mut message = format!(
+                "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \
+                 again every few seconds, so "
+            );
+            let location = CopyLocation {
+                host: host.clone(),
+                copy: copy.copy,
+            };
+            if !hosts::may_be_on_missing_drive(cluster, &location)
+                && hosts::is_short_of_space(cluster, &location)
+            {
+                message += &format!("first free some space on {host}");
+            } else {
+                message += &format!("first try to remove the cause. {advice}");
+            }
+            return firing.about_disk(AlertKind::CopyError, record, host, message);
+        }
+        (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
+        // A stale owner that reports no error has just handed over, and the catalog is a moment
+        // behind.
+        (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
+            // The copy that took over may yet answer the roll call.
+            if !cluster.catalog.is_settled(record) {
+                return;
+            }
+            let what = "is stale, and no host has reported the copy that took over from it";
+            (AlertKind::CopyStale, what.to_owned())
+        }
+        (_, Some(error)) if record.role(copy.copy) != Some(Role::Standby) => {
+            let message = format!("the copy of {disk} on {host} has failed: {error}");
+            return firing.about_disk(AlertKind::CopyError, record, host, message);
+        }
+        _ => return,
+    };
+    let message = format!("the copy of {disk} on {host} {what}. {advice}");
+    firing.about_disk(kind, record, host, message);
+}
+
+fn check_standby(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+    firing: &mut Firing,
+) {
+    let is_own = cluster
+        .copy_report(standby)
+        .is_some_and(|copy| copy.error.is_some());
+    // Nearly every standby is well, and needs none of the many look-ups below.
+    let measured = standbys::measured_lag(cluster, record, standby);
+    let is_well = |limit| !is_own && measured.is_some_and(|lag| lag <= limit);
+    if is_well(LAG_SECONDS_RESOLVED) {
+        return;
+    }
+    let disk = &record.name;
+    let owner = &record.owner.host;
+    let host = &standby.host;
+    let key = (
+        AlertKind::StandbyLag,
+        Some(disk.clone()),
+        Some(host.clone()),
+    );
+    let is_firing = cluster.fleet.alerts.contains_key(&key);
+    let limit = match is_firing && !standbys::is_caught_up(cluster, record, standby) {
+        true => LAG_SECONDS_RESOLVED,
+        false => LAG_SECONDS_MAX,
+    };
+    if is_well(limit) {
+        return;
+    }
+    let lacks_common_point = standbys::lacks_common_point(cluster, record, standby);
+    let awaits_siblings = lacks_common_point && standbys::is_unit_seeding(cluster, record);
+    let is_seeded = !standbys::is_seeding(cluster, record, standby) && !awaits_siblings;
+    let has_lost_point = standbys::has_lost_point(cluster, record, standby);
+    // A copy on a missing drive raises `copy_error`, and has its point again once that is back.
+    if has_lost_point && !hosts::may_be_on_missing_drive(cluster, standby) {
+        let message = format!(
+            "the standby of {disk} on {host} has lost its point, and protects nothing until it \
+             is seeded again. Find out what happened to that host's storage"
+        );
+        firing.about_disk(AlertKind::StandbyReseeding, record, host, message);
+    }
+    // A first seeding is expected to take long, so it raises no alert while both hosts are up.
+    let counts =
+        is_seeded || has_lost_point || cluster.is_known_down(owner) || cluster.is_known_down(host);
+    // An alert that is firing ends only when a lower lag is measured, and not because this leader
+    // has yet to receive new reports.
+    let could_tell = is_firing
+        || cluster.seconds_listening() >= HEARING_SECONDS
+        || standbys::is_lag_reported(cluster, record);
+    let lag_seconds = lag_seconds(cluster, record, standby);
+    let is_late = counts && could_tell && lag_seconds > limit;
+    if is_late {
+        let also = match record.needs_common_point() {
+            true => ", and that the VM's disks are on one host and its standbys on another",
+            false => "",
+        };
+        let how_far = match measured {
+            _ if lacks_common_point => "has no point in common with its VM's other standbys".into(),
+            Some(seconds) => format!("may be {seconds:.1} s behind {owner}"),
+            None if is_seeded => format!("is behind {owner} by an unknown time"),
+            None => format!("has no point of the disk on {owner}"),
+        };
+        let message = format!(
+            "the standby of {disk} on {host} {how_far}. Check both hosts and the link between \
+             them{also}"
+        );
+        firing.about_disk(AlertKind::StandbyLag, record, host, message);
+    }
+    // A connection that breaks for a moment deserves no alert, but an error of the standby itself
+    // does.
+    let is_lasting =
+        is_own || is_late || !(is_seeded || standbys::awaits_successor(cluster, record));
+    if let Some(error) = standbys::standby_error(cluster, record, standby).filter(|_| is_lasting) {
+        let message = format!("the standby of {disk} on {host} cannot advance: {error}");
+        firing.about_disk(AlertKind::StandbyError, record, host, message);
+    }
+}

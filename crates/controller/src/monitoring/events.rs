@@ -1,0 +1,287 @@
+//! Reacts to changes in the cluster: updates the soft state, records events for operators, and
+//! works out which hosts and tasks have to be woken.
+//!
+//! Only the leader calls these functions. They do no I/O.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use tidewater_api::{Alert, Event, EventKind, MoveState};
+use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
+
+use super::alerts::Firing;
+use crate::cluster::State;
+use crate::controller::Controller;
+use crate::fleet::event;
+use crate::moves;
+use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
+
+/// Who has to be woken after the catalog has changed.
+#[derive(Debug, Default)]
+pub(crate) struct Wakeups {
+    /// The hosts whose orders may have changed.
+    pub hosts: BTreeSet<HostName>,
+    /// Whether every host's orders may have changed.
+    pub every_host: bool,
+    /// Whether the next round of planning should start early.
+    pub planner: bool,
+}
+
+/// Brings the soft state up to date with the changes of one transaction, which the catalog already
+/// contains.
+pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> Wakeups {
+    let mut wakeups = Wakeups::default();
+    for change in changes {
+        match change {
+            CatalogChange::Disk { id, before } => {
+                apply_disk_change(state, id, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::Host { name, before } => {
+                apply_host_change(state, name, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::Machine { vm, before } => {
+                apply_machine_change(state, vm, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::MoveEnded(id) => {
+                let entry = state.catalog.moves.get(&id);
+                if let Some(ending) = entry.and_then(|entry| entry.ending.as_ref()) {
+                    announce_move(state, id, ending.state);
+                }
+            }
+            CatalogChange::Evacuation(id) => {
+                wakeups.planner = true;
+                if let Some(entry) = state.catalog.evacuations.get(&id) {
+                    let announced = entry.announced_state();
+                    let message = format!("evacuation {id} is {announced}");
+                    state.fleet.events.push(Event {
+                        evacuation: Some(id),
+                        ..event(EventKind::Evacuation, announced, message)
+                    });
+                }
+            }
+            CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
+                wakeups.every_host = true
+            }
+        }
+    }
+    wakeups
+}
+
+fn apply_host_change(
+    state: &mut State,
+    name: HostName,
+    before: Option<&HostEntry>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state
+        .catalog
+        .hosts
+        .get(&name)
+        .map(|entry| &entry.registration);
+    // The orders of the hosts that share a disk with this host contain its address.
+    if before.map(|entry| &entry.registration) != after {
+        let peers = state
+            .catalog
+            .on_host(&name)
+            .flat_map(|record| record.hosts());
+        wakeups.hosts.extend(peers.cloned());
+        // The orders of the hosts in a capped rack list that rack's hosts.
+        let mut registrations = (before.map(|entry| &entry.registration).into_iter()).chain(after);
+        wakeups.every_host |= registrations.any(|it| state.catalog.racks.contains_key(&it.rack));
+    }
+    if after.is_none() {
+        state.fleet.index_guests(&name, &Default::default());
+        if let Some(status) = state.fleet.hosts.remove(&name) {
+            state.fleet.roll_calls.remove(&name, &status);
+        }
+        state.fleet.announced_up.remove(&name);
+        state.fleet.libvirt.remove(&name);
+    }
+    wakeups.hosts.insert(name);
+}
+
+fn apply_machine_change(
+    state: &mut State,
+    vm: String,
+    before: Option<&VmEntry>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state.catalog.machines.stored(&vm).map(|entry| &entry.value);
+    let hosts = before.into_iter().chain(after).flat_map(VmEntry::hosts);
+    wakeups.hosts.extend(hosts.cloned());
+    wakeups.planner = true;
+    let (Some(before), Some(after)) = (before, after) else {
+        return;
+    };
+    let (from, to) = (&before.host, &after.host);
+    let (what, message) = match (&before.migration, &after.migration, &after.failure) {
+        (None, Some(migration), _) => {
+            let to = &migration.to;
+            (
+                "migrating",
+                format!("{vm} is migrating from {from} to {to}"),
+            )
+        }
+        _ if from != to => ("moved", format!("{vm} has gone from {from} to {to}")),
+        (Some(_), None, Some(Failure { to, reason, .. })) => (
+            "migration_failed",
+            format!("{vm} stays on {from}, because its migration to {to} failed: {reason}"),
+        ),
+        _ => return,
+    };
+    let migration = before.migration.as_ref().or(after.migration.as_ref());
+    state.fleet.events.push(Event {
+        host: Some(to.clone()),
+        evacuation: migration.and_then(|migration| migration.evacuation.clone()),
+        vm: Some(vm),
+        ..event(EventKind::Vm, what, message)
+    });
+}
+
+fn apply_disk_change(
+    state: &mut State,
+    id: DiskId,
+    before: Option<&DiskRecord>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state.catalog.disks.get(&id).map(|record| &record.value);
+    state.fleet.follow(before, after);
+    for record in before.into_iter().chain(after) {
+        wakeups.hosts.extend(record.hosts().cloned());
+        wakeups.planner |= record.moving.is_some();
+    }
+    let (Some(before), Some(after)) = (before, after) else {
+        return;
+    };
+    let what = if after.deleted && !before.deleted {
+        "deleted"
+    } else if before.epoch == Epoch::UNINITIALIZED && after.epoch > Epoch::UNINITIALIZED {
+        "created"
+    } else if before.is_rebuilding(after.owner.copy) {
+        "rebuilt"
+    } else if before.owner != after.owner {
+        "moved"
+    } else {
+        return;
+    };
+    let message = format!("disk {} was {what} ({})", after.name, after.owner.host);
+    state.fleet.events.push(Event {
+        disk: Some(after.name.clone()),
+        host: Some(after.owner.host.clone()),
+        vm: after.vm.clone(),
+        ..event(EventKind::Disk, what, message)
+    });
+}
+
+/// Records an event for each move whose state differs from its last event.
+pub(crate) fn announce_moves(controller: &Controller) {
+    let changed: Vec<_> = controller.read(|cluster| {
+        let changed = cluster.moves_under_way().filter_map(|(record, job)| {
+            let announced = cluster.fleet.progress.get(&job.id)?.announced;
+            (announced != Some(moves::move_state(cluster, record, job))).then_some(job.id)
+        });
+        changed.collect()
+    });
+    if changed.is_empty() {
+        return;
+    }
+    let mut hold = controller.state.write();
+    for id in changed {
+        hold.take_turns();
+        let state = &mut *hold;
+        // The move may have ended since, and that event must stay its last.
+        let cluster = state.current();
+        let under_way = (cluster.catalog.moves.get(&id)).and_then(|entry| cluster.under_way(entry));
+        let Some(now) = under_way.map(|(record, job)| moves::move_state(&cluster, record, job))
+        else {
+            continue;
+        };
+        let progress = state.fleet.progress.get_mut(&id);
+        if progress.is_some_and(|progress| progress.announced.replace(now) != Some(now)) {
+            announce_move(state, id, now);
+        }
+    }
+}
+
+/// Records an event for each host that has come up or gone down since its last event.
+pub(crate) fn announce_hosts(controller: &Controller) {
+    let mut changed_hosts = Vec::new();
+    controller.state.write().fleet.notice_pause();
+    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+        let has_changed = |host: &&HostName| match cluster.fleet.announced_up.contains(*host) {
+            true => cluster.is_known_down(host),
+            false => cluster.is_up(host),
+        };
+        changed_hosts.extend(hosts.iter().filter(has_changed).cloned());
+    });
+    let state = &mut *controller.state.write();
+    changed_hosts.retain(|host| state.catalog.hosts.contains_key(host));
+    for host in changed_hosts {
+        let was_up = state.fleet.announced_up.remove(&host);
+        if !was_up {
+            state.fleet.announced_up.insert(host.clone());
+        }
+        let what = if was_up { "down" } else { "up" };
+        let message = format!("{host} is {what}");
+        state.fleet.events.push(Event {
+            host: Some(host),
+            ..event(EventKind::Host, what, message)
+        });
+    }
+}
+
+fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
+    let Some(entry) = state.catalog.moves.get(&id) else {
+        return;
+    };
+    let cluster = state.current();
+    let job = cluster.under_way(entry).map_or(&entry.job, |(_, job)| job);
+    let to = job.to.host.clone();
+    let message = format!(
+        "the move of {} from {} to {to} is {move_state}",
+        entry.name, entry.from
+    );
+    state.fleet.events.push(Event {
+        disk: Some(entry.name.clone()),
+        host: Some(to),
+        move_id: Some(id),
+        vm: entry.vm.clone(),
+        evacuation: entry.job.evacuation.clone(),
+        ..event(EventKind::Move, move_state, message)
+    });
+}
+
+/// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an
+/// alert that starts or ends is recorded as an event.
+pub(crate) fn set_alerts(state: &mut State, mut firing: Firing) {
+    let mut former = std::mem::take(&mut state.fleet.alerts);
+    for (key, message) in firing.messages {
+        let since = former.remove(&key).map(|alert| alert.since);
+        let (kind, disk, host) = key.clone();
+        let alert = Alert {
+            kind,
+            disk,
+            host,
+            since: since.unwrap_or_else(Timestamp::now),
+            message,
+            command: firing.commands.remove(&key),
+        };
+        if since.is_none() {
+            announce_alert(state, &alert, "firing");
+        }
+        state.fleet.alerts.insert(key, alert);
+    }
+    for alert in former.values() {
+        announce_alert(state, alert, "resolved");
+    }
+}
+
+fn announce_alert(state: &mut State, alert: &Alert, what: &str) {
+    tracing::warn!(kind = %alert.kind, state = what, "{}", alert.message);
+    let message = format!("{}: {}", alert.kind, alert.message);
+    state.fleet.events.push(Event {
+        disk: alert.disk.clone(),
+        host: alert.host.clone(),
+        ..event(EventKind::Alert, what, message)
+    });
+}

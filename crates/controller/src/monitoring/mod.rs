@@ -1,0 +1,9 @@
+//! Alerts and events.
+
+pub(crate) mod alerting;
+mod alerts;
+pub(crate) mod events;
+mod guest_alerts;
+
+pub(crate) use alerting::refresh_alerts;
+pub(crate) use alerts::{check_hosts, check_standbys, firing};

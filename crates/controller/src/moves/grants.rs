@@ -1,0 +1,215 @@
+//! Divides each capped rack's uplink among its hosts. A host's share is its *grant*, which its
+//! agent enforces on all that it sends to other racks. All rates are in bytes per second.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tidewater_api::MoveState;
+use tidewater_api::agent::RackGrant;
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Move};
+
+use crate::cluster::Cluster;
+use crate::planner::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
+use crate::{moves, standbys};
+
+/// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
+/// for a new grant. Forty such hosts in a rack cost its moves 4%.
+const FORWARDING_GRANT_DIVISOR: u64 = 1000;
+
+/// A standby whose owner measures more lag than this counts as behind. It is a judgement, which leaves
+/// time for a new grant to help before the lag raises an alert.
+const LATE_SECONDS: f64 = 1.0;
+
+/// The demand of a stream that is running at `rate`. It is half as much again, plus 64 KiB a
+/// second, so that the stream can speed up even from idle.
+fn steady(rate: u64) -> u64 {
+    rate.saturating_add(rate / 2).saturating_add(1 << 16)
+}
+
+/// For each capped rack, the share of every host that sends out of it.
+pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
+    if cluster.catalog.racks.is_empty() {
+        return HashMap::new();
+    }
+    let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
+    let mut want = |from, to, more: Demand| {
+        let Some((rack, cap)) = capped_rack(cluster, from) else {
+            return;
+        };
+        if cluster.catalog.rack_of(to) == Some(rack) {
+            return;
+        }
+        let entry = cluster.catalog.hosts.get(from);
+        let link = entry
+            .and_then(|entry| entry.registration.uplink_bytes_per_second)
+            .unwrap_or(cap);
+        let demand = demands
+            .entry((rack, cap))
+            .or_default()
+            .entry(from)
+            .or_default();
+        demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
+        demand.moves = demand.moves.saturating_add(more.moves).min(link);
+        demand.background = demand.background.saturating_add(more.background).min(link);
+    };
+    let may_send = |owner| capped_rack(cluster, owner).is_some() && cluster.is_up(owner);
+    for (record, job) in cluster.moves_under_way() {
+        if job.admitted && may_send(&record.owner.host) {
+            want(
+                &record.owner.host,
+                &job.to.host,
+                in_priority(record, &job.to, move_demand(cluster, record, job)),
+            );
+        }
+    }
+    let protected = cluster.catalog.records(&cluster.catalog.index.protected);
+    for record in protected.filter(|record| may_send(&record.owner.host)) {
+        for location in record.standby_locations() {
+            want(
+                &record.owner.host,
+                &location.host,
+                in_priority(record, location, standby_demand(cluster, record, location)),
+            );
+        }
+    }
+    for host in cluster.catalog.hosts.keys().filter(|host| may_send(host)) {
+        let floor = capped_rack(cluster, host).map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
+        for (peer, rate) in forwarding_demand(cluster, host) {
+            want(
+                host,
+                peer,
+                Demand {
+                    standbys: steady(rate).max(floor),
+                    moves: 0,
+                    background: 0,
+                },
+            );
+        }
+    }
+    let shares = demands.into_iter().flat_map(|((rack, cap), hosts)| {
+        let rest = cap
+            .saturating_sub(migration_share(cluster, rack))
+            .max(cap / 10);
+        let grants = share_uplink(rest, &hosts.values().copied().collect::<Vec<_>>());
+        hosts.into_keys().cloned().zip(grants)
+    });
+    shares.collect()
+}
+
+/// What is set aside for the migrations of VMs that leave `rack`.
+fn migration_share(cluster: &Cluster, rack: &str) -> u64 {
+    let is_inside = |host| cluster.catalog.rack_of(host) == Some(rack);
+    let migrations = cluster.catalog.machines.migrations();
+    let leaving =
+        migrations.filter(|(from, migration)| is_inside(from) && !is_inside(&migration.to));
+    leaving.filter_map(|(_, it)| it.bytes_per_second).sum()
+}
+
+/// The registered hosts to which `host` forwards guests' traffic, and the rates that it wants.
+fn forwarding_demand<'a>(
+    cluster: &'a Cluster,
+    host: &HostName,
+) -> impl Iterator<Item = (&'a HostName, u64)> {
+    let demand = cluster
+        .host_status(host)
+        .into_iter()
+        .flat_map(|host| &host.forwarding_demand);
+    let known = demand.filter(|(peer, _)| cluster.catalog.hosts.contains_key(*peer));
+    known.map(|(peer, rate)| (peer, *rate))
+}
+
+/// The grant for the orders of `host`, with those of its `peers` that it applies to. It is `None`
+/// if the host's rack has no cap.
+pub(crate) fn rack_grant<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+    peers: impl Iterator<Item = &'a HostName>,
+) -> Option<RackGrant> {
+    let (rack, cap) = capped_rack(cluster, host)?;
+    let granted = cluster
+        .fleet
+        .grants
+        .get(host)
+        .copied()
+        .unwrap_or(cap / IDLE_GRANT_DIVISOR);
+    let forwarded = forwarding_demand(cluster, host).map(|(peer, _)| peer);
+    let peers: BTreeSet<_> = peers.chain(forwarded).collect();
+    let other_racks = peers
+        .into_iter()
+        .filter(|peer| cluster.catalog.rack_of(peer) != Some(rack));
+    let hosts = cluster.catalog.hosts.iter();
+    let neighbours = hosts.filter(|(_, entry)| entry.registration.rack == rack);
+    Some(RackGrant {
+        bytes_per_second: granted.min(cap).max(1),
+        other_racks: other_racks.cloned().collect(),
+        own_rack: Some(Vec::from_iter(neighbours.map(|(name, _)| name.clone()))),
+    })
+}
+
+/// The host's rack and its cap, if it has one.
+fn capped_rack<'a>(cluster: &'a Cluster, host: &HostName) -> Option<(&'a str, u64)> {
+    let rack = cluster.catalog.rack_of(host)?;
+    Some((
+        rack,
+        cluster.catalog.racks.get(rack)?.uplink_bytes_per_second,
+    ))
+}
+
+/// Puts all the `demand` of the stream to `replica` last, if that is a background stream.
+fn in_priority(record: &DiskRecord, replica: &CopyLocation, demand: Demand) -> Demand {
+    if !record.is_background(replica) {
+        return demand;
+    }
+    Demand {
+        background: demand.standbys.saturating_add(demand.moves),
+        ..Demand::default()
+    }
+}
+
+/// A move asks for all that its limit allows, unless it has caught up or has lost contact.
+fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
+    let moves = match cluster.move_report(record, job) {
+        Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
+        Some(report) if moves::move_state(cluster, record, job) == MoveState::Ready => steady(
+            report
+                .copy_bytes_per_second
+                .max(report.dirty_bytes_per_second),
+        ),
+        _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
+    };
+    Demand {
+        moves,
+        ..Demand::default()
+    }
+}
+
+/// A standby that is being seeded copies in bulk, so its demand counts as that of a move. One that
+/// has a recovery point and is behind asks for all that it can get. One that keeps up asks for what its
+/// guest writes, since the rate of its stream cannot rise above the grant that it has.
+fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
+    match standbys::standby_report(cluster, record, standby) {
+        _ if !cluster.is_up(&standby.host) => Demand {
+            standbys: steady(0),
+            moves: 0,
+            background: 0,
+        },
+        Some(report) if report.caught_up && report.lag_seconds <= Some(LATE_SECONDS) => {
+            let owner = cluster.copy_report(&record.owner);
+            let written = owner.map_or(0, |copy| copy.write_bytes_per_second);
+            Demand {
+                standbys: steady(report.bytes_per_second.max(written)),
+                moves: 0,
+                background: 0,
+            }
+        }
+        Some(report) if report.seeded == Some(true) => Demand {
+            standbys: u64::MAX,
+            moves: 0,
+            background: 0,
+        },
+        _ => Demand {
+            standbys: 0,
+            moves: u64::MAX,
+            background: 0,
+        },
+    }
+}

@@ -1,0 +1,337 @@
+//! Translates the cluster into the plain data that the [`planner`](crate::planner) works on. The
+//! planner calls a host a *site*.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewater_api::MoveState;
+use tidewater_api::drives::Placement;
+use tidewater_ownership::{CopyId, DiskId, DiskRecord, HostName, Role};
+
+use crate::cluster::Cluster;
+use crate::fleet::Steering;
+use crate::intents::add_orders;
+use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Site, Sites};
+use crate::store::EvacuationEntry;
+use crate::{hosts, moves, standbys, vms};
+
+/// The planner's view of `hosts`, including the bytes that moves and seeding standbys have yet to
+/// bring them, and whether they are being evacuated.
+pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+    with_commitments(cluster, bare_sites(cluster, hosts))
+}
+
+/// Adds to `sites` what [`bare_sites`] leaves out.
+fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
+    let mut expect = |host: &HostName, record: &DiskRecord, bytes: &dyn Fn() -> u64| {
+        if let Some(site) = sites.hosts.get_mut(host) {
+            site.incoming_bytes = site.incoming_bytes.saturating_add(bytes());
+            if site.drives.is_some() {
+                site.expect_on_drives(host, &planner_disk(cluster, record));
+            }
+        }
+    };
+    for (record, job) in cluster.moves_under_way() {
+        let bytes = || planner_disk(cluster, record).bytes_incoming();
+        expect(&job.to.host, record, &bytes);
+    }
+    for (copy, disk) in &cluster.fleet.seeding {
+        let Some(record) = cluster.catalog.disks.get(disk) else {
+            continue;
+        };
+        for location in record
+            .standby_locations()
+            .filter(|location| location.copy == *copy)
+        {
+            let lacking = cluster
+                .allocated_bytes(&record.owner)
+                .saturating_sub(cluster.allocated_bytes(location));
+            expect(&location.host, record, &|| lacking);
+        }
+    }
+    for record in cluster
+        .catalog
+        .records(&cluster.catalog.index.uninitialized)
+    {
+        if let Some(filling) = cluster.filling(record) {
+            expect(&record.owner.host, record, &|| filling.bytes_remaining);
+        }
+    }
+    for evacuation in cluster.catalog.active_evacuations() {
+        mark_hosts(&mut sites, evacuation);
+    }
+    sites
+}
+
+/// Chooses a drive for each replica that `host` has yet to make, so that queued moves still fit too.
+pub(crate) fn placements(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Placement> {
+    if !hosts::has_drives(cluster, host) {
+        return BTreeMap::new();
+    }
+    let unmade = cluster.catalog.on_host(host).filter_map(|record| {
+        let mut replicas = record.replicas().chain(&record.rebuilding);
+        let replica = replicas.find(|replica| replica.host == *host)?;
+        let report = cluster.copy_report(replica);
+        (report.is_none_or(|copy| copy.drive.is_none())).then_some((record, replica.copy))
+    });
+    let unmade: Vec<_> = unmade.collect();
+    let site = (!unmade.is_empty()).then(|| sites(cluster, [host].into_iter()).hosts.remove(host));
+    let mut drives = site.flatten().and_then(|it| it.drives).unwrap_or_default();
+    for (record, _) in &unmade {
+        let mut need = planner_disk(cluster, record).need_on(host);
+        // An owner that is being rebuilt reports no size.
+        let standbys = record.standby_locations();
+        need.bytes = (standbys.map(|at| cluster.allocated_bytes(at))).fold(need.bytes, u64::max);
+        drives.needs.insert(record.id, need);
+    }
+    let mut assigned = drives.assign();
+    if assigned.is_empty() {
+        // Disks have grown since the host was promised them. Those that are queued can still go elsewhere.
+        drives.needs.retain(|_, need| need.is_active);
+        assigned = drives.assign();
+    }
+    let placed = unmade.into_iter().filter_map(|(record, copy)| {
+        let (drive, bytes) = (*assigned.get(&record.id)?, drives.needs[&record.id].bytes);
+        Some((copy, Placement { drive, bytes }))
+    });
+    placed.collect()
+}
+
+/// The drives of `host` with nothing promised on them, if it has several.
+fn bare_drives(cluster: &Cluster, host: &HostName) -> Option<Drives> {
+    let in_use = &cluster.catalog.hosts.get(host)?.drives.in_use;
+    let reported = hosts::reported_drives(cluster, host).iter();
+    let sound = reported.filter(|drive| drive.problem.is_none());
+    let free = sound.filter_map(|drive| Some((drive.id?, drive.free_bytes)));
+    (!in_use.is_empty()).then(|| Drives {
+        free_bytes: free.filter(|(id, _)| in_use.contains_key(id)).collect(),
+        needs: BTreeMap::new(),
+    })
+}
+
+/// For each host that has several drives, the image there that a copy of the disk has or would take over.
+fn holdings(cluster: &Cluster, record: &DiskRecord) -> BTreeMap<HostName, Holding> {
+    let holdings = record.copies().filter_map(|(location, role)| {
+        let copy = cluster.copy_report(location)?;
+        let is_fixed = matches!(role, Role::Incoming | Role::Standby);
+        let is_reusable = matches!(role, Role::Retired | Role::Discarded)
+            && record.keep_reason(location.copy).is_none()
+            && copy.imported_path.is_none();
+        let holding = Holding {
+            drive: copy.drive.filter(|_| is_fixed || is_reusable)?,
+            bytes: copy.allocated_bytes,
+            is_fixed,
+        };
+        Some((location.host.clone(), holding))
+    });
+    let mut holdings = Vec::from_iter(holdings);
+    // Of several images on one host, the last is the one that counts.
+    holdings.sort_by_key(|(_, holding)| holding.is_fixed);
+    holdings.into_iter().collect()
+}
+
+/// The planner's view of `hosts` without incoming bytes or evacuations, which is cheaper to build
+/// than [`sites`].
+pub(crate) fn bare_sites<'a>(
+    cluster: &Cluster,
+    hosts: impl Iterator<Item = &'a HostName>,
+) -> Sites {
+    let now = cluster.now;
+    let site = |host: &HostName| {
+        let entry = cluster.catalog.hosts.get(host)?;
+        let status = cluster.host_status(host);
+        let other_traffic = status.map_or(0, |status| {
+            let standbys = status
+                .standbys
+                .values()
+                .map(|standby| standby.bytes_per_second);
+            standbys.fold(status.forwarded_bytes_per_second, u64::saturating_add)
+        });
+        let other_traffic = other_traffic.saturating_add(cluster.catalog.machines.share_of(host));
+        let site = Site {
+            rack: entry.registration.rack.clone(),
+            up: status.is_some_and(|status| status.is_up(now)),
+            cordoned: entry.cordoned,
+            evacuating: false,
+            preparation: None,
+            capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
+            free_bytes: status.map_or(0, |status| status.free_bytes),
+            incoming_bytes: 0,
+            drives: bare_drives(cluster, host),
+            copies: cluster.catalog.count_on(host) as u64,
+            uplink: entry.registration.uplink_bytes_per_second,
+            other_traffic,
+            memory: vms::memory(cluster, host),
+        };
+        Some((host.clone(), site))
+    };
+    let caps = cluster
+        .catalog
+        .racks
+        .iter()
+        .map(|(name, rack)| (name.clone(), rack.uplink_bytes_per_second));
+    Sites {
+        hosts: hosts.filter_map(site).collect(),
+        rack_uplinks: caps.collect(),
+    }
+}
+
+/// The planner's view of a disk, without what any evacuation wants done with it.
+pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
+    let reusable = || {
+        record
+            .retired
+            .iter()
+            .filter(|retired| retired.is_expendable())
+            .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired))
+    };
+    let seeds = reusable()
+        .filter(|retired| !retired.is_abandoned())
+        .filter(|retired| record.imported_path(retired.location.copy).is_none())
+        .map(|retired| &retired.location);
+    let abandoned = reusable().filter(|retired| retired.is_abandoned());
+    let owner = cluster.copy_report(&record.owner);
+    let standby = record.standby.as_ref();
+    let obstacles = &cluster.fleet.obstacles;
+    let job = record.moving.as_ref().map(|job| Job {
+        to: job.to.host.clone(),
+        planned: false,
+        stage: match moves::move_state(cluster, record, job) {
+            MoveState::Queued if record.is_promotion(job) => MoveStage::Comparing,
+            MoveState::Queued => MoveStage::Queued,
+            MoveState::Ready | MoveState::Switching => MoveStage::Ready,
+            _ => MoveStage::Copying,
+        },
+        held: job.held,
+        background: job.background,
+        is_copied: moves::is_copied(cluster, record, job),
+        rank: job.rank,
+        limit_bytes_per_second: job.limit_bytes_per_second,
+        bytes_remaining: moves::bytes_remaining(cluster, record, job),
+        bytes_per_second: cluster
+            .move_report(record, job)
+            .map_or(0, |report| report.copy_bytes_per_second),
+        seconds_admitted: cluster
+            .fleet
+            .progress
+            .get(&job.id)
+            .map_or(0.0, |progress| cluster.now - progress.since),
+        // While there was no leader, the destination may have had no orders.
+        silent_seconds: moves::silent_seconds(cluster, record, job)
+            .min(cluster.seconds_listening()),
+        waits_for_space: hosts::is_short_of_space(cluster, &job.to)
+            && cluster
+                .move_report(record, job)
+                .is_some_and(|report| report.error.is_some()),
+    });
+    Disk {
+        id: record.id,
+        vm: record.vm.clone(),
+        is_in_unit: record.needs_common_point(),
+        owner: record.owner.host.clone(),
+        drive: owner.and_then(|copy| copy.drive),
+        holdings: holdings(cluster, record),
+        is_served: cluster.is_serving(record),
+        allocated_bytes: cluster.allocated_bytes(&record.owner),
+        write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
+        writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
+        flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),
+        measured_bytes_per_second: moves::measured_bytes_per_second(cluster, record),
+        standby: standby.map(|standby| standby.location.host.clone()),
+        standby_differs: standby.is_some_and(|standby| {
+            record
+                .expect_equal_after_handoff(&standby.location)
+                .is_err()
+        }),
+        standby_lacks: standbys::promotable_standby_lacks(cluster, record),
+        replacement_lacks: standby.and_then(|standby| {
+            standbys::bytes_lacking(cluster, record, standby.replacement.as_ref()?)
+        }),
+        replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
+        replacement_failing_seconds: (standby.and_then(|it| it.replacement.as_ref()))
+            .map_or(0.0, |at| {
+                obstacles.seconds_failing(record.id, at, cluster.now)
+            }),
+        background_replacement: record.background_replacement().is_some(),
+        seeds: seeds
+            .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))
+            .collect(),
+        abandoned: abandoned
+            .map(|retired| retired.location.host.clone())
+            .chain(obstacles.unreached(record.id).cloned())
+            .collect(),
+        siblings: siblings_host(cluster, record),
+        order: None,
+        home: None,
+        standby_must_leave: false,
+        standby_home: None,
+        machine_memory: None,
+        job,
+    }
+}
+
+/// Another host that runs the disk's VM, has a disk of that VM, or is about to get one.
+fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
+    let vm = record.vm.as_ref()?;
+    let stays = |host: &&HostName| {
+        **host != record.owner.host && cluster.catalog.evacuation_of(host).is_none()
+    };
+    if let Some(machines_host) = vms::vm_host(cluster, vm).filter(stays) {
+        return Some(machines_host.clone());
+    }
+    let siblings = cluster
+        .catalog
+        .of_vm(vm)
+        .filter(|sibling| sibling.id != record.id);
+    let hosts = siblings.map(|sibling| match &sibling.moving {
+        Some(job) if job.admitted => &job.to.host,
+        _ => &sibling.owner.host,
+    });
+    hosts
+        .filter(|host| **host != record.owner.host)
+        .min()
+        .cloned()
+}
+
+/// The input of one round of planning.
+#[derive(Debug)]
+pub(crate) struct PlannerInput {
+    pub sites: Sites,
+    pub disks: Vec<Disk>,
+    pub machines: vms::MachineInput,
+    pub orders: HashMap<DiskId, Steering>,
+}
+
+/// All that the planner needs for the evacuations under way, and for `proposed` as well. The caller
+/// gives the [`bare_sites`] of every host.
+pub(crate) fn planner_input(
+    cluster: &Cluster,
+    bare_sites: Sites,
+    proposed: Option<&EvacuationEntry>,
+) -> PlannerInput {
+    let mut sites = with_commitments(cluster, bare_sites);
+    if let Some(proposed) = proposed {
+        mark_hosts(&mut sites, proposed);
+    }
+    let moving = cluster
+        .moves_under_way()
+        .map(|(record, _)| (record.id, planner_disk(cluster, record)));
+    let mut disks: BTreeMap<_, _> = moving.collect();
+    let orders = add_orders(cluster, proposed, &mut sites, &mut disks);
+    let machines = vms::add_machines(cluster, proposed, &mut disks);
+    PlannerInput {
+        sites,
+        disks: disks.into_values().collect(),
+        machines,
+        orders,
+    }
+}
+
+/// Records on the evacuation's hosts that they are being emptied, or being prepared for that.
+fn mark_hosts(sites: &mut Sites, evacuation: &EvacuationEntry) {
+    for host in &evacuation.hosts {
+        if let Some(site) = sites.hosts.get_mut(host) {
+            site.evacuating = !evacuation.is_preparing;
+            site.preparation = evacuation.is_preparing.then(|| evacuation.id.clone());
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Gives a new standby to a disk whose standby is lost, or has been out of service for too long. The standbys
+//! of a protected VM that have been left on several hosts are brought together in the same way.
+//!
+//! A standby that is out of service is never simply removed. It may hold the disk's only recovery point if
+//! the owner dies next, so it stays the standby while a *replacement* is seeded, as in an evacuation. Only
+//! a replacement that has caught up with a live owner takes its place. If the old standby returns first,
+//! it needs only what has changed, and the replacement is given up.
+//!
+//! Nothing is done for a disk unless its owner serves. So no wait for a silent standby is ever ended here.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName, UNIT_DISKS_MAX};
+
+use super::protection::active_replacement;
+use super::state::is_out_of_service;
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
+use crate::disks::revise_within;
+use crate::failure::ApiResult;
+use crate::planner::StandbyPlacer;
+use crate::reconciler::planner_disk;
+use crate::standbys;
+use crate::store::{RegistryUpdate, Versioned};
+
+/// A host that is seeding this many standbys starts no more. It sends them one after another, as bulk
+/// copies within its link's budget, so two keep that link busy. The others get their hosts later, when
+/// it is known which have room.
+const SEEDINGS_PER_OWNER_MAX: usize = 2;
+/// How many disks' changes fit in one registry transaction. Those of a VM with more disks are stored in
+/// parts. A unit always fits.
+const TRANSACTION_DISKS_MAX: usize = UNIT_DISKS_MAX;
+
+/// Disks whose new standbys go to one host. They are a unit, the disks of one VM on one host, or one disk.
+pub(crate) type Group = Vec<DiskId>;
+
+/// Whether the disk is served, needs a new standby, and is not getting one.
+pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let has_need = match &record.standby {
+        None => (cluster.catalog.lost_standbys.get(&record.id)).is_some_and(|it| it.mode.is_some()),
+        Some(standby) => {
+            let replacement =
+                (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
+            (must_leave(cluster, record, &standby.location.host)
+                || is_scattered(cluster, record, &standby.location.host))
+                && replacement.is_none_or(|at| {
+                    is_out_of_service(cluster, record, at) || is_parted(cluster, record, &at.host)
+                })
+        }
+    };
+    has_need && may_mend(cluster, record)
+}
+
+/// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
+/// owner soon ends by itself.
+fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
+    cluster.catalog.is_settled(record)
+        && cluster.is_serving(record)
+        && !cluster.may_have_lost_writes(record)
+        && cluster.waiting(record).is_none()
+        && (record.moving.as_ref()).is_none_or(|job| !job.may_fail_over)
+}
+
+/// Whether the record's unit gets no common point only because some of its standbys are not on `host`, and
+/// nothing is about to change that. The promotion of a single disk can leave it so.
+fn is_scattered(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let members = || standbys::unit(cluster, record);
+    let is_at_rest = |member: &DiskRecord| {
+        member.foreground_move().is_none()
+            && active_replacement(member).is_none_or(|at| is_out_of_service(cluster, member, at))
+    };
+    members().any(|member| (member.standby.as_ref()).is_some_and(|it| it.location.host != *host))
+        && !standbys::is_unit_apart(cluster, record)
+        && members().all(|member| is_at_rest(member))
+}
+
+/// Whether another disk of the record's unit is getting its replacement on another host than `host`.
+fn is_parted(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let mut replacements = unit(cluster, record).filter_map(active_replacement);
+    replacements.any(|at| at.host != *host)
+}
+
+/// Divides the `due` disks into groups, and returns those whose owners' hosts may start to seed.
+pub(crate) fn admit(cluster: &Cluster, due: &[DiskId]) -> Vec<Group> {
+    let mut groups = BTreeMap::<_, Group>::new();
+    for record in cluster.catalog.records(due) {
+        let first = unit(cluster, record).min_by_key(|member| member.id);
+        let owner = &first.unwrap_or(record).owner.host;
+        let key = (owner, record.vm.as_ref().ok_or(record.id));
+        groups.entry(key).or_default().push(record.id);
+    }
+    // A group that found no host last time must not keep the others from their turn.
+    let was_placeless = |disk: &DiskId| {
+        (cluster.fleet.unprotected.get(disk)).is_some_and(|known| known.obstacle.is_some())
+    };
+    let mut seedings = BTreeMap::new();
+    let mut admitted = Vec::new();
+    for ((owner, _), group) in groups {
+        let count = (seedings.entry(owner)).or_insert_with(|| count_seedings(cluster, owner));
+        if *count < SEEDINGS_PER_OWNER_MAX {
+            *count += group.iter().filter(|disk| !was_placeless(disk)).count();
+            admitted.push(group);
+        }
+    }
+    admitted
+}
+
+/// The updates that start to seed new standbys for those disks of `group` that still need them, and for
+/// the rest of their units. The error says why that is not possible.
+pub(crate) fn mend(
+    cluster: &Cluster,
+    placer: &mut StandbyPlacer,
+    group: &Group,
+) -> Result<Vec<RegistryUpdate>, String> {
+    let catalog = cluster.catalog;
+    let mut records = BTreeMap::new();
+    for record in (catalog.records(group)).filter(|record| is_unprotected(cluster, record)) {
+        // A unit that is apart gets no common point, without which a sound standby could not be replaced.
+        let is_apart = standbys::is_unit_apart(cluster, record);
+        let others = standbys::unit(cluster, record).filter(|member| {
+            (member.standby.as_ref())
+                .is_some_and(|it| !is_apart || must_leave(cluster, member, &it.location.host))
+        });
+        records.extend(others.chain([record]).map(|member| (member.id, member)));
+    }
+    let records = Vec::from_iter(records.into_values());
+    if records.is_empty() {
+        return Ok(Vec::new());
+    }
+    let as_planned = |record: &&Versioned<DiskRecord>| {
+        let mut disk = planner_disk(cluster, record);
+        // A prepared replacement is no obstacle, because it can become the real one.
+        disk.replacement.take_if(|_| disk.background_replacement);
+        disk
+    };
+    let disks = Vec::from_iter(records.iter().map(as_planned));
+    let host = (placer.place(&disks, &preferred_hosts(cluster, &records)))
+        .map_err(|why| format!("no host can take it: {why}"))?;
+    let mend_one = |update: RegistryUpdate, record: &&Versioned<DiskRecord>| {
+        let lost = catalog.lost_standbys.get(&record.id);
+        let location = new_copy_on(&host);
+        let is_there = |at: Option<&CopyLocation>| at.is_some_and(|at| at.host == host);
+        let change = match lost.and_then(|lost| lost.mode) {
+            Some(mode) => Change::AddStandby { location, mode },
+            None if is_there(record.background_replacement()) => Change::ActivateReplacement,
+            None if is_there(active_replacement(record)) => return Ok(update),
+            None if is_there(record.standby_locations().next()) => Change::RehomeStandby(None),
+            None => Change::RehomeStandby(Some(location)),
+        };
+        // An operator may just have said that the disk needs no standby.
+        let update = update.expect(&record.id, lost);
+        revise_within(cluster, update, record, &[change], None)
+    };
+    // A disk of a unit that cannot be mended yet follows the others later.
+    let ready = records.iter().filter(|record| may_mend(cluster, record));
+    let ready = Vec::from_iter(ready.copied());
+    let parts = ready.chunks(TRANSACTION_DISKS_MAX);
+    let updates = parts.map(|part| part.iter().try_fold(cluster.new_update(), mend_one));
+    let updates: ApiResult<_> = updates.collect();
+    updates.map_err(|why| why.to_string())
+}
+
+/// Whether the standby has a replacement that nothing wants any more, because its order was cancelled or the old
+/// standby has come back.
+pub(crate) fn is_replacement_needless(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let catalog = cluster.catalog;
+    let Some((standby, new)) =
+        (record.standby.as_ref()).and_then(|it| Some((it, it.replacement.as_ref()?)))
+    else {
+        return false;
+    };
+    let old = &standby.location;
+    if standby.ordered_replacement || catalog.evacuation_of(&old.host).is_some() {
+        return false;
+    } else if standby.background_replacement {
+        return true;
+    }
+    let (mut is_returning, mut was_cancelled) = (false, false);
+    for entry in catalog.evacuations.values().filter(|it| it.vm.is_none()) {
+        let mut homes = unit(cluster, record).filter_map(|it| entry.homes.get(&it.id));
+        if entry.state == EvacuationState::Cancelled {
+            was_cancelled |= homes.next().is_some();
+        } else if entry.is_return() && !entry.state.is_final() {
+            is_returning |=
+                homes.any(|to| to.owner.iter().chain(&to.standby).any(|it| *it == new.host));
+        }
+    }
+    let standbys =
+        || unit(cluster, record).filter_map(|it| Some((it, &it.standby.as_ref()?.location)));
+    // The standbys of a unit stay together, so they all follow once one has been replaced.
+    let is_overtaken = standbys::is_caught_up(cluster, record, old)
+        && standbys().all(|(it, at)| at.host != new.host && !is_out_of_service(cluster, it, at));
+    // Only mending goes on after a cancellation, and it has no use for a replacement unless a standby is away.
+    let is_in_service = |(member, at): (&DiskRecord, &CopyLocation)| {
+        let is_heard =
+            cluster.is_up(&at.host) && standbys::standby_report(cluster, member, at).is_some();
+        at.host == old.host && is_heard && !is_out_of_service(cluster, member, at)
+    };
+    let may_be_mended = cluster.replace_standby_after.is_some() && !standbys().all(is_in_service);
+    let is_called_off = was_cancelled && !may_be_mended && cluster.is_serving(record);
+    !is_returning && catalog.hosts.contains_key(&old.host) && (is_overtaken || is_called_off)
+}
+
+/// The disks whose standbys must share a host with that of `record`, including that disk itself.
+fn unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> impl Iterator<Item = &'a DiskRecord> {
+    let others = cluster.catalog.records(&record.protected_with);
+    std::iter::once(record).chain(others.map(|other| &other.value))
+}
+
+/// Whether the disk's standby must leave `host`, because it or another of its unit is out of service there.
+fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    unit(cluster, record).any(|member| {
+        let standby = member.standby.as_ref().map(|standby| &standby.location);
+        standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, member, at))
+    })
+}
+
+/// How many standbys `owner` is seeding, not counting those that are stuck or only being prepared.
+fn count_seedings(cluster: &Cluster, owner: &HostName) -> usize {
+    let owned = (cluster.catalog.on_host(owner)).filter(|record| record.owner.host == *owner);
+    let is_seeding = |record: &&Versioned<DiskRecord>| {
+        record.standby_locations().any(|at| {
+            !standbys::is_seeded(cluster, record, at)
+                && !record.is_background(at)
+                && !is_out_of_service(cluster, record, at)
+        })
+    };
+    owned.filter(is_seeding).count()
+}
+
+/// The hosts of the prepared replacements of `records`, and then those that protect other disks of their VM.
+/// A host on which one of `records` has a copy that is out of service is left out.
+fn preferred_hosts<'a>(
+    cluster: &'a Cluster,
+    records: &[&'a Versioned<DiskRecord>],
+) -> Vec<&'a HostName> {
+    let siblings = records[0]
+        .vm
+        .iter()
+        .flat_map(|it| cluster.catalog.of_vm(it));
+    let sound = siblings.filter_map(|sibling| {
+        let newest = sibling.standby_locations().last()?;
+        (!is_out_of_service(cluster, sibling, newest)).then_some(newest)
+    });
+    let prepared = records.iter().filter_map(|it| it.background_replacement());
+    let has_failed = |host: &HostName| {
+        records.iter().any(|record| {
+            let mut copies = record.standby_locations();
+            copies.any(|at| at.host == *host && is_out_of_service(cluster, record, at))
+        })
+    };
+    let mut hosts = Vec::from_iter(prepared.chain(sound).map(|at| &at.host));
+    hosts.dedup();
+    hosts.retain(|host| !has_failed(host));
+    hosts
+}

@@ -1,0 +1,7 @@
+//! The versions of the cluster and of its daemons.
+
+mod versions;
+mod view;
+
+pub(crate) use versions::{admit_agent, expect_version, finish_upgrade};
+pub(crate) use view::upgrade;

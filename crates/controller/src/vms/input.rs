@@ -1,0 +1,165 @@
+//! Describes to the planner the machines that evacuations want elsewhere, and the hosts' memory.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{DiskId, HostName};
+use tidewater_version::Version;
+
+use crate::cluster::Cluster;
+use crate::planner::{Disk, Machine, Memory, Order, Transit, steering};
+use crate::store::{EvacuationEntry, VmEntry};
+use crate::{intents, vms};
+
+/// A failed migration is tried again after this long. The delay doubles with each further failure, up to
+/// [`RETRY_DELAY_MAX`]. Both are judgements.
+const RETRY_DELAY_MIN: SignedDuration = SignedDuration::from_secs(2);
+const RETRY_DELAY_MAX: SignedDuration = SignedDuration::from_secs(60);
+
+/// The part of the planner's input that concerns machines.
+#[derive(Debug, Default)]
+pub(crate) struct MachineInput {
+    pub machines: Vec<Machine>,
+    /// The id of the evacuation that wants each of `machines` elsewhere.
+    pub evacuations: Vec<String>,
+    pub under_way: Vec<Transit>,
+}
+
+/// The memory of `host`, with what is promised to the machines that are on their way there.
+pub(crate) fn memory(cluster: &Cluster, host: &HostName) -> Option<Memory> {
+    let status = cluster.libvirt(host)?;
+    let coming = cluster
+        .catalog
+        .machines
+        .in_transit(host)
+        .filter(|(vm, entry)| {
+            let destination = entry.migration.as_ref().map_or(&entry.host, |it| &it.to);
+            destination == host && !cluster.is_domain_active(host, vm)
+        });
+    Some(Memory {
+        namesakes: cluster.namesakes(host).cloned().collect(),
+        free_bytes: status.free_memory_bytes(),
+        promised: (coming.map(|(vm, entry)| (vm.clone(), entry.memory_needed()))).collect(),
+    })
+}
+
+/// Finds the machines that have to move, and marks those of the planner's `disks` that go with them.
+pub(crate) fn add_machines(
+    cluster: &Cluster,
+    proposed: Option<&EvacuationEntry>,
+    disks: &mut BTreeMap<DiskId, Disk>,
+) -> MachineInput {
+    let active = cluster.catalog.active_evacuations().map(|it| &it.value);
+    let mut evacuations = Vec::from_iter(active.chain(proposed));
+    evacuations.sort_by_key(|it| intents::undoes_since(cluster, it));
+    let mut wishes = BTreeMap::<_, Vec<_>>::new();
+    for evacuation in evacuations {
+        for (vm, entry) in vms::machines_left(cluster, evacuation) {
+            wishes.entry(vm).or_default().push((entry, evacuation));
+        }
+    }
+    let wanted = wishes.into_iter().filter_map(|(vm, all)| {
+        let chosen = steering(all, |(_, order)| intents::machine_claim(cluster, order, vm))?;
+        Some((vm, chosen))
+    });
+    let mut input = MachineInput::default();
+    for (vm, (entry, evacuation)) in wanted {
+        let mut machine = machine(cluster, vm, entry, evacuation);
+        for record in cluster.catalog.of_vm(vm) {
+            let is_due = |home: &HostName| {
+                evacuation.homes.contains_key(&record.id) && record.owner.host != *home
+            };
+            match disks.get_mut(&record.id) {
+                // While the machine migrates, its destination accounts for its memory.
+                Some(disk) if goes_with(disk, &machine) => {
+                    let is_counted = entry.migration.is_some();
+                    disk.machine_memory = Some(if is_counted { 0 } else { machine.memory_bytes });
+                }
+                // A return may send the disk's standby ahead before it moves the disk.
+                Some(disk) if disk.order.is_none() && machine.home.as_ref().is_some_and(is_due) => {
+                    machine.obstacle = Some("its disks go first".to_owned());
+                }
+                _ => {}
+            }
+        }
+        if !entry.is_in_transit() {
+            input.machines.push(machine);
+            input.evacuations.push(evacuation.id.clone());
+        }
+    }
+    let migrations = cluster.catalog.machines.migrations();
+    input
+        .under_way
+        .extend(migrations.map(|(from, migration)| Transit {
+            from: from.clone(),
+            to: migration.to.clone(),
+            bytes_per_second: migration.bytes_per_second,
+        }));
+    input
+}
+
+/// Whether an evacuation moves `disk` in a way that `machine` can follow.
+fn goes_with(disk: &Disk, machine: &Machine) -> bool {
+    disk.home == machine.home
+        && (disk.order).is_some_and(|it| {
+            let order = machine.order;
+            !it.hold && (it.is_preparing, it.paused) == (order.is_preparing, order.paused)
+        })
+}
+
+fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &EvacuationEntry) -> Machine {
+    let failure =
+        (entry.failure.as_ref()).filter(|it| it.evacuation.as_ref() == Some(&evacuation.id));
+    let is_resting = failure.is_some_and(|failure| {
+        let delay = RETRY_DELAY_MIN * (1 << failure.count.saturating_sub(1).min(8));
+        // A clock that has been set back must not put the next try off.
+        Timestamp::now().duration_since(failure.at).abs() < delay.min(RETRY_DELAY_MAX)
+    });
+    // A leftover that cannot be removed holds the machine up only if that has to go to the same host.
+    let home = (evacuation.machine_homes.get(vm)).filter(|_| evacuation.is_return());
+    let leftover = entry.leftovers.iter().find_map(|(host, task)| {
+        match cluster.libvirt(host)?.outcome(*task) {
+            Some(Err(why)) => (home == Some(host))
+                .then(|| format!("its old domain on {host} cannot be removed: {why}")),
+            _ => Some(format!("its old domain on {host} is being removed")),
+        }
+    });
+    let obstacle = if cluster.libvirt(&entry.host).is_none() {
+        Some(vms::libvirt_problem(cluster, &entry.host))
+    } else if cluster.catalog.cluster_version() < Version::HANDOVERS {
+        Some("no VM migrates until `tidewater upgrade finish` has been run".to_owned())
+    } else if entry.adopting().is_some() {
+        Some("it is being adopted".to_owned())
+    } else if entry.bypassed.is_some() {
+        entry.bypass()
+    } else if is_resting {
+        Some("its migration will be tried again shortly".to_owned())
+    } else if leftover.is_some() {
+        leftover
+    } else if !cluster.is_up(&entry.host) {
+        Some(format!("the agent on {} is down", entry.host))
+    } else {
+        let mut unserved = cluster
+            .catalog
+            .of_vm(vm)
+            .filter(|it| !cluster.is_serving(it));
+        (unserved.next()).map(|record| format!("its disk {} is not being served", record.name))
+    };
+    let largest = cluster.catalog.of_vm(vm).max_by_key(|it| it.size_bytes);
+    Machine {
+        vm: vm.to_owned(),
+        host: entry.host.clone(),
+        memory_bytes: entry.memory_needed(),
+        order: Order {
+            paused: evacuation.state == EvacuationState::Paused,
+            is_preparing: evacuation.is_preparing,
+            ignores_cordon: evacuation.vm.is_some(),
+            ..Order::default()
+        },
+        home: home.cloned(),
+        disks_host: largest.map(|record| record.owner.host.clone()),
+        failed_host: failure.map(|failure| failure.to.clone()),
+        obstacle,
+    }
+}

@@ -1,0 +1,115 @@
+//! Decisions about the machines of VMs, which are libvirt's domains.
+//!
+//! The registry has a [`VmEntry`] for each machine. Five things change it:
+//!
+//! - `admission`: libvirt's hook asks whether a domain may start on its host, or migrate there.
+//! - `adoption`: an operator has a running domain's disks taken over.
+//! - `migration`: an evacuation orders a migration, or one that is under way takes its next step. Its end
+//!   is judged by `verdict`.
+//! - `observation`: a host's report shows that a domain has appeared, changed or gone.
+//! - `restart`: a failover has the machine started on another host.
+//!
+//! `succession` has the rules by which a guest that brings its memory gets the disks.
+//! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
+
+mod admission;
+mod adoption;
+mod input;
+mod libvirt_orders;
+mod migration;
+mod observation;
+mod restart;
+mod state;
+mod succession;
+mod verdict;
+mod view;
+mod vm_move;
+
+pub(crate) use admission::{admit, hosts_to_ask, migration_source};
+pub(crate) use adoption::{
+    begin_adoption, cancel_adoption, expect_adoptable, expect_not_being_adopted, note_switches,
+    unconfirmed_switch,
+};
+pub(crate) use input::MachineInput;
+pub(crate) use input::{add_machines, memory};
+pub(crate) use libvirt_orders::{export_name, libvirt_orders};
+pub(crate) use migration::start_migration;
+pub(crate) use observation::{forget_machine, note_service, observe};
+pub(crate) use restart::order_restart;
+pub(crate) use restart::{has_usable_definition, restart_machine};
+pub(crate) use state::{
+    are_disks_settled, has_all_disks, is_lent, libvirt_problem, machine_homes, machines_left,
+    on_vhost_user, vm_host, vms_on,
+};
+pub(crate) use succession::hand_over;
+use tidewater_ownership::{Change, DiskRecord, HostName};
+pub(crate) use view::{machine_error, vm};
+pub(crate) use vm_move::{choose_host, order_vm_move};
+
+use crate::cluster::Cluster;
+use crate::disks::revise_within;
+use crate::failure::ApiResult;
+use crate::store::{RegistryUpdate, VmEntry};
+
+/// The next step for each machine that is in transit, is being adopted, or has left its disks behind, and a
+/// note for each that nothing watches.
+pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let next = |(vm, entry): crate::store::NamedMachine| match (&entry.migration, entry.restart) {
+        (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
+        (None, Some(task)) => restart::finish(cluster, vm, entry, task),
+        (None, None) if entry.adopting().is_some() => adoption::advance(cluster, vm, entry),
+        (None, None) => vm_move::follow(cluster, vm, entry),
+    };
+    let steps = cluster.catalog.machines.busy().filter_map(next);
+    steps.chain(observation::note_unwatched(cluster)).collect()
+}
+
+/// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged. A
+/// machine that takes the place of an absent one inherits its leftovers.
+fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
+    let present = cluster.catalog.machines.stored(vm);
+    let mut new = new.clone();
+    if let Some(absent) = present.filter(|present| present.is_absent && !new.is_absent) {
+        new.leftovers.extend(absent.leftovers.clone());
+        new.leftovers.remove(&new.host);
+    }
+    cluster.new_update().replace(vm, present, &new)
+}
+
+/// Adds to `update` the changes that `changes_of` returns for each disk of `vm`.
+fn revise_each(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    vm: &str,
+    changes_of: impl Fn(&DiskRecord) -> Vec<Change>,
+) -> ApiResult<RegistryUpdate> {
+    // A disk that was being moved as its migration began has yet to get its label.
+    let migration = (cluster.catalog.machines.get(vm)).and_then(|it| it.migration.as_ref());
+    let migrating = cluster
+        .catalog
+        .records(migration.iter().flat_map(|it| &it.disks));
+    let unlabelled = migrating.filter(|it| !it.deleted && it.vm.as_deref() != Some(vm));
+    let mut records = cluster.catalog.of_vm(vm).chain(unlabelled);
+    records.try_fold(update, |update, record| match changes_of(record) {
+        changes if changes.is_empty() => Ok(update),
+        changes => revise_within(cluster, update, record, &changes, None),
+    })
+}
+
+/// The change that detaches `host` from a disk of `vm`, unless another guest uses it there.
+fn detach(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> Vec<Change> {
+    let is_due = record.attached.contains(host) && !is_lent(cluster, vm, record, host);
+    Vec::from_iter(is_due.then(|| Change::Detach(host.clone())))
+}
+
+/// Whether a guest on `host` has the disk open, is a process there that has had it open, or is an active domain
+/// that has the holder's export. An idle guest does not reconnect, and on TCP its process is not known.
+fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let holder = record.attachments.holder().filter(|it| it.host == *host);
+    let is_in_domain = |number| {
+        let export = (record.name.clone(), number);
+        (cluster.libvirt(host)).is_some_and(|it| it.report.on_nbd.contains(&export))
+    };
+    holder.is_some_and(|holder| holder.has_local_process() || is_in_domain(holder.number))
+        || (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
+}

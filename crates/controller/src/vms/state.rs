@@ -1,0 +1,140 @@
+//! Where a VM is, and which machines an evacuation has yet to migrate.
+
+use std::collections::BTreeSet;
+
+use std::collections::BTreeMap;
+
+use tidewater_ownership::{DiskRecord, HostName};
+
+use crate::cluster::Cluster;
+use crate::intents::{is_spared, may_be_filled, overtaken};
+use crate::store::{EvacuationEntry, NamedMachine, VmEntry};
+
+/// The VMs whose [`vm_host`] is `host`. This looks only at that host's disks and machines.
+pub(crate) fn vms_on<'a>(cluster: &Cluster<'a>, host: &HostName) -> BTreeSet<&'a str> {
+    let attached = (cluster.catalog.on_host(host))
+        .filter(|record| !record.deleted && record.attachments.on(host).is_some())
+        .filter_map(|record| record.vm.as_deref());
+    let machines = cluster.catalog.machines.concerning(host);
+    let candidates = attached.chain(machines.map(|(vm, _)| vm.as_str()));
+    candidates
+        .filter(|vm| vm_host(cluster, vm) == Some(host))
+        .collect()
+}
+
+/// The host on which the machine of `vm` runs or, if it is shut off, is defined. Without libvirt, that
+/// is the host whose guest may write its disks.
+pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
+    if let Some(machine) = cluster.catalog.machines.get(vm) {
+        return Some(&machine.host);
+    }
+    // A machine that has just migrated may have written only some of its disks. The older attachments
+    // of the others are still listed, and do not count.
+    let disks = || cluster.catalog.of_vm(vm).map(|record| &record.attachments);
+    let mut writers = disks().filter_map(|attachments| Some(&attachments.live().first()?.host));
+    let has_all =
+        |host: &&HostName| disks().all(|it| it.live().is_empty() || it.on(host).is_some());
+    let first = writers.next()?;
+    Some(
+        [first]
+            .into_iter()
+            .chain(writers)
+            .find(has_all)
+            .unwrap_or(first),
+    )
+}
+
+/// Whether every disk of `vm` has an attachment to `host` that is not fenced. One disk proves nothing,
+/// because a disk that was lost with its host keeps its attachment there.
+pub(crate) fn has_all_disks(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
+    let mut records = cluster.catalog.of_vm(vm).peekable();
+    records.peek().is_some() && records.all(|record| record.attachments.on(host).is_some())
+}
+
+/// Whether a disk that has the label `vm` is in use on `host` by another guest than that VM's machine.
+pub(crate) fn is_lent(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> bool {
+    (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.is_without(record.id))
+        && record.attachments.on(host).is_some()
+        && (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
+}
+
+/// The disks that the active domain of `vm` has on vhost-user. A domain that has not booted since its adoption
+/// still uses NBD, whatever its definition says.
+pub(crate) fn on_vhost_user<'a>(
+    cluster: &Cluster<'a>,
+    vm: &str,
+    entry: &VmEntry,
+) -> Vec<&'a DiskRecord> {
+    let status = (cluster.libvirt(&entry.host)).filter(|_| entry.adoption.is_none());
+    let domain = cluster
+        .domain(&entry.host, vm)
+        .filter(|it| it.state.is_active());
+    let disks = domain.into_iter().flat_map(|domain| &domain.disks);
+    let disks =
+        disks.filter(|disk| status.is_some_and(|it| it.report.on_vhost_user.contains(disk)));
+    (disks.filter_map(|disk| Some(&cluster.catalog.named(disk)?.value))).collect()
+}
+
+/// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.
+pub(crate) fn are_disks_settled(cluster: &Cluster, vm: &str) -> bool {
+    (cluster.catalog.of_vm(vm)).all(|record| cluster.catalog.is_settled(record))
+}
+
+/// Why the libvirt service on `host` cannot be used, as a clause for an operator.
+pub(crate) fn libvirt_problem(cluster: &Cluster, host: &HostName) -> String {
+    let status = cluster.fleet.libvirt.get(host);
+    let heard = status.filter(|status| status.is_heard(cluster.now));
+    match heard.and_then(|status| status.report.problem.as_ref()) {
+        Some(problem) => format!("libvirt on {host} does not answer ({problem})"),
+        None => format!("tidewater-libvirt on {host} does not report"),
+    }
+}
+
+/// Where each machine is now that is on the hosts of `evacuation`.
+pub(crate) fn machine_homes(
+    cluster: &Cluster,
+    evacuation: &EvacuationEntry,
+) -> BTreeMap<String, HostName> {
+    let hosts = evacuation.hosts.iter();
+    let machines = hosts.flat_map(|host| cluster.catalog.machines.concerning(host));
+    let here = machines.filter(|(_, it)| !it.is_absent && evacuation.hosts.contains(&it.host));
+    (here.map(|(vm, entry)| (vm.clone(), entry.host.clone()))).collect()
+}
+
+/// The machines that `evacuation` has yet to take off its hosts or, if it is a return, to bring back.
+///
+/// If the evacuation holds its moves, the operator migrates the machines. A machine also stays if the
+/// move of one of its disks was aborted.
+pub(crate) fn machines_left<'a>(
+    cluster: &Cluster<'a>,
+    evacuation: &EvacuationEntry,
+) -> Vec<NamedMachine<'a>> {
+    if evacuation.hold {
+        return Vec::new();
+    }
+    let machines = &cluster.catalog.machines;
+    let mut left = BTreeMap::new();
+    if evacuation.is_return() {
+        let may_be_filled = may_be_filled(cluster, evacuation);
+        let overtaken = overtaken(cluster, evacuation);
+        let is_wanted = |vm| !(cluster.catalog.of_vm(vm)).any(|it| overtaken.contains(&it.id));
+        for (vm, home) in (evacuation.machine_homes.iter()).filter(|(vm, _)| is_wanted(vm)) {
+            // A machine that has come back once is its operator's to move again.
+            left.extend(machines.named(vm).filter(|(_, entry)| {
+                let has_arrived = entry.moved_by.as_ref() == Some(&evacuation.id);
+                entry.host != *home && !has_arrived && may_be_filled(home)
+            }));
+        }
+    }
+    for host in &evacuation.hosts {
+        left.extend(machines.concerning(host).filter(|(_, entry)| {
+            entry.host == *host || entry.migration.as_ref().is_some_and(|it| it.to == *host)
+        }));
+    }
+    left.retain(|vm, _| {
+        let mut disks = cluster.catalog.of_vm(vm).peekable();
+        disks.peek().is_some()
+            && !disks.any(|it| it.moving.is_none() && is_spared(cluster, &evacuation.id, it.id))
+    });
+    Vec::from_iter(left)
+}

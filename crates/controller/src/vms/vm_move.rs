@@ -1,0 +1,214 @@
+//! Orders the move of one VM, either for an operator or because its machine has left its disks behind.
+//!
+//! Such a move is an evacuation entry with a fixed destination, as a return is. So the planner copies the
+//! disks, migrates the machine and hands the disks over, and nothing depends on the request.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::Timestamp;
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{HostName, Refusal};
+
+use super::restart::has_failed_to_start;
+use super::{order_restart, store};
+use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
+use crate::checks::{expect_settled, expect_usable};
+use crate::cluster::Cluster;
+use crate::domains::namesake_problem;
+use crate::failure::{ApiError, ApiResult};
+use crate::planner::{self, Disk};
+use crate::reconciler::{planner_disk, sites};
+use crate::standbys::{self, active_replacement};
+use crate::store::{EvacuationEntry, Home, RegistryUpdate, VmEntry};
+use crate::{intents, vms};
+
+/// Checks that `to` can take the whole VM or, without `to`, chooses a host that can.
+pub(crate) fn choose_host(
+    cluster: &Cluster,
+    vm: &str,
+    to: Option<&HostName>,
+) -> ApiResult<HostName> {
+    let machine = cluster.catalog.machines.get(vm);
+    let is_open = |host: &&HostName| {
+        (cluster.catalog.hosts.get(*host)).is_some_and(|it| !it.cordoned) && cluster.is_up(host)
+    };
+    // A VM whose disks are not with its machine is first of all brought together.
+    let is_apart = |host: &&HostName| {
+        is_open(host) && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
+    };
+    let to = to.or(vms::vm_host(cluster, vm).filter(is_apart));
+    let memory = machine
+        .filter(|it| Some(&it.host) != to)
+        .map(|it| it.memory_needed());
+    let leaving = cluster
+        .catalog
+        .of_vm(vm)
+        .filter(|it| Some(&it.owner.host) != to);
+    let disks = Vec::from_iter(leaving.map(|record| Disk {
+        machine_memory: memory,
+        job: None,
+        ..planner_disk(cluster, record)
+    }));
+    let disks = Vec::from_iter(&disks);
+    let Some(to) = to else {
+        let mut sites = sites(cluster, cluster.catalog.hosts.keys());
+        sites
+            .hosts
+            .retain(|host, _| machine.is_none_or(|it| it.host != *host));
+        // The planner passes over the hosts that have some of the disks, although the rest can join those.
+        let owners = cluster.catalog.of_vm(vm).map(|it| &it.owner.host);
+        let mut owners = BTreeSet::from_iter(owners.filter(is_open)).into_iter();
+        let mut join_others = || owners.find_map(|it| choose_host(cluster, vm, Some(it)).ok());
+        return planner::place_vm(&sites, &disks)
+            .or_else(|why| join_others().ok_or(why))
+            .map_err(|why| ApiError::conflict(format!("no host can take {vm}: {why}")));
+    };
+    expect_usable(cluster, to)?;
+    let site = sites(cluster, [to].into_iter())
+        .hosts
+        .remove(to)
+        .unwrap_or_default();
+    // Such standbys take over only once the disks are together, and no move can go beside one until then.
+    let awaits_this_move = cluster.catalog.of_vm(vm).any(|record| {
+        active_replacement(record).is_some_and(|at| at.host == *to)
+            && standbys::is_unit_apart(cluster, record)
+    });
+    let problem = match (memory, &site.memory) {
+        (None, _) if disks.is_empty() => format!("it is already on {to}. Choose another host"),
+        _ if awaits_this_move => format!(
+            "{to} is getting a new standby of it, which waits until its disks are on one host. Choose another host"
+        ),
+        _ if !site.can_take(to, &disks) => format!("{to} has no room for its disks"),
+        (Some(_), _) if cluster.has_namesake(to, vm) => namesake_problem(to, vm),
+        (Some(_), None) => vms::libvirt_problem(cluster, to),
+        (Some(bytes), Some(free)) if !free.fits(vm, bytes) => {
+            format!("{to} does not have the {bytes} bytes of memory that it needs")
+        }
+        _ => return Ok(to.clone()),
+    };
+    Err(ApiError::conflict(format!("cannot move {vm}: {problem}")))
+}
+
+/// The update that orders an operator's move of `vm` to `to`, and the id of that move. It takes the place of
+/// a move that only brings the disks after their machine.
+pub(crate) fn order_vm_move(
+    cluster: &Cluster,
+    vm: &str,
+    to: &HostName,
+    give_up_seconds: Option<u64>,
+) -> ApiResult<(RegistryUpdate, String)> {
+    let refuse = |why: String| ApiError::conflict(format!("cannot move {vm}: {why}"));
+    let machine = cluster.catalog.machines.get(vm);
+    if machine.is_some_and(|machine| has_failed_to_start(cluster, vm, machine)) {
+        // The move will send the restart to `to`, so it is refused if that would be.
+        let _restart = order_restart(cluster, vm, to)?;
+    }
+    let mut update = cluster.new_update();
+    let earlier = cluster.catalog.move_of_vm(vm);
+    if let Some(earlier) = earlier {
+        if earlier.vm.as_ref().is_some_and(|(_, there)| there == to) {
+            return Ok((update, earlier.id.clone()));
+        } else if machine.is_none() || !earlier.machine_homes.is_empty() {
+            let id = &earlier.id;
+            return Err(refuse(format!(
+                "it is being moved already. Wait for that, or run `tidewater evacuation cancel {id}`"
+            )));
+        }
+        update = cancel(cluster, earlier);
+    }
+    for record in cluster.catalog.of_vm(vm) {
+        expect_settled(cluster, record)?;
+        let is_replaced = |id: &String| earlier.is_some_and(|earlier| earlier.id == *id);
+        let job = intents::move_in_the_way(cluster, record);
+        if let Some(job) = job.filter(|job| !job.evacuation.as_ref().is_some_and(is_replaced)) {
+            return Err(refuse(format!(
+                "{}: {}",
+                record.name,
+                Refusal::Moving(job.id)
+            )));
+        }
+        // Of two requests that come at once, only one may be stored.
+        update = update.replace(&record.id, Some(record), &record.value);
+    }
+    let entry = EvacuationEntry {
+        give_up_seconds: give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
+        machine_homes: BTreeMap::from_iter(machine.map(|_| (vm.to_owned(), to.clone()))),
+        ..move_of_disks(cluster, vm, to)
+    };
+    let note = format!("{vm} is to move to {to}, as evacuation {}", entry.id);
+    let update = update.replace(entry.id.as_str(), None, &entry).note(note);
+    Ok((update, entry.id))
+}
+
+/// The update that has the disks of a machine follow it, or notes that they need not.
+pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<RegistryUpdate> {
+    let host = &entry.host;
+    let status = cluster.libvirt(host)?;
+    if let Some(earlier) = cluster.catalog.move_of_vm(vm) {
+        let leads_here = earlier.vm.as_ref().is_some_and(|(_, to)| to == host);
+        let is_outdated = !leads_here && earlier.machine_homes.is_empty();
+        return is_outdated.then(|| cancel(cluster, earlier));
+    }
+    let disks = || cluster.catalog.of_vm(vm);
+    // An evacuation may be about to bring the disks here.
+    let is_busy = disks().any(|record| {
+        record.foreground_move().is_some() || cluster.catalog.emptying(&record.owner.host).is_some()
+    });
+    if is_busy || !vms::are_disks_settled(cluster, vm) {
+        return None;
+    }
+    let told = VmEntry {
+        wants_disks: false,
+        ..entry.clone()
+    };
+    let update = store(cluster, vm, &told);
+    let is_due = status.report.disks_follow
+        && cluster.catalog.emptying(host).is_none()
+        && disks().any(|record| record.owner.host != *host);
+    if !is_due {
+        return Some(update);
+    }
+    let moving = move_of_disks(cluster, vm, host);
+    let note = format!(
+        "the disks of {vm} follow it to {host}, as evacuation {}",
+        moving.id
+    );
+    Some(update.replace(moving.id.as_str(), None, &moving).note(note))
+}
+
+/// A new entry that moves every disk of `vm` to `to`.
+fn move_of_disks(cluster: &Cluster, vm: &str, to: &HostName) -> EvacuationEntry {
+    let home = Home {
+        owner: Some(to.clone()),
+        standby: None,
+    };
+    EvacuationEntry {
+        id: new_evacuation_id(),
+        hosts: Vec::new(),
+        state: EvacuationState::Running,
+        hold: false,
+        all_at_once: false,
+        give_up_seconds: GIVE_UP_SECONDS,
+        started_at: intents::start_time(cluster),
+        ended_at: None,
+        error: None,
+        is_preparing: false,
+        homes: (cluster.catalog.of_vm(vm).map(|it| (it.id, home.clone()))).collect(),
+        machine_homes: BTreeMap::new(),
+        vm: Some((vm.to_owned(), to.clone())),
+        returns: None,
+        returned_by: None,
+        bytes_seeded: None,
+    }
+}
+
+fn cancel(cluster: &Cluster, entry: &EvacuationEntry) -> RegistryUpdate {
+    let cancelled = EvacuationEntry {
+        state: EvacuationState::Cancelled,
+        ended_at: Some(Timestamp::now()),
+        error: Some("its VM has moved on".to_owned()),
+        ..entry.clone()
+    };
+    let id = entry.id.as_str();
+    (cluster.new_update()).replace(id, cluster.catalog.evacuations.get(id), &cancelled)
+}
