@@ -39,6 +39,14 @@ pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
     })
 }
 
+/// How long this machine's processors have waited for its hypervisor, all together and since it booted.
+pub(crate) fn stolen_seconds() -> Result<f64> {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let table = std::fs::read_to_string("/proc/stat")?;
+    let ticks = (table.split_whitespace().nth(8)).context("/proc/stat has no stolen time")?;
+    Ok(ticks.parse::<f64>()? / TICKS_PER_SECOND)
+}
+
 /// Seconds for a parallel direct copy of these disks' data, with fsync.
 pub(crate) fn copy_seconds(dir: &Path, disks: &[&Content]) -> Result<f64> {
     let sandbox = Sandbox::new(dir)?;

@@ -230,7 +230,20 @@ impl<'a> Imported<'a> {
         flags: &[&str],
     ) -> Result<Self> {
         let node = cluster.node(host);
-        let path = node.import_dir().join(name);
+        Self::through(&node.import_dir(), cluster, name, node, content, flags)
+    }
+
+    /// Like `with_flags`, from a file in `directory`. The disk stays on that directory's drive.
+    pub(crate) fn through(
+        directory: &path::Path,
+        cluster: &'a Cluster,
+        name: &str,
+        node: &'a Node,
+        content: &Content,
+        flags: &[&str],
+    ) -> Result<Self> {
+        let host = node.name();
+        let path = directory.join(name);
         content.write(&path)?;
         let file = path.to_string_lossy();
         let command = ["disk", "import", name, "--path", &file, "--host", host];

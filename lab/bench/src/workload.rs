@@ -1,9 +1,10 @@
 //! The files in `lab/workloads`.
 
-use std::{fs, path::Path};
+use std::{fs, num::NonZeroUsize, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tidewater_rig::{Network, Place};
 
 use crate::{
     content::{Content, Layout},
@@ -19,6 +20,8 @@ pub(crate) struct Workload {
     pub(crate) link_mbit: u64,
     /// The size of the drive that each host has to itself. Without it hosts share `--dir`.
     pub(crate) device_gib: Option<f64>,
+    /// How many such drives each host has. Without it, one.
+    drives_per_host: Option<NonZeroUsize>,
     /// The memory that is left to all hosts together.
     pub(crate) cache_mib: Option<u64>,
     /// How long guests run before they are measured.
@@ -80,6 +83,10 @@ pub(crate) struct DiskPlan {
     pub(crate) name: String,
     /// The position of its first host, where the sources come before the destinations.
     pub(crate) host: usize,
+    /// The position of its first drive among all drives, which are in the order of their hosts.
+    pub(crate) drive: usize,
+    /// The drive to which it is copied by contenders that cannot choose one.
+    pub(crate) target_drive: usize,
     /// Whether it is on a destination from the start, and never moves.
     pub(crate) stays: bool,
     pub(crate) content: Content,
@@ -100,6 +107,26 @@ impl Workload {
 
     pub(crate) fn hosts(&self) -> usize {
         self.sources + self.destinations
+    }
+
+    pub(crate) fn drives_per_host(&self) -> usize {
+        self.drives_per_host.map_or(1, NonZeroUsize::get)
+    }
+
+    pub(crate) fn drives(&self) -> usize {
+        self.hosts() * self.drives_per_host()
+    }
+
+    /// Returns a network with a place for each host, for contenders that do not bring their own.
+    pub(crate) fn network(&self) -> Result<(Network, Vec<Place>)> {
+        let network = Network::bridged()?;
+        let mut places = Vec::new();
+        for _ in 0..self.hosts() {
+            let place = network.add(self.link_mbit)?;
+            network.limit_ingress(&place, self.ingress_mbit())?;
+            places.push(place);
+        }
+        Ok((network, places))
     }
 
     /// The limit on what a host receives, or zero for none. Only hosts that have a drive of their
@@ -127,13 +154,19 @@ impl Workload {
             let size_mib = setup.scaled_mib(group.size_gib * 1024.0);
             let allocated_mib = setup.scaled_mib(group.allocated_mib);
             let content = Content::new(size_mib, allocated_mib, group.layout, number as u64);
+            let per_host = self.drives_per_host();
+            let drive_among =
+                |first, hosts| (first + number % hosts) * per_host + number / hosts % per_host;
+            let target_drive = drive_among(self.sources, self.destinations);
+            let drive = match group.stays {
+                true => target_drive,
+                false => drive_among(0, self.sources),
+            };
             Ok(DiskPlan {
                 name: format!("disk-{number}"),
-                host: if group.stays {
-                    self.sources + number % self.destinations
-                } else {
-                    number % self.sources
-                },
+                host: drive / per_host,
+                drive,
+                target_drive,
                 stays: group.stays,
                 content: Content {
                     compressible_percent: group.compressible_percent,

@@ -4,11 +4,12 @@
 //! The copy overwrites its file, and guests' writes are not repeated on the destinations. Both
 //! make this a lower bound on the time.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::Result;
 use tidewater_rig::Sandbox;
 
+use super::plain_copy::PlainCopy;
 use crate::{
     content::Content,
     direct,
@@ -21,7 +22,7 @@ use crate::{
 const FILE_MIB_MAX: u64 = 2048;
 const SECONDS: u64 = 2;
 
-/// The figures of plain fio.
+/// The figures of plain fio, and of a plain copy.
 #[derive(Debug)]
 pub(super) struct Bare {
     /// The time to read the data from the sources and write it to the destinations, beside the
@@ -29,6 +30,7 @@ pub(super) struct Bare {
     pub(super) copy_seconds: f64,
     /// For each disk, the bytes a second that its guest gets with no copy. NaN if it has none.
     pub(super) guest_rates: Vec<f64>,
+    pub(super) plain_copy: PlainCopy,
 }
 
 impl Bare {
@@ -39,22 +41,20 @@ impl Bare {
         drives: &[Drive],
     ) -> Result<Self> {
         let sandbox = Sandbox::new(dir)?;
-        let bytes_on = |host| {
-            let moving = plan.iter().filter(|disk| !disk.stays);
-            match host < workload.sources {
-                true => moving
-                    .filter(|disk| disk.host == host)
-                    .map(data_bytes)
-                    .sum(),
-                false => moving.map(data_bytes).sum::<u64>() / workload.destinations as u64,
-            }
+        let source_drives = workload.sources * workload.drives_per_host();
+        let moving = || plan.iter().filter(|disk| !disk.stays);
+        let bytes_on = |drive| match drive < source_drives {
+            true => (moving().filter(|disk| disk.drive == drive))
+                .map(data_bytes)
+                .sum(),
+            false => moving().map(data_bytes).sum::<u64>() / (drives.len() - source_drives) as u64,
         };
-        let file = |host: usize| drives[host].directory().join("bare");
-        direct::in_parallel(0..drives.len(), |host| {
-            Content::full((bytes_on(host) / MIB).clamp(16, FILE_MIB_MAX), 0).write(&file(host))
+        let file = |drive: usize| drives[drive].directory().join("bare");
+        direct::in_parallel(0..drives.len(), |drive| {
+            Content::full((bytes_on(drive) / MIB).clamp(16, FILE_MIB_MAX), 0).write(&file(drive))
         })?;
-        let rate = |(host, job): (usize, Option<Job>)| {
-            let at = Attachment::to_file(file(host));
+        let rate = |(drive, job): (usize, Option<Job>)| {
+            let at = Attachment::to_file(file(drive));
             let speed = job.map(|job| Guest::measure(&sandbox, &at, &job, SECONDS));
             Ok(speed
                 .transpose()?
@@ -63,22 +63,28 @@ impl Bare {
         // fio can trim only a block device.
         let guests = plan
             .iter()
-            .map(|disk| (disk.host, disk.guest.clone().filter(|job| !job.trims())));
-        let copies = (0..drives.len()).map(|host| {
-            let direction = if host < workload.sources {
+            .map(|disk| (disk.drive, disk.guest.clone().filter(|job| !job.trims())));
+        let copies = (0..drives.len()).map(|drive| {
+            let direction = if drive < source_drives {
                 "read"
             } else {
                 "write"
             };
-            (host, Some(Job::new(direction, "1m", 4)))
+            (drive, Some(Job::new(direction, "1m", 4)))
         });
         let guest_rates = sandbox.explain(direct::in_parallel(guests.clone(), rate))?;
         let rates = sandbox.explain(direct::in_parallel(copies.chain(guests), rate))?;
+
+        let (_network, places) = workload.network()?;
+        let end = |drive| (&places[drive / workload.drives_per_host()], file(drive));
+        let pairs = BTreeSet::from_iter(moving().map(|disk| [disk.drive, disk.target_drive]));
+        let pairs = Vec::from_iter(pairs.into_iter().map(|pair| pair.map(end)));
         Ok(Self {
             copy_seconds: highest(
-                (0..drives.len()).map(|host| bytes_on(host) as f64 / rates[host]),
+                (0..drives.len()).map(|drive| bytes_on(drive) as f64 / rates[drive]),
             ),
             guest_rates,
+            plain_copy: PlainCopy::measure(&pairs)?,
         })
     }
 }

@@ -26,6 +26,10 @@ pub(super) fn report_guests(
     let mut bare_shares = Vec::new();
     let mut shares_afterwards = Vec::new();
     let mut shares_from_start = Vec::new();
+    // On the source, a neighbour is the guest whose disk leaves last, until the first has left.
+    let [mut source_neighbours, mut destination_neighbours] = [Vec::new(), Vec::new()];
+    let handoffs = || course.handed_over.iter().flatten().copied();
+    let (first_handoff, last_handoff) = (lowest(handoffs()), highest(handoffs()));
     let guests: Vec<_> = records
         .iter()
         .zip(&course.handed_over)
@@ -34,12 +38,14 @@ pub(super) fn report_guests(
             let timeline = &record.as_ref()?.timeline;
             let left = (handed_over.filter(|_| !trial.guests_stay)).unwrap_or(course.ended);
             let asked_rate = trial.plan[disk].guest.as_ref()?.rate();
-            let felt = Felt::new(
-                timeline,
-                asked_rate,
-                course.baseline_began..course.baseline_ended,
-                left,
-            );
+            let before = course.baseline_began..course.baseline_ended;
+            let felt_until = |end| Felt::new(timeline, asked_rate, before.clone(), end);
+            let felt = felt_until(left);
+            if trial.plan[disk].stays {
+                destination_neighbours.push(felt.worst_share);
+            } else if *handed_over == Some(last_handoff) && first_handoff < last_handoff {
+                source_neighbours.push(felt_until(first_handoff).worst_share);
+            }
             bare_shares.push(
                 [1.0, felt.share, felt.worst_share]
                     .map(|share| share * felt.bytes_per_second_before / bare_rates[disk]),
@@ -82,6 +88,11 @@ pub(super) fn report_guests(
     figures.merit(
         "guest_share_worst_2s",
         lowest(each(|felt| felt.worst_share)),
+    );
+    figures.merit("source_neighbour_worst_2s", lowest(source_neighbours));
+    figures.merit(
+        "destination_neighbour_worst_2s",
+        lowest(destination_neighbours),
     );
     figures.merit("guest_share_from_start", lowest(shares_from_start));
     figures.merit("guest_share_after_leaving", lowest(shares_afterwards));

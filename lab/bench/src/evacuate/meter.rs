@@ -4,6 +4,7 @@ use anyhow::Result;
 use tidewater_rig::{Place, Usage};
 
 use crate::{
+    limits::stolen_seconds,
     report::Figures,
     units::{GIB, mib},
 };
@@ -12,6 +13,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reading {
     cpu_seconds: f64,
+    stolen_seconds: f64,
     wire_bytes: u64,
     /// The fullest host's, and the most of any reading so far.
     host_memory_bytes: u64,
@@ -22,6 +24,7 @@ impl Reading {
     pub(super) fn next(&self, hosts: &[(Place, Vec<Usage>)]) -> Result<Self> {
         let mut next = Self {
             cpu_seconds: 0.0,
+            stolen_seconds: stolen_seconds()?,
             wire_bytes: 0,
             ..*self
         };
@@ -60,6 +63,7 @@ impl Reading {
             "cpu_s_per_gib",
             (self.cpu_seconds - start.cpu_seconds) / data_gib,
         );
+        figures.cost("stolen_cpu_s", self.stolen_seconds - start.stolen_seconds);
         figures.cost("host_memory_mib", mib(self.host_memory_bytes));
         figures.cost("process_peak_mib", mib(self.process_peak_bytes));
     }

@@ -67,22 +67,16 @@ impl<'a> Mirror<'a> {
         guests: Protocol,
         variant: Variant,
     ) -> Result<Self> {
-        let network = Network::bridged()?;
-        let places = (0..workload.hosts())
-            .map(|_| network.add(workload.link_mbit))
-            .collect::<Result<Vec<_>>>()?;
-        for place in &places {
-            network.limit_ingress(place, workload.ingress_mbit())?;
-        }
-        let path = |host: usize, name: &str| {
-            let on_drive = drives.get(host).map(|drive| drive.directory().join(name));
+        let (network, places) = workload.network()?;
+        let path = |drive: usize, name: &str| {
+            let on_drive = drives.get(drive).map(|drive| drive.directory().join(name));
             on_drive.unwrap_or_else(|| sandbox.path(name))
         };
         let pair = |(number, disk): (usize, &DiskPlan)| {
-            let hosts = [disk.host, workload.sources + number % workload.destinations];
+            let hosts = [disk.host, disk.target_drive / workload.drives_per_host()];
             let images = (
-                path(hosts[0], &disk.name),
-                path(hosts[1], &format!("{}-copy", disk.name)),
+                path(disk.drive, &disk.name),
+                path(disk.target_drive, &format!("{}-copy", disk.name)),
             );
             disk.content.write(&images.0)?;
             File::create(&images.1)?.set_len(disk.content.size_bytes)?;

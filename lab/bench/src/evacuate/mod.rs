@@ -5,6 +5,7 @@ mod felt;
 mod meter;
 mod mirror;
 mod mover;
+mod plain_copy;
 mod preparation;
 mod product;
 mod standbys;
@@ -55,6 +56,9 @@ pub(crate) struct Options {
     /// Give each host a drive of this size in memory, even if the workload asks for none
     #[arg(long)]
     device_gib: Option<f64>,
+    /// Cap the links at this rate, whatever the workload says
+    #[arg(long)]
+    link_mbit: Option<u64>,
     /// Leave the hosts all the machine's memory, as any --scale below 1 does
     #[arg(long)]
     no_ballast: bool,
@@ -84,16 +88,19 @@ enum Contender {
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let workloads = options.workloads.iter().map(|path| Workload::read(path));
-    let workloads: Vec<_> = workloads.collect::<Result<_>>()?;
+    let mut workloads: Vec<_> = workloads.collect::<Result<_>>()?;
+    for workload in &mut workloads {
+        workload.link_mbit = options.link_mbit.unwrap_or(workload.link_mbit);
+    }
     let device_gib = |workload: &Workload| options.device_gib.or(workload.device_gib);
     // All workloads share one set of drives, which has room for the largest.
     let largest_gib = highest(workloads.iter().filter_map(device_gib));
     let with_drives = workloads
         .iter()
         .filter(|workload| device_gib(workload).is_some());
-    let most_hosts = with_drives.map(Workload::hosts).max().unwrap_or(0);
+    let most_drives = with_drives.map(Workload::drives).max().unwrap_or(0);
     for workload in &workloads {
-        let drives = device_gib(workload).map(|_| setup.drives(most_hosts, largest_gib));
+        let drives = device_gib(workload).map(|_| setup.drives(most_drives, largest_gib));
         let prefix = match workloads.len() {
             1 => String::new(),
             _ => format!("{} ", workload.name),
@@ -120,7 +127,7 @@ fn compare(
     mut add: impl FnMut(&str, Figures),
 ) -> Result<()> {
     let plan = workload.plan(setup)?;
-    let empty_drives = || drives.map_or(Ok(&[][..]), |drives| drives.emptied(workload.hosts()));
+    let empty_drives = || drives.map_or(Ok(&[][..]), |drives| drives.emptied(workload.drives()));
     let trial = measure_limits(setup, options, workload, &plan, empty_drives()?)?;
     let rival = |variant| {
         let sandbox = Sandbox::new(&setup.dir)?;
@@ -142,13 +149,15 @@ fn compare(
             Contender::Tidewater => {
                 let mut runs = Vec::new();
                 for ours in setup.products()? {
-                    let hosts = product::hosts(&ours, workload, empty_drives()?);
+                    let drives = empty_drives()?;
+                    let hosts = product::hosts(&ours, workload, drives)?;
                     let figures = with_cluster(hosts, |cluster| {
                         let conditions = options.conditions;
                         trial.run(&mut Evacuation::prepare(
                             cluster,
                             workload,
                             &plan,
+                            drives,
                             conditions,
                             ours.guests,
                         )?)
@@ -200,11 +209,13 @@ fn measure_limits<'a>(
     let fullest_bytes = highest((0..workload.sources).map(bytes_on));
     let wire_limit_seconds = fullest_bytes / limits::goodput(&setup.dir, workload.link_mbit)?;
     let mut bare_guest_rates = vec![f64::NAN; plan.len()];
+    let mut plain_copy = None;
     let machine_limit_seconds = if options.no_machine_limit {
         f64::NAN
     } else if !drives.is_empty() {
         let bare = Bare::measure(&setup.dir, workload, plan, drives)?;
         bare_guest_rates = bare.guest_rates;
+        plain_copy = Some(bare.plain_copy);
         bare.copy_seconds
     } else {
         let moving = plan.iter().filter(|disk| !disk.stays);
@@ -215,7 +226,8 @@ fn measure_limits<'a>(
         Some(seconds) => [seconds * 0.2, seconds * 0.8],
         None => workload.lead_seconds(setup),
     };
-    let (source_drives, destination_drives) = drives.split_at(workload.sources.min(drives.len()));
+    let source_count = workload.sources * workload.drives_per_host();
+    let (source_drives, destination_drives) = drives.split_at(source_count.min(drives.len()));
     Ok(Trial {
         plan,
         source_drives,
@@ -229,6 +241,7 @@ fn measure_limits<'a>(
         timeout_seconds: options.timeout_seconds.unwrap_or(ample_seconds),
         wire_limit_seconds,
         machine_limit_seconds,
+        plain_copy,
         bare_guest_rates,
         keep_guests: options.keep_guests || workload.guests_stay,
         guests_stay: workload.guests_stay,

@@ -19,6 +19,9 @@ use crate::{
     workload::{DiskPlan, Workload},
 };
 
+/// The directory that images are imported from, on each drive of a host but its first.
+const IMPORTS: &str = "import";
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(crate) struct Conditions {
     /// Guests on NBD over TCP follow their disks as all others do, and are not refused by the source
@@ -71,10 +74,22 @@ fn host_names(workload: &Workload) -> Vec<String> {
     .concat()
 }
 
-pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) -> Builder {
+pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) -> Result<Builder> {
     let racks = workload.racks.unwrap_or(1);
     let rack = |position: usize| (position + 1).saturating_sub(workload.sources) % racks;
-    product.in_racks(workload.link_mbit, &host_names(workload), drives, rack)
+    let names = host_names(workload);
+    let mut builder = product.in_racks(workload.link_mbit, &names, &[], rack);
+    for (host, drives) in names.iter().zip(drives.chunks(workload.drives_per_host())) {
+        builder = builder.drive(host, drives[0].directory());
+        for drive in &drives[1..] {
+            for (flag, name) in [("--drive", "copies"), ("--allow-import", IMPORTS)] {
+                let directory = drive.directory().join(name);
+                std::fs::create_dir(&directory)?;
+                builder = builder.args(&**host, &[flag, &directory.to_string_lossy()]);
+            }
+        }
+    }
+    Ok(builder)
 }
 
 impl<'a> Evacuation<'a> {
@@ -82,6 +97,7 @@ impl<'a> Evacuation<'a> {
         cluster: &'a Cluster,
         workload: &Workload,
         plan: &[DiskPlan],
+        drives: &[Drive],
         conditions: Conditions,
         guests: Protocol,
     ) -> Result<Self> {
@@ -93,10 +109,16 @@ impl<'a> Evacuation<'a> {
                 .network()
                 .limit_ingress(place, workload.ingress_mbit())?;
         }
-        let disks = plan
-            .iter()
-            .map(|disk| Imported::new(cluster, &disk.name, &hosts[disk.host], &disk.content))
-            .collect::<Result<Vec<_>>>()?;
+        let import = |disk: &DiskPlan| {
+            let node = cluster.node(&hosts[disk.host]);
+            let is_first = disk.drive.is_multiple_of(workload.drives_per_host());
+            let directory = match drives.get(disk.drive).filter(|_| !is_first) {
+                Some(drive) => drive.directory().join(IMPORTS),
+                None => node.import_dir(),
+            };
+            Imported::through(&directory, cluster, &disk.name, node, &disk.content, &[])
+        };
+        let disks = plan.iter().map(import).collect::<Result<Vec<_>>>()?;
         let protected = || {
             plan.iter()
                 .zip(&disks)

@@ -6,7 +6,10 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use tidewater_rig::image;
 
-use super::{felt::report_guests, meter::Reading, mover::Mover, preparation::Preparation};
+use super::{
+    felt::report_guests, meter::Reading, mover::Mover, plain_copy::PlainCopy,
+    preparation::Preparation,
+};
 use crate::{
     drives::{Activity, Ballast, Drive, available_memory_bytes},
     guest::{Guest, Record},
@@ -33,6 +36,8 @@ pub(super) struct Trial<'a> {
     pub(super) wire_limit_seconds: f64,
     /// NaN if it was not measured.
     pub(super) machine_limit_seconds: f64,
+    /// Measured only on drives.
+    pub(super) plain_copy: Option<PlainCopy>,
     /// The bytes a second that each disk's guest gets from the bare drive, or NaN.
     pub(super) bare_guest_rates: Vec<f64>,
     /// Whether guests keep running after their disks have left.
@@ -93,6 +98,12 @@ impl Trial<'_> {
         }
         report_guests(self, &course, &records, &mut figures);
         course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
+        if let Some((plain, ours)) = self.plain_copy.zip(figures.value("cpu_s_per_gib")) {
+            let plain_seconds = self.data_bytes() as f64 / plain.bytes_per_second;
+            figures.cost("plain_copy_s", plain_seconds);
+            figures.cost("plain_cpu_s_per_gib", plain.cpu_seconds_per_gib);
+            figures.cost("cpu_over_plain", ours / plain.cpu_seconds_per_gib);
+        }
         if self.cache_mib.is_some() {
             figures.cost("memory_left_mib", mib(memory_left_bytes));
         }
@@ -182,6 +193,8 @@ impl Trial<'_> {
         figures.cost("over_wire_limit", seconds / self.wire_limit_seconds);
         figures.cost("machine_limit_s", self.machine_limit_seconds);
         figures.cost("over_machine_limit", seconds / self.machine_limit_seconds);
+        let limit_seconds = self.wire_limit_seconds.max(self.machine_limit_seconds);
+        figures.cost("over_limit", seconds / limit_seconds);
     }
 
     /// Reports what the drives did for each write of the sources' guests, and for the copy.

@@ -1,0 +1,97 @@
+//! A copy from drive to drive over plain TCP, with no TLS, checksums, order or syncs. No contender can
+//! be expected to use less CPU time on the same links.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{TcpListener, TcpStream},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
+use tidewater_device::Buffer;
+use tidewater_rig::{Place, TIMEOUT};
+
+use crate::{
+    direct,
+    units::{GIB, index},
+};
+
+/// This many connections keep a pair of drives busy.
+const CONNECTIONS: u64 = 8;
+const PIECE_BYTES: u64 = 512 << 10;
+const TIME: Duration = Duration::from_secs(1);
+
+/// A file that is all data, and the host that has it.
+pub(super) type End<'a> = (&'a Place, PathBuf);
+
+/// The figures of the plain copy.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PlainCopy {
+    pub(super) bytes_per_second: f64,
+    /// At both ends together.
+    pub(super) cpu_seconds_per_gib: f64,
+}
+
+impl PlainCopy {
+    /// Copies the first file of each pair over the second, all pairs at once and again and again.
+    pub(super) fn measure(pairs: &[[End; 2]]) -> Result<Self> {
+        let mut ends = Vec::new();
+        for [(source, from), (destination, to)] in pairs {
+            let address = (destination.address(), 0);
+            let listener = destination.within(|| Ok(TcpListener::bind(address)?))?;
+            for number in 0..CONNECTIONS {
+                let socket = source.connect(listener.local_addr()?, TIMEOUT)?;
+                ends.push((true, socket, from, number));
+                ends.push((false, listener.accept()?.0, to, number));
+            }
+        }
+        let started = Instant::now();
+        let outcomes = direct::in_parallel(ends, |(is_source, socket, path, number)| {
+            let bytes = run_end(is_source, socket, path, number, started + TIME)?;
+            let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?;
+            Ok((bytes, cpu))
+        })?;
+        let bytes = outcomes.iter().map(|(bytes, _)| bytes).sum::<u64>() as f64;
+        let cpu: Duration = outcomes.iter().map(|(_, cpu)| cpu).sum();
+        Ok(Self {
+            bytes_per_second: bytes / started.elapsed().as_secs_f64(),
+            cpu_seconds_per_gib: cpu.as_secs_f64() * GIB as f64 / bytes,
+        })
+    }
+}
+
+/// Runs one end of connection `number`, and returns how much it has written to its file.
+fn run_end(
+    is_source: bool,
+    mut socket: TcpStream,
+    path: &Path,
+    number: u64,
+    deadline: Instant,
+) -> Result<u64> {
+    let file = direct::open(path)?;
+    let size_bytes = file.metadata()?.len();
+    // Like the product's, the buffer lies in a huge page, which is far cheaper to hand to a drive.
+    let buffer = &mut *Buffer::new(index(PIECE_BYTES));
+    let mut written_bytes = 0;
+    for piece in (number..).step_by(index(CONNECTIONS)) {
+        let offset = piece * PIECE_BYTES % size_bytes;
+        if is_source {
+            file.read_exact_at(buffer, offset)?;
+            socket.write_all(buffer)?;
+            if Instant::now() >= deadline {
+                break;
+            }
+        } else {
+            match socket.read_exact(buffer) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+                result => result?,
+            }
+            file.write_all_at(buffer, offset)?;
+            written_bytes += PIECE_BYTES;
+        }
+    }
+    Ok(written_bytes)
+}
