@@ -90,6 +90,11 @@ impl Device {
         Ok(previous.operations_hit)
     }
 
+    /// How many operations the present fault has delayed or failed.
+    pub(crate) fn operations_hit(&self) -> u64 {
+        self.state.lock().operations_hit
+    }
+
     /// Delays or fails an operation on `bytes`. The caller does it while holding the result.
     pub(crate) fn admit(
         &self,

@@ -19,8 +19,6 @@ use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
 const ON_HUNG_DRIVE: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-/// A write here needs no sync, unlike one to the block that was flushed last.
-const UNSAMPLED: u64 = 4096;
 const ON_SOUND_DRIVE: [&str; 3] = ["x", "y", "z"];
 
 /// Runs `scenario` on ash, with [`ON_SOUND_DRIVE`] under its `--data` and [`ON_HUNG_DRIVE`] on the
@@ -79,13 +77,27 @@ fn hang_drive(cluster: &Cluster) -> Result<()> {
     cluster.node("ash").set_import_volume_fault(Some(hang))
 }
 
+/// Hangs the drive, and has a guest on it send a write and then the `others`. Nothing waits for their answers: once the
+/// agent has begun any sync of its own, even a write queues behind that flush.
+fn hang_drive_under_guest(cluster: &Cluster, others: Vec<Request>) -> Result<()> {
+    let guest = Connection::open(&cluster.node("ash").copy_uri(ON_HUNG_DRIVE[0]))?;
+    hang_drive(cluster)?;
+    std::thread::spawn(move || {
+        guest.write(4096, &[2; 512])?;
+        (others.into_iter()).try_for_each(|request| guest.execute(request).map(drop))
+    });
+    Ok(())
+}
+
 /// A position that stood still would hide a later rollback of the sound drive.
 #[test]
 fn the_disks_on_another_drive_keep_storing_their_positions() -> Result<()> {
     with_disks(|cluster, _| {
         let ash = cluster.node("ash");
-        hang_drive(cluster)?;
-        Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?.write(UNSAMPLED, &[2; 512])?;
+        hang_drive_under_guest(cluster, vec![])?;
+        wait_until("a sync to hang", TIMEOUT, || {
+            ash.has_import_volume_fault_hit()
+        })?;
         let read_states = || {
             let mut files = ash.data_files()?;
             files.retain(|file| file.ends_with("state"));
@@ -212,11 +224,7 @@ fn a_host_with_one_drive_starts_its_disks_while_imported_images_cannot_be_opened
 fn a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers() -> Result<()> {
     with_disks(|cluster, _| {
         let ash = cluster.node("ash");
-        hang_drive(cluster)?;
-        let guest = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
-        guest.write(UNSAMPLED, &[2; 512])?;
-        // Whether the client waits for long enough makes no difference to the agent's sync.
-        std::thread::spawn(move || guest.execute(Request::Flush).is_ok());
+        hang_drive_under_guest(cluster, vec![Request::Flush])?;
         let firing = || {
             let alerts = cluster.cli().alerts()?;
             let is_firing = |kind| alerts.iter().any(|alert| alert.kind == kind);

@@ -48,6 +48,11 @@ impl Node {
         self.import_volume()?.device()?.set_fault(fault).map(drop)
     }
 
+    /// Whether that fault has delayed or failed an operation.
+    pub fn has_import_volume_fault_hit(&self) -> Result<bool> {
+        Ok(self.import_volume()?.device()?.operations_hit() > 0)
+    }
+
     /// The kind of its own file system, if it has one.
     pub fn file_system(&self) -> Option<FileSystem> {
         self.machine.mount.as_ref().map(|mount| mount.kind)
