@@ -207,6 +207,9 @@ pub struct Report {
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub absent_guests: BTreeSet<DiskName>,
+    /// The disks whose sockets an earlier agent has left since the host booted, and that no orders have attached since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub found_sockets: BTreeSet<DiskName>,
     /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
     /// Such a disk may have been deleted, and another may have its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

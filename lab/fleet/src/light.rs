@@ -218,6 +218,7 @@ impl Agent {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             absent_guests: Default::default(),
+            found_sockets: Default::default(),
             foreign_disks: Default::default(),
             orders_generation: None,
             standing: None,

@@ -285,6 +285,7 @@ impl Reporter {
             foreign_disks,
             failing_guests: context.guests.failing(&known),
             absent_guests,
+            found_sockets: host.found_sockets.lock().clone(),
             mute_guests: context.guests.mute(&known),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),

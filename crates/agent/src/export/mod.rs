@@ -7,6 +7,7 @@
 
 mod backup;
 mod connections;
+mod found_sockets;
 mod hypervisor;
 mod names;
 mod nbd;
@@ -20,6 +21,7 @@ mod sockets;
 mod unix;
 
 pub(crate) use connections::Connections;
+pub(crate) use found_sockets::find_sockets;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;
 pub(crate) use runs::{OldList, Runs, keep_runs};

@@ -27,7 +27,7 @@ use crate::context::RETURN_TIMEOUT;
 use crate::host::Host;
 
 const EXTENSION: &str = "sock";
-const NBD_EXTENSION: &str = "nbd";
+pub(super) const NBD_EXTENSION: &str = "nbd";
 /// The pause after a socket could not be made, or a connection accepted. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -90,6 +90,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
         }
         let is_retrying = states.values().any(Result::is_err);
         let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
+        (host.found_sockets.lock()).retain(|disk| !states.contains_key(disk));
         for (disk, state) in &before {
             let is_listening = sockets.values().any(|socket| socket.disk == *disk);
             if let Ok(path) = state

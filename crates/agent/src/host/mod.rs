@@ -29,7 +29,7 @@ use tokio::task::AbortHandle;
 
 use crate::context::{Context, KnownDisks, RecordCache};
 use crate::copy::LocalCopy;
-use crate::export::{Connections, OldList, Runs};
+use crate::export::{Connections, OldList, Runs, find_sockets};
 use crate::host::disk::Disk;
 use crate::peer::sessions::Sessions;
 
@@ -56,6 +56,8 @@ pub(crate) struct Host {
     pub attached: Mutex<HashMap<DiskId, RecordCache>>,
     /// The vhost-user socket of each attached disk, or the message that reports why there is none.
     pub sockets: Mutex<BTreeMap<DiskName, Result<PathBuf, String>>>,
+    /// The disks whose sockets were there as the agent started, and that no orders have attached since.
+    pub found_sockets: Mutex<BTreeSet<DiskName>>,
     /// The bytes that guests on this host have written to owners on other hosts.
     pub forwarded_bytes: AtomicU64,
     /// The host tasks in the orders, and the results of those that have ended, as they are
@@ -72,7 +74,9 @@ pub(crate) struct GuestConnection {
 
 impl Host {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
+        let found_sockets = context.config.vhost_dir.as_deref().map(find_sockets);
         Arc::new(Self {
+            found_sockets: Mutex::new(found_sockets.unwrap_or_default()),
             old_list: OldList::load(&context.config),
             context,
             disks: Mutex::default(),

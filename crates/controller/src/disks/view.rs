@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
+use tidewater_api::agent::{CopyReport, CopyState, IMAGE_FILE, copy_directory};
 use tidewater_api::{AttachmentState, CopyRole, Disk, DiskCopy, Leftover};
 use tidewater_ownership::{
-    Attachment, CopyLocation, DiskRecord, HostName, KeepReason, Process, Role,
+    Attachment, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Process, Role,
 };
 
 use crate::cluster::Cluster;
@@ -179,11 +179,23 @@ fn leftover(
 
 /// The path of a copy's image on its host. It is empty if that is not known.
 fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> PathBuf {
+    let is_open = |copy: &CopyReport| !matches!(copy.state, CopyState::Missing | CopyState::Closed);
+    let mut location = location;
+    // Such an owner does not exist. It stands for the newest copy on its host that has owned the disk and has no other role.
+    if *location == record.owner && record.is_written_off() {
+        let owners = reported_copies(cluster, record.id).filter(|(at, copy)| {
+            let has_owned = is_open(copy) && copy.epochs.won > Epoch::UNINITIALIZED;
+            at.host == location.host && has_owned && record.role(at.copy).is_none()
+        });
+        match owners.max_by_key(|(_, copy)| copy.epochs.won) {
+            Some((found, _)) => location = found,
+            None => return PathBuf::new(),
+        }
+    }
     // A copy that was offered an imported file may have made an image of its own instead.
     let imported = match cluster.copy_report(location) {
-        Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => {
-            (record.imported_path(location.copy)).filter(|_| copy.imported_path.is_some())
-        }
+        Some(copy) if is_open(copy) => (copy.imported_path.as_ref())
+            .map(|reported| record.imported_path(location.copy).unwrap_or(reported)),
         _ => record.imported_path(location.copy),
     };
     let known = imported.cloned().or_else(|| {

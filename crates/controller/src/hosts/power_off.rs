@@ -40,6 +40,8 @@ pub(crate) enum Obstacle {
     UnknownGuest,
     /// A run has not ended, although its process is not connected. QEMU's NBD client stays away while it is idle.
     AbsentGuest,
+    /// The host has a disk's socket, and only a silent host can say whether the registry has forgotten its attachment.
+    ForgottenGuest,
     /// A copy that has just been retired is making its image durable. This only saves time later.
     Retiring,
 }
@@ -93,7 +95,27 @@ pub(crate) fn power_off_obstacles<'a>(
         .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+        .chain(forgotten_guests(cluster, host))
         .chain(left_behind(cluster, host))
+}
+
+/// The obstacles that come from sockets on `host` which no confirmed record accounts for.
+fn forgotten_guests<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
+    let catalog = cluster.catalog;
+    // libvirt knows which guests still run.
+    let status = (cluster.host_status(host)).filter(|_| !has_libvirt(cluster, host));
+    let sockets = (status.into_iter()).flat_map(|it| it.sockets.keys().chain(&it.found_sockets));
+    let may_be_forgotten = move |disk: &&DiskName| match catalog.named(disk) {
+        Some(record) => {
+            let is_confirmed = record.provisional.is_none() && catalog.is_settled(record);
+            !is_confirmed && !record.attached.contains(host)
+        }
+        None => (catalog.hosts.keys()).any(|other| cluster.host_status(other).is_none()),
+    };
+    (sockets.filter(may_be_forgotten)).map(|disk| (Obstacle::ForgottenGuest, Some(disk.as_str())))
 }
 
 /// The obstacles that come from the disks which have left `host`.

@@ -114,6 +114,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
                 "guests there have used {disks}, and may be idle (if one on TCP has stopped, run \
                  `tidewater disk detach DISK --host {host}`)"
             ),
+            Obstacle::ForgottenGuest => {
+                format!("an idle guest there may use {disks}, which only a silent host can confirm")
+            }
             Obstacle::UnknownGuest => {
                 format!("its agent has yet to say whether guests there use {disks}")
             }

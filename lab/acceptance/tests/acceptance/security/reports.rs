@@ -50,6 +50,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         mute_guests: Default::default(),
         longest_socket_name: None,
         absent_guests: Default::default(),
+        found_sockets: Default::default(),
         foreign_disks: Default::default(),
         orders_generation: None,
         standing: None,
