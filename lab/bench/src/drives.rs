@@ -17,7 +17,7 @@ use rustix::{
     fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create, syncfs},
     mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap},
 };
-use tidewater_rig::{Run, Sandbox, wait_for};
+use tidewater_rig::{Run, Sandbox, serve_with_slow_flush, wait_for};
 
 use crate::{
     direct,
@@ -29,6 +29,20 @@ use crate::{
 pub(crate) enum FileSystem {
     Ext4,
     Xfs,
+}
+
+/// What the drives in memory are like.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct Make {
+    /// The file system on drives in memory
+    #[arg(long, global = true, value_enum, default_value = "ext4")]
+    file_system: FileSystem,
+    /// The size of the sectors of drives in memory
+    #[arg(long, global = true, default_value_t = 512)]
+    sector_bytes: u64,
+    /// Makes each flush of a drive in memory this much slower. With 0 it needs none, as if it were protected against power loss
+    #[arg(long, global = true)]
+    flush_us: Option<u64>,
 }
 
 /// The drives of one invocation. Fresh memory is slow to get, so every run reuses them.
@@ -45,6 +59,17 @@ pub(crate) struct Drive {
     mount_point: PathBuf,
     /// The device's `stat` file in sysfs.
     statistics: PathBuf,
+    /// The setting in sysfs by which the device's flushes have been turned off, if they have.
+    write_cache: Option<PathBuf>,
+}
+
+impl Drop for Drive {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = (self.write_cache.as_ref()).map(|it| fs::write(it, "write back"))
+        {
+            eprintln!("a loop device still ignores flushes: {error}");
+        }
+    }
 }
 
 /// What drives have done since they were attached.
@@ -57,13 +82,7 @@ pub(crate) struct Activity {
 }
 
 impl Drives {
-    pub(crate) fn create(
-        dir: &Path,
-        count: usize,
-        size_bytes: u64,
-        file_system: FileSystem,
-        sector_bytes: u64,
-    ) -> Result<Self> {
+    pub(crate) fn create(dir: &Path, count: usize, size_bytes: u64, make: Make) -> Result<Self> {
         let total_bytes = count as u64 * size_bytes;
         ensure!(
             total_bytes + GIB < available_memory_bytes()?,
@@ -79,9 +98,14 @@ impl Drives {
             .run()?;
         let drives = direct::in_parallel(0..count, |number| {
             let name = format!("drive-{number}");
-            let backing = memory.join(&name);
+            let mut backing = memory.join(&name);
             fill_with_zeroes(&backing, size_bytes)?;
-            Drive::attach(&backing, sandbox.path(&name), file_system, sector_bytes)
+            if let Some(micros @ 1..) = make.flush_us {
+                let served = backing.with_extension("slow");
+                serve_with_slow_flush(&backing, &served, Duration::from_micros(micros))?;
+                backing = served;
+            }
+            Drive::attach(&backing, sandbox.path(&name), make)
         })?;
         Ok(Self {
             drives,
@@ -129,16 +153,11 @@ fn fill_with_zeroes(path: &Path, size_bytes: u64) -> Result<()> {
 }
 
 impl Drive {
-    fn attach(
-        backing: &Path,
-        mount_point: PathBuf,
-        file_system: FileSystem,
-        sector_bytes: u64,
-    ) -> Result<Self> {
+    fn attach(backing: &Path, mount_point: PathBuf, make: Make) -> Result<Self> {
         let device = wait_for("a free loop device", Duration::from_secs(10), || {
             Command::new("losetup")
                 .args(["--find", "--show", "--direct-io=on"])
-                .arg(format!("--sector-size={sector_bytes}"))
+                .arg(format!("--sector-size={}", make.sector_bytes))
                 .arg(backing)
                 .run()
         })?;
@@ -147,7 +166,7 @@ impl Drive {
         let _in_use = File::open(device)?;
         Command::new("losetup").args(["--detach", device]).run()?;
         // A discard would give the pages back, and lazy initialisation would write during a run.
-        let (program, options): (_, &[&str]) = match file_system {
+        let (program, options): (_, &[&str]) = match make.file_system {
             FileSystem::Ext4 => (
                 "mkfs.ext4",
                 &[
@@ -163,8 +182,15 @@ impl Drive {
         fs::create_dir(&mount_point)?;
         Command::new("mount").arg(device).arg(&mount_point).run()?;
         let name = device.trim_start_matches("/dev/");
+        // The setting outlasts the loop device's file, so it is put back when the drive is dropped.
+        let write_cache = (make.flush_us == Some(0))
+            .then(|| PathBuf::from(format!("/sys/block/{name}/queue/write_cache")));
+        if let Some(setting) = &write_cache {
+            fs::write(setting, "write through")?;
+        }
         Ok(Self {
             mount_point,
+            write_cache,
             statistics: format!("/sys/block/{name}/stat").into(),
         })
     }

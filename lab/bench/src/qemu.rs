@@ -57,7 +57,7 @@ impl Daemon {
             let socket = sandbox.path(&format!("qemu-{host}-{number}.sock"));
             let address = format!("addr.type=unix,addr.path={}", socket.display());
             command.arg(format!(
-                "--export=type=vhost-user-blk,id=vhost,node-name=disk,writable=on,{address}"
+                "--export=type=vhost-user-blk,id=vhost,node-name=disk,writable=on,num-queues=16,{address}"
             ));
             Endpoint::Vhost(socket)
         } else {

@@ -11,7 +11,7 @@ use tidewater_rig::{Builder, Cluster, Node, Role, Run, built_binary};
 
 use crate::{
     content::Content,
-    drives::{Drive, Drives, FileSystem},
+    drives::{Drive, Drives, Make},
     guest::{Attachment, Endpoint, Protocol},
     units::{MIB, whole},
 };
@@ -46,12 +46,8 @@ pub(crate) struct Setup {
     /// Multiplies the sizes of disks and drives, and a workload's warm-up, for a quick look
     #[arg(long, global = true, default_value_t = 1.0)]
     pub(crate) scale: f64,
-    /// The file system on drives in memory
-    #[arg(long, global = true, value_enum, default_value = "ext4")]
-    file_system: FileSystem,
-    /// The size of the sectors of drives in memory
-    #[arg(long, global = true, default_value_t = 512)]
-    sector_bytes: u64,
+    #[command(flatten)]
+    make: Make,
     #[arg(skip)]
     drives: OnceLock<Drives>,
 }
@@ -145,13 +141,7 @@ impl Setup {
         // The journal and an agent's own files do not shrink with the disks.
         let overhead_mib = whole((1.0 - self.scale).max(0.0) * 512.0);
         let size_bytes = (self.scaled_mib(size_gib * 1024.0) + overhead_mib) * MIB;
-        let drives = Drives::create(
-            &self.dir,
-            count,
-            size_bytes,
-            self.file_system,
-            self.sector_bytes,
-        )?;
+        let drives = Drives::create(&self.dir, count, size_bytes, self.make)?;
         Ok(self.drives.get_or_init(|| drives))
     }
 

@@ -81,6 +81,17 @@ fn serving_is_compared_with_the_bare_drive() {
     }
 }
 
+#[test]
+fn several_queues_read_back_what_they_wrote_with_a_sync_standby_in_a_move() {
+    let choice = "--pattern=write_q4,commits_q16 --only=move --guests=vhost --tls";
+    for figures in bench(&format!("serving {choice} --scale=0.01 --seconds=1")) {
+        assert!(
+            figures["commits_q16_iops"].as_f64() > Some(0.0),
+            "{figures}"
+        );
+    }
+}
+
 /// There are more disks than any pool has threads.
 #[test]
 fn disks_that_share_threads_move_with_every_byte_checked() {

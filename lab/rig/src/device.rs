@@ -6,7 +6,7 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -42,6 +42,14 @@ pub enum DeviceFault {
     /// On ext4 there is an exception. Blocks of a sparse file whose first write failed may give
     /// read errors once they have left the cache, until they are rewritten or the node reboots.
     FailingIn(Operation, Vec<PathBuf>),
+}
+
+/// Mounts a view of `backing` on the new file `served`, each of whose flushes takes `delay`.
+pub fn serve_with_slow_flush(backing: &Path, served: &Path, delay: Duration) -> Result<()> {
+    let device = Device::default();
+    device.set_fault(Some(DeviceFault::Slow(Operation::Flush, delay)))?;
+    File::create(served)?;
+    crate::fuse::serve(backing, served, device.into())
 }
 
 /// The faults of one node's device. The FUSE server calls [`Device::admit`] before each operation.

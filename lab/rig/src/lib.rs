@@ -48,7 +48,7 @@ pub use builder::{Builder, NodeSelector, Store};
 pub use cli::{Cli, CliError};
 pub use cluster::Cluster;
 pub use container::{Container, Containers};
-pub use device::{DeviceFault, Operation};
+pub use device::{DeviceFault, Operation, serve_with_slow_flush};
 pub use etcd::{Etcd, EtcdTls};
 pub use file_system::{FileSystem, PowerLoss};
 pub use http::http;

@@ -129,6 +129,7 @@ impl Guest {
                 u8::from(matches!(at.endpoint, Endpoint::Nbd { .. })),
             )
             .with("randrepeat", 0)
+            .with("group_reporting", 1)
             .with("norandommap", 1);
         let mut guest = Self::start(sandbox, at, &job, "guest")?;
         guest.process.wait()?;
@@ -136,7 +137,10 @@ impl Guest {
         if let Some(error) = totals.error() {
             bail!("a guest got {error}");
         }
-        Ok(totals.speed(if job.writes() { "write" } else { "read" }))
+        let mut speed = totals.speed(if job.writes() { "write" } else { "read" });
+        // fio adds up the times of a group's jobs.
+        speed.seconds /= job.queues()? as f64;
+        Ok(speed)
     }
 
     fn start(sandbox: &Sandbox, at: &Attachment, job: &Job, name: &str) -> Result<Self> {

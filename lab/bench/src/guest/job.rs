@@ -56,6 +56,11 @@ impl Job {
             .sum()
     }
 
+    /// How many queues of the disk each run this job.
+    pub(super) fn queues(&self) -> Result<u64> {
+        Ok(self.text("numjobs").map_or(Ok(1), |it| it.parse())?)
+    }
+
     /// The names of the options that are set.
     pub(super) fn options(&self) -> impl Iterator<Item = &str> {
         self.0.keys().map(String::as_str)

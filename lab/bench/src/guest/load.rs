@@ -13,7 +13,7 @@ use crate::{
     units::BLOCK,
 };
 
-const KNOWN_OPTIONS: [&str; 8] = [
+const KNOWN_OPTIONS: [&str; 10] = [
     "rw",
     "bs",
     "iodepth",
@@ -22,6 +22,8 @@ const KNOWN_OPTIONS: [&str; 8] = [
     "fsync",
     "norandommap",
     "size",
+    "numjobs",
+    "random_distribution",
 ];
 
 /// What a guest does next.
@@ -71,16 +73,23 @@ struct Pace {
 #[derive(Debug)]
 struct Offsets {
     order: Order,
-    /// How many requests fit in the disk.
+    /// How many requests fit in this queue's part of the disk.
     count: u64,
     next: u64,
+    /// The queues of one disk take its requests' places in turn, so that no two write the same one.
+    queue: u64,
+    queues: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Order {
     Sequential,
-    Shuffled { key: u64 },
+    Shuffled {
+        key: u64,
+    },
     Independent,
+    /// Each zone gets the first percentage of the requests, and is the second of the disk.
+    Zoned(Vec<(u64, u64)>),
 }
 
 impl Load {
@@ -109,6 +118,9 @@ impl Load {
         let mut random = fastrand::Rng::with_seed(seed);
         let order = match (pattern.starts_with("rand"), number("norandommap", 0)?) {
             (false, _) => Order::Sequential,
+            (true, _) if let Some(text) = job.text("random_distribution") => Order::Zoned(
+                zones(&text).context("a vhost-user guest knows only `zoned:` distributions")?,
+            ),
             (true, 0) => Order::Shuffled {
                 key: random.u64(..),
             },
@@ -120,8 +132,10 @@ impl Load {
             mix,
             offsets: Offsets {
                 order,
-                count: size_bytes / request_bytes,
+                count: size_bytes / request_bytes / job.queues()?,
                 next: 0,
+                queue: 0,
+                queues: job.queues()?,
             },
             paces: paces(&job.text("rate").unwrap_or_default(), request_bytes)?,
             writes_per_flush: number("fsync", 0)?,
@@ -131,9 +145,15 @@ impl Load {
         })
     }
 
+    pub(super) fn on_queue(mut self, queue: u64) -> Self {
+        self.offsets.queue = queue;
+        self
+    }
+
     pub(super) fn next_step(&mut self) -> Step {
         if self.upcoming.is_empty() {
-            let offset = self.offsets.next_index(&mut self.random) * self.request_bytes;
+            let own = self.offsets.next_index(&mut self.random);
+            let offset = (own * self.offsets.queues + self.offsets.queue) * self.request_bytes;
             match self.mix {
                 Mix::Only(kind) => self.plan(kind, offset),
                 Mix::ReadsAndWrites { read_percent } => {
@@ -188,8 +208,28 @@ impl Offsets {
             Order::Sequential => position,
             Order::Independent => random.u64(..self.count),
             Order::Shuffled { key } => shuffled(position, self.count, key),
+            Order::Zoned(ref zones) => {
+                let (mut draw, mut start, mut end) = (random.u64(..100), 0, 0);
+                for (requests, size) in zones {
+                    (start, end) = (end, end + size);
+                    let Some(rest) = draw.checked_sub(*requests) else {
+                        break;
+                    };
+                    draw = rest;
+                }
+                random.u64(start * self.count..end * self.count) / 100
+            }
         }
     }
+}
+
+/// Reads fio's `zoned:50/1:50/99`.
+fn zones(text: &str) -> Option<Vec<(u64, u64)>> {
+    let zone = |text: &str| {
+        let (requests, size) = text.split_once('/')?;
+        Some((requests.parse().ok()?, size.parse().ok()?))
+    };
+    text.strip_prefix("zoned:")?.split(':').map(zone).collect()
 }
 
 /// A permutation of `0..count`. It permutes the next power of two, and repeats that until the
@@ -273,6 +313,14 @@ mod tests {
             }
         }
         assert_eq!(reads_writes_flushes, [64, 32, 4]);
+    }
+
+    #[test]
+    fn a_zone_gets_its_share_of_the_requests() {
+        let job = Job::new("randwrite", "4k", 1).with("random_distribution", "zoned:80/10:20/90");
+        let is_hot = |step: &Step| matches!(step, Step::Request { request, .. } if request.offset < 100 * BLOCK);
+        let hot = steps(&job, 1000).take(10_000).filter(is_hot).count();
+        assert!((7800..8200).contains(&hot), "{hot}");
     }
 
     #[test]

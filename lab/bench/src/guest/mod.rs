@@ -4,6 +4,7 @@
 mod fio;
 mod job;
 mod load;
+mod read_back;
 mod vhost;
 
 use std::path::PathBuf;
@@ -95,9 +96,23 @@ impl Guest {
         job: &Job,
         seconds: u64,
     ) -> Result<Speed> {
+        Self::measure_then(sandbox, at, job, seconds, || Ok(()))
+    }
+
+    /// Like `measure`, and calls `at_end` when the time is up. After that a guest on vhost-user-blk reads back all that it wrote.
+    pub(crate) fn measure_then(
+        sandbox: &Sandbox,
+        at: &Attachment,
+        job: &Job,
+        seconds: u64,
+        at_end: impl FnOnce() -> Result<()>,
+    ) -> Result<Speed> {
         match &at.endpoint {
-            Endpoint::Vhost(socket) => vhost::measure(socket, job, seconds),
-            _ => fio::Guest::measure(sandbox, at, job, seconds),
+            Endpoint::Vhost(socket) => vhost::measure(socket, job, seconds, at_end),
+            _ => {
+                let speed = fio::Guest::measure(sandbox, at, job, seconds)?;
+                at_end().map(|()| speed)
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! A guest on vhost-user-blk: one thread that keeps a `Load`'s requests in flight through libblkio.
 
 use std::{
+    collections::HashMap,
     mem::MaybeUninit,
     path::Path,
     slice,
@@ -19,9 +20,11 @@ use tidewater_rig::{TIMEOUT, percentile, wait_until};
 use super::{
     Job, RANKS, Record, Speed,
     load::{Load, Step},
+    read_back,
 };
 use crate::{
     content::Content,
+    direct::in_parallel,
     ledger::{self, Kind, Ledger, Request},
     timeline::{Completion, Timeline},
     units::{BLOCK, index, now, sleep},
@@ -29,6 +32,7 @@ use crate::{
 
 /// The longest that a guest waits before it looks whether it has been stopped.
 const WAIT_SECONDS_MAX: f64 = 0.02;
+const READ_BACK_DEPTH: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Guest {
@@ -65,8 +69,8 @@ struct Entry {
 /// What a guest's writes hold.
 #[derive(Clone, Copy, Debug)]
 enum Payload {
-    /// The random bytes that its buffers were filled with once.
-    Unchanged,
+    /// The random bytes that its buffers were filled with once, under the tags of [`read_back`].
+    Tagged,
     /// New random bytes in each block, under the header that a `Ledger` checks.
     Stamped { compressible_percent: u8 },
 }
@@ -81,12 +85,14 @@ enum InFlight {
 struct Driver {
     // The queue is declared first, so that it is dropped before its connection.
     queue: Blkioq,
-    _connection: Blkio,
+    _connection: Arc<Blkio>,
     buffers: MemoryRegion,
     slots: Vec<Option<InFlight>>,
     completions: Vec<MaybeUninit<blkio::Completion>>,
     load: Load,
     payload: Payload,
+    /// What each buffer was first filled with.
+    template: Vec<u8>,
     random: fastrand::Rng,
     /// The number of the next write, which wraps as fio's does.
     writes: u16,
@@ -104,16 +110,19 @@ impl Guest {
         let payload = Payload::Stamped {
             compressible_percent: content.compressible_percent,
         };
-        let driver = Driver::connect(socket, job, payload, content.seed + 1)?;
+        ensure!(job.queues()? == 1, "a recorded guest has one queue");
+        let mut driver = Driver::connect(socket, job, payload, content.seed + 1)?.remove(0);
         ensure!(
             driver.load.request_bytes.is_multiple_of(BLOCK),
             "only whole 4 KiB blocks can be checked"
         );
         let is_stopped = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&is_stopped);
-        let thread = thread::Builder::new()
-            .name("guest".into())
-            .spawn(move || driver.run(|_| flag.load(Ordering::Relaxed)))?;
+        let thread = thread::Builder::new().name("guest".into()).spawn(move || {
+            driver
+                .run(|_| flag.load(Ordering::Relaxed))
+                .map(|()| driver.log)
+        })?;
         Ok(Self {
             thread: Some(thread),
             is_stopped,
@@ -167,25 +176,36 @@ impl Drop for Guest {
     }
 }
 
-/// Runs `job` for `seconds` on the calling thread.
-pub(super) fn measure(socket: &Path, job: &Job, seconds: u64) -> Result<Speed> {
-    let driver = Driver::connect(socket, job, Payload::Unchanged, fastrand::u64(..))?;
-    let log = driver.run(|elapsed| elapsed >= seconds as f64)?;
-    if let Some(error) = &log.error {
+/// Runs `job` for `seconds`, with a thread for each queue. It then calls `at_end`, and reads every write back.
+pub(super) fn measure(
+    socket: &Path,
+    job: &Job,
+    seconds: u64,
+    at_end: impl FnOnce() -> Result<()>,
+) -> Result<Speed> {
+    let mut drivers = Driver::connect(socket, job, Payload::Tagged, fastrand::u64(..))?;
+    in_parallel(&mut drivers, |it| {
+        it.run(|elapsed| elapsed >= seconds as f64)
+    })?;
+    if let Some(error) = drivers.iter().find_map(|it| it.log.error.as_ref()) {
         bail!("a guest got {error}");
     }
+    at_end()?;
+    in_parallel(&mut drivers, Driver::read_back)?;
+    let logs = || drivers.iter().map(|it| &it.log);
     let latencies = || {
-        log.succeeded()
+        logs()
+            .flat_map(Log::succeeded)
             .map(|entry| f64::from(entry.latency_seconds))
     };
+    let flushes = || logs().flat_map(|log| &log.flush_seconds).copied();
     let requests = latencies().count() as f64;
     Ok(Speed {
         requests,
-        bytes: requests * log.request_bytes as f64,
-        seconds: log.seconds,
+        bytes: requests * drivers[0].log.request_bytes as f64,
+        seconds: logs().map(|log| log.seconds).fold(0.0, f64::max),
         latency_seconds: RANKS.map(|rank| percentile(latencies(), rank).unwrap_or(f64::NAN)),
-        flush_seconds: RANKS
-            .map(|rank| percentile(log.flush_seconds.iter().copied(), rank).unwrap_or(f64::NAN)),
+        flush_seconds: RANKS.map(|rank| percentile(flushes(), rank).unwrap_or(f64::NAN)),
     })
 }
 
@@ -198,41 +218,77 @@ impl Log {
 }
 
 impl Driver {
-    fn connect(socket: &Path, job: &Job, payload: Payload, seed: u64) -> Result<Self> {
+    /// Returns a driver for each of the job's queues.
+    fn connect(socket: &Path, job: &Job, payload: Payload, seed: u64) -> Result<Vec<Self>> {
         let refused = || format!("libblkio cannot use {}: try --nbd-for", socket.display());
         let mut connection = Blkio::new("virtio-blk-vhost-user")?;
         connection.set_str("path", &socket.to_string_lossy())?;
         connection.connect().with_context(refused)?;
-        let load = Load::new(job, connection.get_u64("capacity")?, seed)?;
-        let mut queues = connection.start().with_context(refused)?.queues;
-        let buffer_bytes = (load.depth as u64 * load.request_bytes).next_multiple_of(BLOCK);
-        let buffers = connection.alloc_mem_region(index(buffer_bytes))?;
-        connection.map_mem_region(&buffers).with_context(refused)?;
-        let mut random = fastrand::Rng::with_seed(!seed);
-        // SAFETY: the region stays mapped as long as the connection, and no request uses it yet.
-        random.fill(unsafe { slice::from_raw_parts_mut(buffers.addr as *mut u8, buffers.len) });
-        Ok(Self {
-            queue: queues.pop().context("libblkio started no queue")?,
-            _connection: connection,
-            buffers,
-            slots: vec![None; load.depth],
-            completions: (0..load.depth).map(|_| MaybeUninit::uninit()).collect(),
-            log: Log {
-                began: now(),
-                request_bytes: load.request_bytes,
-                ..Log::default()
-            },
-            start: Instant::now(),
-            load,
-            payload,
-            random,
-            writes: 0,
-        })
+        connection.set_i32("num-queues", job.queues()?.try_into()?)?;
+        let size_bytes = connection.get_u64("capacity")?;
+        let mut parts = Vec::new();
+        for (number, queue) in (0..).zip(connection.start().with_context(refused)?.queues) {
+            let load = Load::new(job, size_bytes, seed ^ number)?.on_queue(number);
+            let buffer_count = load.depth.max(READ_BACK_DEPTH) as u64;
+            let buffer_bytes = (buffer_count * load.request_bytes).next_multiple_of(BLOCK);
+            let buffers = connection.alloc_mem_region(index(buffer_bytes))?;
+            connection.map_mem_region(&buffers).with_context(refused)?;
+            parts.push((
+                queue,
+                load,
+                buffers,
+                fastrand::Rng::with_seed(!seed ^ number),
+            ));
+        }
+        let connection = Arc::new(connection);
+        let drivers = parts.into_iter().map(|(queue, load, buffers, mut random)| {
+            let mut template = vec![0; index(load.request_bytes)];
+            random.fill(&mut template);
+            // SAFETY: the region stays mapped as long as the connection, and no request uses it yet.
+            let bytes = unsafe { slice::from_raw_parts_mut(buffers.addr as *mut u8, buffers.len) };
+            (bytes.chunks_exact_mut(template.len())).for_each(|it| it.copy_from_slice(&template));
+            Self {
+                queue,
+                _connection: Arc::clone(&connection),
+                buffers,
+                slots: vec![None; load.depth],
+                completions: (0..load.depth).map(|_| MaybeUninit::uninit()).collect(),
+                log: Log {
+                    began: now(),
+                    request_bytes: load.request_bytes,
+                    ..Log::default()
+                },
+                start: Instant::now(),
+                load,
+                payload,
+                template,
+                random,
+                writes: 0,
+            }
+        });
+        Ok(drivers.collect())
+    }
+
+    fn read_back(&mut self) -> Result<()> {
+        let mut last_writes = HashMap::new();
+        for (number, entry) in self.log.entries.iter().enumerate() {
+            match entry.kind {
+                Kind::Read => None,
+                Kind::Write => last_writes.insert(entry.offset, number),
+                Kind::Trim => last_writes.remove(&entry.offset),
+            };
+        }
+        read_back::check(
+            &mut self.queue,
+            &self.buffers,
+            &mut self.template,
+            last_writes,
+        )
     }
 
     /// Sends requests until one fails, or `is_over` says so when it is given the elapsed seconds.
     /// It then flushes, so that the image holds all that was acknowledged.
-    fn run(mut self, is_over: impl Fn(f64) -> bool) -> Result<Log> {
+    fn run(&mut self, is_over: impl Fn(f64) -> bool) -> Result<()> {
         let mut step = self.load.next_step();
         while self.log.error.is_none() && !is_over(self.elapsed()) {
             let mut wait_seconds = WAIT_SECONDS_MAX;
@@ -257,7 +313,7 @@ impl Driver {
             // The last flush is no part of the job.
             self.log.flush_seconds.pop();
         }
-        Ok(self.log)
+        Ok(())
     }
 
     fn elapsed(&self) -> f64 {
@@ -325,7 +381,7 @@ impl Driver {
             compressible_percent,
         } = self.payload
         else {
-            return;
+            return read_back::tag(buffer, self.log.entries.len());
         };
         let noise_bytes = index(BLOCK) * usize::from(100 - compressible_percent.min(100)) / 100;
         for (at, block) in (offset..)

@@ -1,12 +1,15 @@
 //! How fast guests are served with no evacuation: beside the bare drive and QEMU, and while their
 //! disk is mirrored.
 
+mod surroundings;
+
 use std::{fs::File, path::PathBuf, slice, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustix::fs::{Advice, fadvise};
-use tidewater_rig::{Cluster, MoveState, Network, Sandbox, StandbyState};
+use tidewater_rig::{Network, Sandbox, StandbyState};
 
+use self::surroundings::{ALONE, ASYNC_STANDBY, HELD_MOVE, SERVED, SYNC_STANDBY, Surroundings};
 use crate::{
     content::{Content, Layout},
     drives::{Activity, Ballast, Drive},
@@ -16,8 +19,10 @@ use crate::{
     setup::{Imported, Product, Setup, with_cluster},
 };
 
-const HOSTS: [&str; 2] = ["owner", "peer"];
+const HOSTS: [&str; 3] = ["owner", "peer", "third"];
 const DISK: &str = "disk";
+/// Half of the requests go to a hundredth of the disk, and four fifths to a tenth.
+const SKEW: &str = "zoned:50/1:30/9:20/90";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -30,6 +35,9 @@ pub(crate) struct Options {
     /// Only the columns whose names contain one of these, such as `bare,alone`
     #[arg(long, value_delimiter = ',', default_value = "")]
     only: Vec<String>,
+    /// Spread random requests evenly, instead of sending half of them to a hundredth of the disk
+    #[arg(long)]
+    uniform: bool,
     /// The link between the owner and its peer; 0 for no limit
     #[arg(long, default_value_t = 25_000)]
     link_mbit: u64,
@@ -49,21 +57,6 @@ struct Pattern {
     name: &'static str,
     job: Job,
 }
-
-#[derive(Clone, Copy, Debug)]
-enum Mirrored {
-    Not,
-    HeldMove,
-    /// The disk has been evacuated to its host.
-    Evacuated,
-    Standby(&'static [&'static str]),
-}
-
-const ALONE: (&str, Mirrored) = ("alone", Mirrored::Not);
-const HELD_MOVE: (&str, Mirrored) = ("held move", Mirrored::HeldMove);
-const EVACUATED: (&str, Mirrored) = ("evacuated", Mirrored::Evacuated);
-const ASYNC_STANDBY: (&str, Mirrored) = ("async standby", Mirrored::Standby(&[]));
-const SYNC_STANDBY: (&str, Mirrored) = ("sync standby", Mirrored::Standby(&["--sync"]));
 
 /// What one pattern got, and what it cost the host that served it.
 #[derive(Debug)]
@@ -96,11 +89,22 @@ impl Options {
         let all = [
             ("read_d32", Job::new("randread", "4k", 32)),
             ("read_d1", Job::new("randread", "4k", 1)),
+            ("read_q4", Job::new("randread", "4k", 32).with("numjobs", 4)),
             ("write_d1", Job::new("randwrite", "4k", 1)),
             ("write_d32", Job::new("randwrite", "4k", 32)),
             (
                 "write_flushed",
                 Job::new("randwrite", "4k", 1).with("fsync", 1),
+            ),
+            (
+                "write_q4",
+                Job::new("randwrite", "4k", 32).with("numjobs", 4),
+            ),
+            (
+                "commits_q16",
+                Job::new("randwrite", "4k", 1)
+                    .with("fsync", 1)
+                    .with("numjobs", 16),
             ),
             ("sequential_1m", Job::new("write", "1m", 4)),
         ];
@@ -144,10 +148,13 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
     };
     add("bare".into(), &|| comparison.bare(&patterns))?;
     add("qemu".into(), &|| comparison.qemu(&patterns))?;
-    for (name, state) in [ALONE, EVACUATED, ASYNC_STANDBY, SYNC_STANDBY] {
+    for state in SERVED {
         for product in setup.products()? {
-            let label = format!("{} {name}", product.label);
-            add(label, &|| comparison.tidewater(&product, state, &patterns))?;
+            let label = format!("{} {}", product.label, state.name);
+            add(label, &|| match state.is_sparse {
+                true => Comparison::sparse(setup, options).anew(&product, state, &patterns),
+                false => comparison.tidewater(&product, state, &patterns),
+            })?;
         }
     }
     let baseline = |name| Some((name, columns.iter().find(|column| column.label == name)?));
@@ -160,13 +167,7 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
 pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let mut patterns = options.patterns();
     patterns.retain(|pattern| pattern.name.starts_with("write"));
-    let size_mib = setup.scaled_mib(f64::from(2 << 20));
-    let content = Content::new(size_mib, 64, Layout::Scattered, 0);
-    let comparison = Comparison {
-        setup,
-        options,
-        content,
-    };
+    let comparison = Comparison::sparse(setup, options);
     for product in setup.products()? {
         let mut columns = Vec::new();
         if is_chosen("bare", &options.only) {
@@ -177,30 +178,48 @@ pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Repo
             let label = "bare".into();
             columns.push(Column { label, outcomes });
         }
-        for (name, state) in [ALONE, HELD_MOVE, ASYNC_STANDBY, SYNC_STANDBY] {
-            let label = format!("{} {name}", product.label);
+        for state in [ALONE, HELD_MOVE, ASYNC_STANDBY, SYNC_STANDBY] {
+            let label = format!("{} {}", product.label, state.name);
             if is_chosen(&label, &options.only) {
-                let mut outcomes = Vec::new();
-                for pattern in &patterns {
-                    outcomes.extend(comparison.tidewater(
-                        &product,
-                        state,
-                        slice::from_ref(pattern),
-                    )?);
-                }
+                let outcomes = comparison.anew(&product, state, &patterns)?;
                 columns.push(Column { label, outcomes });
             }
         }
         let alone = columns
             .iter()
-            .find(|column| column.label.ends_with(ALONE.0));
-        let baseline = alone.map(|column| (ALONE.0, column));
+            .find(|column| column.label.ends_with(ALONE.name));
+        let baseline = alone.map(|column| (ALONE.name, column));
         compare(&patterns, &columns, baseline.as_slice(), report)?;
     }
     Ok(())
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
+    /// For a disk of 2 TiB that holds 64 MiB.
+    fn sparse(setup: &'a Setup, options: &'a Options) -> Self {
+        let size_mib = setup.scaled_mib(f64::from(2 << 20));
+        let content = Content::new(size_mib, 64, Layout::Scattered, 0);
+        Self {
+            setup,
+            options,
+            content,
+        }
+    }
+
+    /// Gives each pattern a new disk.
+    fn anew(
+        &self,
+        product: &Product,
+        state: Surroundings,
+        patterns: &[Pattern],
+    ) -> Result<Vec<Outcome>> {
+        let mut outcomes = Vec::new();
+        for pattern in patterns {
+            outcomes.extend(self.tidewater(product, state, slice::from_ref(pattern))?);
+        }
+        Ok(outcomes)
+    }
+
     /// The drives of `HOSTS`, or none on a shared disk.
     fn empty_drives(&self) -> Result<&[Drive]> {
         if self.options.shared_disk {
@@ -242,15 +261,15 @@ impl Comparison<'_> {
     fn tidewater(
         &self,
         product: &Product,
-        state: Mirrored,
+        state: Surroundings,
         patterns: &[Pattern],
     ) -> Result<Vec<Outcome>> {
         let drives = self.empty_drives()?;
-        let builder = product.on_drives(self.options.link_mbit, &HOSTS, drives);
+        let builder =
+            product.on_drives(self.options.link_mbit, &HOSTS[..state.host_count()], drives);
         with_cluster(builder, |cluster| {
-            let first_host = HOSTS[usize::from(matches!(state, Mirrored::Evacuated))];
-            let mut disk = Imported::new(cluster, DISK, first_host, &self.content)?;
-            mirror(cluster, state)?;
+            let mut disk = Imported::new(cluster, DISK, state.first_host(), &self.content)?;
+            let _neighbours = state.arrange(cluster, product.guests)?;
             disk.host = cluster.node(HOSTS[0]);
             // Seeding may have warmed the cache.
             fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
@@ -258,15 +277,16 @@ impl Comparison<'_> {
             let _ballast = self.options.cache_mib.map(Ballast::leaving).transpose()?;
             let cpu = || Ok(Some(disk.host.usage()?.cpu));
             let run = |pattern| {
-                // A standby that fell behind must not catch up at the next pattern's expense.
-                if let Mirrored::Standby(_) = state {
-                    cluster
-                        .cli()
-                        .wait_for_standby(DISK, StandbyState::Current)?;
-                }
-                self.run(cluster.sandbox(), &at, drives, pattern, cpu)
+                state.around(cluster, || {
+                    self.run(cluster.sandbox(), &at, drives, pattern, cpu)
+                })
             };
-            patterns.iter().map(run).collect()
+            let outcomes = patterns.iter().map(run).collect::<Result<_>>()?;
+            if state.standby.is_some() {
+                (cluster.cli()).wait_for_standby(DISK, StandbyState::Current)?;
+                cluster.cli().run(&["disk", "verify", DISK])?;
+            }
+            Ok(outcomes)
         })
     }
 
@@ -279,34 +299,24 @@ impl Comparison<'_> {
         cpu: impl Fn() -> Result<Option<Duration>>,
     ) -> Result<Outcome> {
         let activity = || drives.get(..1).map(Activity::of).transpose();
+        // In holes, a skewed guest would soon be writing over its own blocks.
+        let is_even =
+            self.options.uniform || self.content.allocated_bytes() < self.content.size_bytes;
+        let job = match is_even {
+            true => pattern.job.clone(),
+            false => pattern.job.clone().with("random_distribution", SKEW),
+        };
         let (drive_before, cpu_before) = (activity()?, cpu()?);
-        let speed = Guest::measure(sandbox, at, &pattern.job, self.options.seconds)?;
+        let (mut drive_after, mut cpu_after) = (None, None);
+        let speed = Guest::measure_then(sandbox, at, &job, self.options.seconds, || {
+            (drive_after, cpu_after) = (activity()?, cpu()?);
+            Ok(())
+        })?;
         Ok(Outcome {
             speed,
-            drive: activity()?
-                .zip(drive_before)
-                .map(|(after, before)| after.since(before)),
-            cpu: cpu()?.zip(cpu_before).map(|(after, before)| after - before),
+            drive: (drive_after.zip(drive_before)).map(|(after, before)| after.since(before)),
+            cpu: (cpu_after.zip(cpu_before)).map(|(after, before)| after - before),
         })
-    }
-}
-
-fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
-    let cli = cluster.cli();
-    match state {
-        Mirrored::Not => Ok(()),
-        Mirrored::Evacuated => {
-            cluster.cli().evacuate(&["--host", HOSTS[1], "--wait"])?;
-            Ok(())
-        }
-        Mirrored::HeldMove => {
-            let job = cli.move_start(DISK, &["--to", HOSTS[1], "--hold"])?;
-            cli.wait_for_move(&job.id, MoveState::Ready).map(drop)
-        }
-        Mirrored::Standby(flags) => {
-            cli.standby_add(DISK, flags)?;
-            cli.wait_for_standby(DISK, StandbyState::Current).map(drop)
-        }
     }
 }
 
