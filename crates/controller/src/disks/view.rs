@@ -100,6 +100,8 @@ fn with_last_known_owner(cluster: &Cluster, record: &DiskRecord) -> Option<DiskR
     let (epoch, host) = later.unwrap_or(stored);
     let mut corrected = record.clone();
     (corrected.epoch, corrected.owner.host) = (epoch, host.clone());
+    let sizes = reported_copies(cluster, record.id).map(|(_, copy)| copy.size_bytes);
+    corrected.size_bytes = sizes.fold(record.size_bytes, u64::max);
     Some(corrected)
 }
 
@@ -179,12 +181,11 @@ fn leftover(
 
 /// The path of a copy's image on its host. It is empty if that is not known.
 fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> PathBuf {
-    let is_open = |copy: &CopyReport| !matches!(copy.state, CopyState::Missing | CopyState::Closed);
     let mut location = location;
     // Such an owner does not exist. It stands for the newest copy on its host that has owned the disk and has no other role.
     if *location == record.owner && record.is_written_off() {
         let owners = reported_copies(cluster, record.id).filter(|(at, copy)| {
-            let has_owned = is_open(copy) && copy.epochs.won > Epoch::UNINITIALIZED;
+            let has_owned = copy.epochs.won > Epoch::UNINITIALIZED;
             at.host == location.host && has_owned && record.role(at.copy).is_none()
         });
         match owners.max_by_key(|(_, copy)| copy.epochs.won) {
@@ -194,8 +195,11 @@ fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> Path
     }
     // A copy that was offered an imported file may have made an image of its own instead.
     let imported = match cluster.copy_report(location) {
-        Some(copy) if is_open(copy) => (copy.imported_path.as_ref())
-            .map(|reported| record.imported_path(location.copy).unwrap_or(reported)),
+        Some(CopyReport {
+            imported_path: Some(reported),
+            ..
+        }) => record.imported_path(location.copy).or(Some(reported)),
+        Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => None,
         _ => record.imported_path(location.copy),
     };
     let known = imported.cloned().or_else(|| {
