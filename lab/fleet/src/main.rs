@@ -14,6 +14,7 @@ mod local;
 mod outside;
 mod population;
 mod residents;
+mod rollout;
 mod watcher;
 
 use anyhow::{Result, ensure};
@@ -42,6 +43,9 @@ enum Place {
     Outside(outside::Options),
     /// Adds idle hosts that store nothing to a running cluster, until it is interrupted.
     Light(light::Options),
+    /// Patches a fleet that a file describes, in the model or with real agents.
+    #[command(subcommand)]
+    Rollout(rollout::Command),
 }
 
 #[tokio::main]
@@ -57,6 +61,7 @@ async fn main() -> Result<()> {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
         Place::Light(options) => drop(light::start(&options)?.join_all().await),
+        Place::Rollout(command) => rollout::perform(command, load.seed, &figures)?,
     }
     ensure!(
         figures.breaches() == 0,

@@ -1,0 +1,147 @@
+//! Decides which hosts go out, and which go down.
+
+use crate::choice::Effort;
+use crate::fleet::{Slot, Stage};
+use crate::packing::Obstacle;
+use crate::round::Planner;
+
+/// While the rollout advances anyway, a round stops trying hosts once it has searched this often in vain.
+const VAIN_SEARCHES_MAX: usize = 128;
+
+impl Planner<'_> {
+    /// Takes out as many hosts as the limits and the room allow, in the strategy's order.
+    pub(crate) fn admit(&mut self) {
+        let mut out = self.count(Stage::is_out);
+        let mut is_worth_waiting = false;
+        for effort in [
+            Effort::Prompt,
+            Effort::Patient,
+            Effort::MakeRoom,
+            Effort::MoreHandoffs,
+            Effort::SharedRack,
+        ] {
+            if out >= self.terms.limits.max_out {
+                return;
+            }
+            let mut is_idle = self.is_idle();
+            let is_too_costly =
+                effort > Effort::MakeRoom || (effort == Effort::MakeRoom && is_worth_waiting);
+            if is_too_costly && !is_idle {
+                return;
+            }
+            let mut vain_searches = 0;
+            for host in self.strategy.order.clone() {
+                let is_spent = vain_searches >= VAIN_SEARCHES_MAX || effort > Effort::MakeRoom;
+                if out >= self.terms.limits.max_out || (is_spent && !is_idle) {
+                    break;
+                }
+                if self.layout.fleet.hosts[host].stage != Stage::Waiting {
+                    continue;
+                } else if let Some(obstacle) = self.hindrance(host) {
+                    self.round.blocked.insert(host, obstacle);
+                    continue;
+                } else if !self.layout.books[host].arriving.is_empty()
+                    || !self.has_quorum_without(host, Stage::is_out)
+                {
+                    // A host takes no disk while it is out, so those on their way must arrive first.
+                    is_worth_waiting = true;
+                    continue;
+                }
+                self.searches = 0;
+                match self.take_out(host, effort) {
+                    Ok(()) => (out, is_idle) = (out + 1, false),
+                    Err(homeless) => {
+                        let obstacle = homeless
+                            .filter(|_| effort > Effort::Prompt)
+                            .map(|slot| self.obstacle(slot));
+                        if obstacle.as_ref().is_some_and(Obstacle::is_lasting) {
+                            // At the head of the queue it would use up every round's searches.
+                            self.strategy.order.retain(|it| *it != host);
+                            self.strategy.order.push(host);
+                        }
+                        let obstacle = obstacle.filter(|it| is_idle || it.is_lasting());
+                        self.round.blocked.extend(obstacle.map(|it| (host, it)));
+                        vain_searches += self.searches;
+                    }
+                }
+            }
+        }
+    }
+
+    /// What keeps `host` in, however much room there is.
+    fn hindrance(&self, host: usize) -> Option<Obstacle> {
+        if !self.layout.fleet.hosts[host].is_up {
+            return Some(Obstacle::Silent);
+        } else if !self.has_quorum_without(host, |_| false) {
+            return Some(Obstacle::Quorum);
+        }
+        let pinned = self
+            .unordered(host)
+            .find(|slot| self.layout.group(*slot).is_pinned);
+        pinned.map(|slot| Obstacle::Pinned(slot.group))
+    }
+
+    /// Whether each quorum of `host` can do without it, and without its members that are `away`.
+    fn has_quorum_without(&self, host: usize, away: impl Fn(Stage) -> bool) -> bool {
+        let hosts = &self.layout.fleet.hosts;
+        let mut quorums = self
+            .terms
+            .quorums
+            .iter()
+            .filter(|(members, _)| members.contains(&host));
+        quorums.all(|(members, most)| {
+            members.iter().filter(|it| away(hosts[**it].stage)).count() < *most
+        })
+    }
+
+    /// Takes `host` out, or changes nothing. The error has the copy that found no berth, if one did not.
+    fn take_out(&mut self, host: usize, effort: Effort) -> Result<(), Option<Slot>> {
+        let mark = self.layout.mark();
+        self.layout.fleet.hosts[host].stage = Stage::Draining;
+        self.give_last_turn(host);
+        let expected = self.layout.books[host].expected.iter().copied();
+        let mut slots = Vec::from_iter(self.unordered(host).chain(expected));
+        let packed = self.pack(&mut slots, effort).map_err(Some).and_then(|()| {
+            let outlook = self.outlook(host);
+            let turn_seconds = outlook.busy + self.layout.fleet.hosts[host].reboot_seconds;
+            let is_prompt =
+                outlook.empty_in - outlook.busy <= self.strategy.patience * turn_seconds;
+            (is_prompt || effort > Effort::Prompt)
+                .then_some(())
+                .ok_or(None)
+        });
+        if packed.is_ok() {
+            self.back_in[host] = self.expected_back_in(host);
+            self.round.drain.push(host);
+            self.round.blocked.remove(&host);
+            self.order_evictions();
+        } else {
+            self.layout.undo_to(mark);
+            self.layout.fleet.hosts[host].stage = Stage::Waiting;
+            self.back_in[host] = 0.0;
+        }
+        packed
+    }
+
+    /// Chooses the empty hosts that go down now: first those that went out first.
+    pub(crate) fn power_down(&mut self) {
+        let limits = self.terms.limits;
+        let is_down = |stage| matches!(stage, Stage::Down { .. });
+        let canaries = limits
+            .canary
+            .saturating_sub(self.count(|stage| stage == Stage::Done));
+        let most = if canaries > 0 {
+            canaries.min(limits.max_down)
+        } else {
+            limits.max_down
+        };
+        let mut down = self.count(is_down);
+        for host in self.in_turn(Stage::Ready) {
+            if down < most && self.has_quorum_without(host, is_down) {
+                self.layout.fleet.hosts[host].stage = Stage::Down { seconds: 0.0 };
+                self.round.down.push(host);
+                down += 1;
+            }
+        }
+    }
+}
