@@ -100,6 +100,7 @@ fn with_last_known_owner(cluster: &Cluster, record: &DiskRecord) -> Option<DiskR
     let (epoch, host) = later.unwrap_or(stored);
     let mut corrected = record.clone();
     (corrected.epoch, corrected.owner.host) = (epoch, host.clone());
+    corrected.owner_since = epoch.next();
     let sizes = reported_copies(cluster, record.id).map(|(_, copy)| copy.size_bytes);
     corrected.size_bytes = sizes.fold(record.size_bytes, u64::max);
     Some(corrected)
