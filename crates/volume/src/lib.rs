@@ -51,7 +51,7 @@ pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
+    CommonPoint, Tail, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
     StandbyChanges, StandbyGroup, is_unreadable, pin_files,
 };
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};

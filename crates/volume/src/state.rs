@@ -77,7 +77,7 @@ pub(crate) struct State {
     pub commits: Option<u64>,
     /// The last checkpoint that this copy made durable as a replica.
     pub checkpoint: Option<Checkpoint>,
-    /// The recovery point that the image equals, before any that are in the journal.
+    /// The recovery point that the image equals, before any that are in the standby's log.
     pub point: Option<RecoveryPoint>,
     pub staging: Staging,
     /// A value that the image's sync counter has durably reached, or 0 if it never had one.
@@ -106,9 +106,7 @@ pub(crate) enum Staging {
     /// Everything is in the image.
     #[default]
     Nothing,
-    /// Recovery points, in the journal's segments from `first` on. Writes that follow the last point
-    /// are part of a catch-up if they end by `saved`, and are otherwise dropped. A journal that ends before
-    /// `saved` is damaged.
+    /// Like [`Staging::Log`], in the files of format 3 or 4.
     Journal {
         salt: u64,
         first: u64,
@@ -124,6 +122,14 @@ pub(crate) enum Staging {
     /// Everything is in the image, and a cutover has made that a whole disk, although the copy has no
     /// recovery point. This lasts until the next stream starts.
     CutOver,
+    /// Recovery points, in the log's segments from `first` on. Writes that follow the last point
+    /// are part of a catch-up if they end by `saved`, and are otherwise dropped. A log that ends before
+    /// `saved` is damaged.
+    Log {
+        salt: u64,
+        first: u64,
+        saved: Option<JournalOffset>,
+    },
 }
 
 impl Staging {
@@ -133,7 +139,7 @@ impl Staging {
     }
 }
 
-/// A place in a standby's journal.
+/// A place in a standby's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct JournalOffset {
     pub segment: u64,
@@ -272,15 +278,15 @@ impl StateFile {
         self.update_without_sync(|state| state.reached = state.reached.max(position))
     }
 
-    /// Takes from `journal` how far the stored journal is durable, and writes the state without a sync.
-    pub(crate) fn note_journal_end(&self, journal: Staging) -> io::Result<()> {
+    /// Takes from `log` how far a standby's stored log is durable, and writes the state without a sync.
+    pub(crate) fn note_log_end(&self, log: Staging) -> io::Result<()> {
         self.update_without_sync(|state| {
-            if let Staging::Journal { salt, saved, .. } = &mut state.staging
-                && let Staging::Journal {
+            if let Staging::Log { salt, saved, .. } = &mut state.staging
+                && let Staging::Log {
                     salt: same,
                     saved: end,
                     ..
-                } = journal
+                } = log
                 && *salt == same
             {
                 *saved = end.max(*saved);

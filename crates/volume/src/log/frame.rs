@@ -95,7 +95,7 @@ pub(crate) fn encode(record: &Record, link: Link) -> io::Result<(Vec<Bytes>, u32
     Ok((parts, checksum))
 }
 
-pub(super) fn zeroes(length: usize) -> Buffer {
+pub(crate) fn zeroes(length: usize) -> Buffer {
     let mut buffer = Buffer::new(length);
     buffer.fill(0);
     buffer

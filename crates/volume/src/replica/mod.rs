@@ -5,7 +5,7 @@
 //! it receives. It *seals* a whole recovery point atomically, and only then applies the staged
 //! writes to the image.
 //!
-//! A standby stages its writes in the [`journal`], which is sequential, and folds them into the
+//! A standby stages its writes in the [`log`], which is sequential, and folds them into the
 //! image in the background. A standby that has fallen behind gets a *catch-up*, which is a recovery
 //! point of any length. A catch-up that keeps rewriting the same blocks, or that must be read, moves
 //! to the [`spill`], which is slower but is indexed by block.
@@ -16,18 +16,18 @@
 //! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
 mod change_log;
-mod early;
 mod group;
-mod journal;
+mod log;
 mod patience;
 mod pins;
 mod reader_budget;
 mod snapshot;
 mod spill;
 mod standby;
+mod tail;
 
 pub use change_log::StandbyChanges;
-pub use early::EarlyWrites;
+pub use tail::Tail;
 pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use patience::UnreadableTimes;
 pub use pins::pin_files;

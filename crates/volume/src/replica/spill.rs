@@ -1,4 +1,4 @@
-//! The spill, in which a standby stages a catch-up that does not suit the journal. It is a sparse
+//! The spill, in which a standby stages a catch-up that does not suit the log. It is a sparse
 //! file with the image's own offsets.
 //!
 //! However long the catch-up is, and however often a block is rewritten, each block takes its space

@@ -1,9 +1,9 @@
 //! Keeps a standby able to show its disk as of the cuts that it has pinned.
 //! [`tidewater_ownership::PinTable`] says what those are for.
 //!
-//! A pin starts as a place in the journal. It costs nothing there, because background folding stops at
+//! A pin starts as a place in the log. It costs nothing there, because background folding stops at
 //! it. Much else needs the image to go on: a restart, a new stream, a verification, a promotion, or a
-//! journal that has grown too long. The pin then gets an *undo file*, and from then on each block's old
+//! log that has grown too long. The pin then gets an *undo file*, and from then on each block's old
 //! contents are saved there before the block is overwritten.
 //!
 //! One rule makes a pin survive a power cut: **no write that follows a stored pin reaches the image
@@ -64,7 +64,7 @@ pub(super) struct Pin {
     cut: Cut,
     /// The position of the last recovery point before the cut.
     position: Position,
-    /// Where the cut lies in the journal. It means nothing once there is an undo file.
+    /// Where the cut lies in the log. It means nothing once there is an undo file.
     pub place: JournalOffset,
     undo: Option<UndoState>,
 }
@@ -193,7 +193,7 @@ impl Pins {
         }
     }
 
-    /// Stores `arrived`, as far as there is room. Their places must be durable in the journal, and no
+    /// Stores `arrived`, as far as there is room. Their places must be durable in the log, and no
     /// later write may be in the image.
     pub(super) fn add(&mut self, arrived: Vec<Pin>) -> io::Result<()> {
         if arrived.is_empty() {
@@ -235,10 +235,10 @@ impl Pins {
         Some((pin.clone(), undo))
     }
 
-    /// Returns the places of the pins that have no undo file, in the journal's order.
+    /// Returns the places of the pins that have no undo file, in the log's order.
     pub(super) fn places(&self) -> impl Iterator<Item = JournalOffset> {
-        let in_journal = self.pins.iter().filter(|pin| pin.undo.is_none());
-        in_journal.map(|pin| pin.place)
+        let in_log = self.pins.iter().filter(|pin| pin.undo.is_none());
+        in_log.map(|pin| pin.place)
     }
 
     /// Gives an undo file to each pin up to `folded`. The image must hold exactly the writes before that
@@ -261,15 +261,15 @@ impl Pins {
         })
     }
 
-    /// Makes the pins independent of a journal that has been folded up to `folded`, and that holds no
+    /// Makes the pins independent of a log that has been folded up to `folded`, and that holds no
     /// later recovery point.
-    pub(super) fn leave_journal(&mut self, folded: JournalOffset) -> io::Result<()> {
+    pub(super) fn leave_log(&mut self, folded: JournalOffset) -> io::Result<()> {
         self.pass(folded)?;
-        self.drop_those_in_journal()
+        self.drop_those_in_log()
     }
 
     /// Releases the pins that have no undo file.
-    pub(super) fn drop_those_in_journal(&mut self) -> io::Result<()> {
+    pub(super) fn drop_those_in_log(&mut self) -> io::Result<()> {
         self.retain_pins(|pin| pin.undo.is_some())
     }
 

@@ -1,4 +1,4 @@
-//! A standby's own part in a common point: marking cuts in its journal, pinning them, and opening them
+//! A standby's own part in a common point: marking cuts in its log, pinning them, and opening them
 //! for readers. A [`crate::StandbyGroup`] does the rest.
 
 use std::io;
@@ -8,7 +8,7 @@ use tidewater_ownership::{Cut, CutId, Validity};
 
 use super::{Folder, Replica, StagingArea};
 use crate::error::VolumeError;
-use crate::replica::journal::{Journal, Segment};
+use crate::replica::log::{StandbyLog, Segment};
 use crate::replica::snapshot::SnapshotReader;
 
 impl Replica {
@@ -19,11 +19,11 @@ impl Replica {
             if let Some(point) = self.point()
                 && !matches!(inner.area, StagingArea::Spill(_))
             {
-                let journal = self.journal(inner)?;
+                let log = self.log(inner)?;
                 // Writes that have been lost to damage would be missing from the cut.
                 self.expect_no_damage()?;
-                if !journal.is_catching_up() {
-                    journal.mark_cut(cut, point.position);
+                if !log.is_catching_up() {
+                    log.mark_cut(cut, point.position)?;
                 }
             }
             Ok(())
@@ -85,7 +85,7 @@ impl Replica {
         .transpose()
     }
 
-    /// Runs `step` beside the stream, and gives it the [`Journal::durable_ends`].
+    /// Runs `step` beside the stream, and gives it the [`StandbyLog::durable_ends`].
     fn with_pins<T>(
         &self,
         step: impl FnOnce(&mut Folder, Vec<(Arc<Segment>, u64)>) -> io::Result<T>,
@@ -101,7 +101,7 @@ impl Replica {
         let mut inner = self.inner.lock();
         self.prepare_for_reader(folder, &mut inner)?;
         let ends = match &inner.area {
-            StagingArea::Journal(journal) => journal.durable_ends(),
+            StagingArea::Log(log) => log.durable_ends(),
             _ => Vec::new(),
         };
         drop(inner);
@@ -114,7 +114,7 @@ impl Replica {
         let pins = &mut folder.pins;
         pins.add(segment.take_durable_marks())?;
         let folded = segment.place(segment.unfolded().start);
-        let is_far_ahead = || matches!(&self.inner.lock().area, StagingArea::Journal(journal) if journal.is_far_ahead());
+        let is_far_ahead = || matches!(&self.inner.lock().area, StagingArea::Log(log) if log.is_far_ahead());
         Ok(
             pins.places().any(|place| place <= folded)
                 && !folder.expects_cutover
@@ -122,11 +122,11 @@ impl Replica {
         )
     }
 
-    /// Makes the pins independent of `journal`, all of whose recovery points must be in the image.
-    pub(super) fn move_pins_out_of(folder: &mut Folder, journal: &Journal) -> io::Result<()> {
-        let ends = journal.durable_ends();
-        let (last, end) = ends.last().expect("a journal has a segment");
+    /// Makes the pins independent of `log`, all of whose recovery points must be in the image.
+    pub(super) fn move_pins_out_of(folder: &mut Folder, log: &StandbyLog) -> io::Result<()> {
+        let ends = log.durable_ends();
+        let (last, end) = ends.last().expect("a log has a segment");
         folder.pins.add(last.take_durable_marks())?;
-        folder.pins.leave_journal(last.place(*end))
+        folder.pins.leave_log(last.place(*end))
     }
 }

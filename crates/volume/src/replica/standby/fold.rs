@@ -1,4 +1,4 @@
-//! Folds the journal's durable recovery points into a standby's image, while its stream goes on.
+//! Folds the log's durable recovery points into a standby's image, while its stream goes on.
 
 use std::io;
 use std::sync::Arc;
@@ -7,17 +7,17 @@ use parking_lot::MutexGuard;
 
 use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
-use crate::replica::journal::{Journal, Segment};
+use crate::replica::log::{StandbyLog, Segment};
 use crate::replica::snapshot::SnapshotReader;
 use crate::units::{BlockRange, ByteRange, overlap};
 
 impl Replica {
     /// Whether [`Replica::fold_some`] has work to do.
     pub fn needs_folding(&self) -> bool {
-        matches!(&self.inner.lock().area, StagingArea::Journal(journal) if journal.needs_folding())
+        matches!(&self.inner.lock().area, StagingArea::Log(log) if log.needs_folding())
     }
 
-    /// Folds a bounded part of the journal into the image, or retires a segment that has been
+    /// Folds a bounded part of the log into the image, or retires a segment that has been
     /// folded. Returns false if there was nothing to do. The stream can go on meanwhile.
     pub fn fold_some(&self) -> io::Result<bool> {
         let mut folder = self.folder.lock();
@@ -49,7 +49,7 @@ impl Replica {
             self.fold_to_newest(folder, inner)?;
             let blocks = BlockRange::covering(bytes.clone());
             let staged = match &inner.area {
-                StagingArea::Journal(journal) => journal.first_of_catch_up_in(blocks),
+                StagingArea::Log(log) => log.first_of_catch_up_in(blocks),
                 StagingArea::Spill(spill) => spill.first_present_in(blocks),
                 StagingArea::Empty | StagingArea::Unknown => None,
             };
@@ -97,7 +97,7 @@ impl Replica {
     /// Folds for as long as the stream is too far ahead of the image. No lock may be held.
     pub(super) fn wait_for_folding(&self) -> io::Result<()> {
         let is_overdue = || match &mut self.inner.lock().area {
-            StagingArea::Journal(journal) => journal.is_fold_overdue(),
+            StagingArea::Log(log) => log.is_fold_overdue(),
             _ => false,
         };
         while is_overdue() && self.fold_some()? {}
@@ -110,14 +110,14 @@ impl Replica {
         self.fold_up_to(folder, unfolded)
     }
 
-    /// Makes every recovery point durable. Returns the [`Journal::durable_ends`].
+    /// Makes every recovery point durable. Returns the [`StandbyLog::durable_ends`].
     fn sync_points(&self, inner: &mut Inner) -> io::Result<Vec<(Arc<Segment>, u64)>> {
-        let StagingArea::Journal(journal) = &mut inner.area else {
+        let StagingArea::Log(log) = &mut inner.area else {
             return Ok(Vec::new());
         };
-        journal.sync_points()?;
-        self.note_durable(journal);
-        Ok(journal.durable_ends())
+        log.sync_points()?;
+        self.note_durable(log);
+        Ok(log.durable_ends())
     }
 
     /// Folds each segment up to the offset that is given with it.
@@ -140,14 +140,14 @@ impl Replica {
             Some(segment) => segment,
             None => {
                 let inner = self.inner.lock();
-                let StagingArea::Journal(journal) = &inner.area else {
+                let StagingArea::Log(log) = &inner.area else {
                     return Ok(false);
                 };
-                if journal.can_retire() {
+                if log.can_retire() {
                     drop(inner);
                     return self.sync_and_retire().map(|()| true);
                 }
-                Arc::clone(journal.oldest_segment())
+                log.oldest_segment()
             }
         };
         if !has_work(&segment) {
@@ -181,18 +181,18 @@ impl Replica {
     }
 
     /// Retires the older segment, which must have been folded. The caller's lock on the folder keeps
-    /// the journal from being replaced during the sync.
+    /// the log from being replaced during the sync.
     fn sync_and_retire(&self) -> io::Result<()> {
         self.image.sync()?;
         match &mut self.inner.lock().area {
-            StagingArea::Journal(journal) => self.retire(journal),
+            StagingArea::Log(log) => self.retire(log),
             _ => Ok(()),
         }
     }
 
     /// Stores that the older segment is no longer needed. It must be durable in the image.
-    pub(super) fn retire(&self, journal: &mut Journal) -> io::Result<()> {
-        journal.retire(|point, staging| {
+    pub(super) fn retire(&self, log: &mut StandbyLog) -> io::Result<()> {
+        log.retire(|point, staging| {
             self.state.update(|state| {
                 state.point = point.or(state.point);
                 state.staging = staging;

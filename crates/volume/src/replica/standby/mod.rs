@@ -1,8 +1,9 @@
-//! Routes a stream's writes to the image, the journal or the spill.
+//! Routes a stream's writes to the image, the log or the spill.
 
 mod changes;
 mod cuts;
 mod fold;
+mod old_journal;
 mod points;
 mod promoted;
 mod reload;
@@ -21,8 +22,8 @@ use parking_lot::Mutex;
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
-use super::early::EARLY_FILE;
-use super::journal::{JOURNAL_FILES, Journal, Segment};
+use super::tail::TAIL_FILE;
+use super::log::{LOG_FILES, StandbyLog, Segment};
 use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::snapshot::CopyOnWriteImage;
@@ -76,19 +77,21 @@ pub struct Replica {
     had_change_records: bool,
     /// No other lock of this copy's is taken while this one is held.
     place: Mutex<Place>,
-    /// Whether there may be a file that lists early writes.
-    has_early_file: AtomicBool,
+    /// Whether there may be a file that lists the blocks of a tail.
+    has_stored_tail: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Points {
-    /// The newest recovery point, which survives a crash of the agent.
+    /// The newest recovery point, whose writes survive a crash of the agent.
     newest: Option<RecoveryPoint>,
     /// The newest recovery point that also survives a power cut.
     durable: Option<RecoveryPoint>,
-    /// Whether the journal has a point that is not durable. With early writes, such a point can have
-    /// the same position as `durable`.
-    has_unsynced_point: bool,
+    /// The newest recovery point in the log's file, unless it is durable. With a tail, it can have the same
+    /// position as `durable`.
+    unsynced: Option<RecoveryPoint>,
+    /// How far the tail reached when the files were last read anew.
+    doubtful_tail: Position,
 }
 
 #[derive(Debug)]
@@ -96,7 +99,7 @@ struct Folder {
     image: CopyOnWriteImage,
     pins: Pins,
     changes: ChangeLog,
-    /// The journal's segment that was last being folded. Having it here saves waiting for `inner`,
+    /// The log's segment that was last being folded. Having it here saves waiting for `inner`,
     /// which a busy stream holds nearly all the time.
     segment: Option<Arc<Segment>>,
     /// Set once a guest or another copy may write to the image, so that no snapshot can be opened.
@@ -129,7 +132,7 @@ struct Inner {
 enum StagingArea {
     /// There is nothing outside the image.
     Empty,
-    Journal(Journal),
+    Log(StandbyLog),
     Spill(Spill),
     /// After an error, what is in memory may not match the files, so they must be read again.
     Unknown,
@@ -174,7 +177,7 @@ impl Replica {
             last_common_point: Mutex::default(),
             has_dropped_damage: false.into(),
             place: Mutex::default(),
-            has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
+            has_stored_tail: directory.open(Path::new(TAIL_FILE))?.is_some().into(),
         };
         replica.begin_stream()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
@@ -210,7 +213,7 @@ impl Replica {
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
+        if matches!(inner.area, StagingArea::Log(_) | StagingArea::Unknown) {
             self.reload(folder, inner)?;
         }
         Ok(())
@@ -219,7 +222,7 @@ impl Replica {
     /// Drops the writes that the previous stream left unfinished. It is like
     /// [`Replica::reset_to_last_point`], but leaves a long fold to be done beside the new stream.
     pub fn begin_stream(&self) -> io::Result<()> {
-        let is_far_ahead = |inner: &Inner| matches!(&inner.area, StagingArea::Journal(journal) if journal.is_far_ahead());
+        let is_far_ahead = |inner: &Inner| matches!(&inner.area, StagingArea::Log(log) if log.is_far_ahead());
         if !is_far_ahead(&self.inner.lock()) {
             self.reset_to_last_point()?;
             // A reader that is dropping damage now must have finished before the stream begins.
@@ -229,10 +232,11 @@ impl Replica {
             return Ok(());
         }
         self.run_step(|inner| {
-            let journal = self.journal(inner)?;
-            journal.sync_points()?;
-            self.note_durable(journal);
-            journal.rewind()
+            let log = self.log(inner)?;
+            log.sync_points()?;
+            self.note_durable(log);
+            self.move_tail_out_of(log)?;
+            log.rewind()
         })
     }
 
@@ -247,7 +251,7 @@ impl Replica {
         self.run_image_step(|folder, inner| {
             match &inner.area {
                 StagingArea::Spill(spill) => spill.lengthen(size_bytes)?,
-                StagingArea::Journal(_) => {}
+                StagingArea::Log(_) => {}
                 _ => return enlarge(),
             }
             enlarge()?;
@@ -294,10 +298,10 @@ impl Replica {
         self.expect_turn_to_catch_up()?;
         self.run_step(|inner| {
             if self.point().is_some() && !matches!(inner.area, StagingArea::Spill(_)) {
-                let journal = self.journal(inner)?;
-                journal.sync_points()?;
-                self.note_durable(journal);
-                journal.begin_catch_up();
+                let log = self.log(inner)?;
+                log.sync_points()?;
+                self.note_durable(log);
+                log.begin_catch_up()?;
             }
             Ok(())
         })
@@ -330,12 +334,9 @@ impl Replica {
                 StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
                 _ if self.point().is_none() => self.image.apply_in_turns(&writes, turns)?,
                 _ => {
-                    let journal = self.journal(inner)?;
-                    journal.push(&writes)?;
-                    if journal.is_catching_up() && journal.is_sync_due() {
-                        journal.sync()?;
-                    }
-                    return self.must_spill(journal);
+                    let log = self.log(inner)?;
+                    log.push(writes)?;
+                    return self.must_spill(log);
                 }
             }
             Ok(false)
@@ -361,7 +362,7 @@ impl Replica {
         let read = self.run_image_step(|folder, inner| {
             let blocks = BlockRange::covering(bytes.clone());
             match &inner.area {
-                StagingArea::Journal(journal) if journal.first_of_catch_up_in(blocks).is_some() => {
+                StagingArea::Log(log) if log.first_of_catch_up_in(blocks).is_some() => {
                     self.spill_catch_up(folder, inner)?
                 }
                 _ => self.fold_to_newest(folder, inner)?,
@@ -425,16 +426,16 @@ impl Replica {
         self.run_step(|inner| {
             let staging = match &mut inner.area {
                 StagingArea::Spill(spill) => spill.sync(false)?,
-                StagingArea::Journal(journal) if journal.is_catching_up() => {
-                    journal.save_catch_up()?;
-                    journal.staging()
+                StagingArea::Log(log) if log.is_catching_up() => {
+                    log.save_catch_up()?;
+                    log.staging()
                 }
-                StagingArea::Journal(journal) if journal.has_unsealed_writes() => {
+                StagingArea::Log(log) if log.has_unsealed_writes() => {
                     return Err(VolumeError::CheckpointInsidePoint.into());
                 }
-                StagingArea::Journal(journal) => {
-                    journal.sync_points()?;
-                    self.note_durable(journal);
+                StagingArea::Log(log) => {
+                    log.sync_points()?;
+                    self.note_durable(log);
                     return self.state.update(store);
                 }
                 _ => return self.state.update(store),
@@ -467,24 +468,24 @@ impl Replica {
         if !keeps_pins {
             folder.pins.discard_all()?;
         }
-        if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
+        if matches!(inner.area, StagingArea::Log(_) | StagingArea::Unknown) {
             // No recovery point may be folded over a guest's write. After an error, such as one in
-            // an earlier call of this function, the files may still hold a journal.
+            // an earlier call of this function, the files may still hold a log.
             self.reload(folder, inner)?;
         }
         // Folding has pinned any cut that the stream had only marked.
-        if !keeps_pins || folder.pins.drop_those_in_journal().is_err() {
+        if !keeps_pins || folder.pins.drop_those_in_log().is_err() {
             folder.pins.discard_all()?;
         }
         self.preserve_for_pins(folder, true);
-        if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Journal(_)) {
+        if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Log(_)) {
             self.state.update(|state| {
                 state.checkpoint = None;
                 state.point = self.points.lock().durable;
                 state.staging = Staging::Nothing;
             })?;
             inner.area = StagingArea::Empty;
-            self.remove_files(JOURNAL_FILES)?;
+            self.remove_files(LOG_FILES)?;
             self.remove_files(SPILL_FILES)?;
         }
         Ok(())
@@ -526,18 +527,18 @@ impl Replica {
         self.run_step(|inner| step(folder, inner))
     }
 
-    /// Returns the journal, and creates it if nothing is staged.
-    fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
+    /// Returns the log, and creates it if nothing is staged.
+    fn log<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut StandbyLog> {
         if matches!(inner.area, StagingArea::Empty) {
-            let journal = Journal::create(&*self.directory, self.image.size_bytes())?;
+            let log = StandbyLog::create(&*self.directory, self.image.size_bytes())?;
             self.state
-                .update(|state| state.staging = journal.staging())?;
-            inner.area = StagingArea::Journal(journal);
+                .update(|state| state.staging = log.staging())?;
+            inner.area = StagingArea::Log(log);
         }
-        let StagingArea::Journal(journal) = &mut inner.area else {
-            unreachable!("a spill has no journal")
+        let StagingArea::Log(log) = &mut inner.area else {
+            unreachable!("a spill has no log")
         };
-        Ok(journal)
+        Ok(log)
     }
 
     /// Fails if the copy has won an epoch, or if the host has too little free space for `bytes` more
@@ -548,10 +549,10 @@ impl Replica {
         }
         if inner.unchecked_bytes_left < bytes {
             let foldable_bytes = match &inner.area {
-                StagingArea::Journal(journal) if journal.is_catching_up() => {
-                    journal.foldable_bytes()
+                StagingArea::Log(log) if log.is_catching_up() => {
+                    log.foldable_bytes()
                 }
-                StagingArea::Journal(journal) => journal.unfolded_bytes(),
+                StagingArea::Log(log) => log.unfolded_bytes(),
                 _ => 0,
             };
             self.expect_room_to_fold(bytes, foldable_bytes)?;

@@ -1,48 +1,59 @@
-//! Seals recovery points, and keeps the list of the early writes in them.
+//! Seals recovery points, and keeps track of their tails.
 
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
+use tidewater_ownership::{Position, Sequence};
+
 use super::{Points, Replica, StagingArea};
-use crate::replica::early::{self, EARLY_FILE, EarlyWrites};
-use crate::replica::journal::Journal;
+use crate::replica::log::StandbyLog;
+use crate::replica::tail::{Seal, TAIL_FILE, Tail};
 use crate::state::{RecoveryPoint, Staging};
 use crate::storage::is_corrupt;
-use crate::units::{BlockSet, Runs};
 
 impl Replica {
     /// Records that the stream so far equals the disk at `point`. Unless `durably` is set, a power
     /// cut may take the standby back to an earlier recovery point.
     pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
-        // A stream's first point follows the blocks that the file lists, and so makes it needless.
-        let replaces_list = self.has_early_file.load(SeqCst);
-        self.or_start_over(0, self.seal(point, durably || replaces_list, None))?;
+        // A stream's first point follows the blocks of the stored tail, and so makes that needless.
+        let durably = durably || self.has_stored_tail.load(SeqCst);
+        self.or_start_over(0, self.seal(point, None, durably))?;
         self.place.lock().leave();
-        self.remove_early_file()
+        self.remove_stored_tail()
     }
 
-    /// Like [`Replica::seal_point`], for a point that may hold writes beyond its position. It must
-    /// follow another point of the same stream, with no catch-up in between.
-    pub fn seal_early_point(
-        &self,
-        point: RecoveryPoint,
-        durably: bool,
-        early: EarlyWrites,
-    ) -> io::Result<()> {
-        self.seal(point, durably, Some(early))
+    /// Like [`Replica::seal_point`], for a point that may hold writes of the batches `through` a later one than its
+    /// position. It must follow another point of the same stream, with no catch-up in between.
+    pub fn seal_with_tail(&self, point: RecoveryPoint, through: Sequence, durably: bool) -> io::Result<()> {
+        self.seal(point, Some(through), durably)
     }
 
-    fn seal(
-        &self,
-        point: RecoveryPoint,
-        mut durably: bool,
-        early: Option<EarlyWrites>,
-    ) -> io::Result<()> {
+    /// Makes the writes of every recovery point durable. The newest position may not be.
+    pub fn sync_sealed_writes(&self) -> io::Result<()> {
+        self.run_step(|inner| {
+            if let StagingArea::Log(log) = &mut inner.area {
+                log.sync_sealed_writes()?;
+                self.note_durable(log);
+            }
+            Ok(())
+        })?;
+        self.expect_no_damage()
+    }
+
+    fn seal(&self, point: RecoveryPoint, through: Option<Sequence>, mut durably: bool) -> io::Result<()> {
         self.wait_for_folding()?;
         let has_sealed_spill = self.run_step(|inner| {
             let newest = self.point();
-            let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
+            let end = point.position.sequence.max(through.unwrap_or_default());
+            let seal = Seal { point, through: end };
+            let is_new_point = newest.is_none_or(|newest| newest.position != point.position)
+                || seal.end() > point.position;
+            // Points with tails are too many for a look at the free space each. Their writes have had one.
+            let seal_in = |log: &mut StandbyLog| match through {
+                Some(_) => log.seal(seal),
+                None => self.expect_room_to_fold(0, log.unfolded_bytes()).and_then(|()| log.seal(seal)),
+            };
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
                     self.expect_room_to_apply(spill)?;
@@ -55,25 +66,22 @@ impl Replica {
                     self.image.sync()?;
                     self.store_point(point, Staging::Nothing)?;
                 }
-                StagingArea::Journal(journal)
-                    if is_new_point
-                        || journal.has_unsealed_writes()
-                        || journal.is_catching_up() =>
+                StagingArea::Log(log)
+                    if is_new_point || log.has_unsealed_writes() || log.is_catching_up() =>
                 {
-                    durably |= journal.is_catching_up();
-                    self.seal_point_in(journal, point, early)?;
+                    durably |= log.is_catching_up();
+                    seal_in(log)?;
                 }
-                StagingArea::Empty if is_new_point => {
-                    self.seal_point_in(self.journal(inner)?, point, early)?
-                }
+                StagingArea::Empty if is_new_point => seal_in(self.log(inner)?)?,
                 _ => {}
             }
             self.points.lock().newest = Some(point);
-            if let StagingArea::Journal(journal) = &mut inner.area
-                && (durably || journal.is_sync_due())
-            {
-                journal.sync_points()?;
-                self.note_durable(journal);
+            if let StagingArea::Log(log) = &mut inner.area {
+                self.points.lock().unsynced = log.unsynced_point();
+                if durably || log.is_sync_due() {
+                    log.sync_points()?;
+                    self.note_durable(log);
+                }
             }
             Ok(false)
         })?;
@@ -83,79 +91,60 @@ impl Replica {
         self.expect_no_damage()
     }
 
-    /// Returns the blocks that a new stream must send again, because its owner may have lost writes
-    /// to them without a trace. If their list is damaged, this forgets the checkpoint instead.
-    pub fn early_blocks(&self) -> io::Result<Runs> {
-        let listed = match &self.inner.lock().area {
-            StagingArea::Journal(journal) => self.early_blocks_with(Some(journal)),
-            _ => self.early_blocks_with(None),
-        };
-        match listed {
-            Err(error) if is_corrupt(&error) => {
-                tracing::error!(%error, "a standby's list of early writes is damaged");
-                self.state.update(|state| state.checkpoint = None)?;
-                self.remove_early_file().map(|()| Runs::new())
+    /// Returns the tail, whose blocks a new stream must send again. Call this after [`Replica::begin_stream`].
+    /// If the tail's file is damaged, this forgets the checkpoint instead.
+    pub fn tail(&self) -> io::Result<Tail> {
+        let mut tail = Tail::default();
+        if self.has_stored_tail.load(SeqCst) {
+            match tail.add_stored(&*self.directory) {
+                Err(error) if is_corrupt(&error) => {
+                    tracing::error!(%error, "a standby's list of early writes is damaged");
+                    self.state.update(|state| state.checkpoint = None)?;
+                    self.remove_stored_tail()?;
+                }
+                result => result?,
             }
-            listed => listed,
         }
+        Ok(tail)
     }
 
-    /// Adds the journal's early writes to the list's file, so that the journal may go. All of its
-    /// recovery points must be durable.
-    pub(super) fn store_early_writes(&self, journal: &Journal) -> io::Result<()> {
-        if journal.early_list().newest_batch().is_none() {
-            return Ok(());
-        }
-        let blocks = self.early_blocks_with(Some(journal))?;
-        self.has_early_file.store(true, SeqCst);
-        early::write(&*self.directory, &blocks)
+    /// Returns how far the tail reaches, if the standby may have forgotten that its owner had logged some of it.
+    /// This never waits for I/O.
+    pub fn doubtful_tail(&self) -> Option<Position> {
+        let points = self.points.lock();
+        Some(points.doubtful_tail).filter(|tail| points.newest.is_some_and(|it| it.position < *tail))
     }
 
-    fn early_blocks_with(&self, journal: Option<&Journal>) -> io::Result<Runs> {
-        let mut blocks = BlockSet::default();
-        if self.has_early_file.load(SeqCst) {
-            let stored = early::read(&*self.directory)?;
-            stored.into_iter().for_each(|run| blocks.insert(run));
-        }
-        let in_journal = journal.iter().flat_map(|it| it.early_list().runs());
-        in_journal.for_each(|run| blocks.insert(run));
-        Ok(blocks.iter().collect())
+    /// Moves the tail to its file, so that `log` may go. All recovery points must be durable.
+    pub(super) fn move_tail_out_of(&self, log: &mut StandbyLog) -> io::Result<()> {
+        log.take_tail()?.map_or(Ok(()), |tail| self.store_tail(tail))
     }
 
-    pub(super) fn remove_early_file(&self) -> io::Result<()> {
-        if self.has_early_file.load(SeqCst) {
-            self.directory.remove(Path::new(EARLY_FILE))?;
+    pub(super) fn store_tail(&self, mut tail: Tail) -> io::Result<()> {
+        tail.add_stored(&*self.directory)?;
+        self.has_stored_tail.store(true, SeqCst);
+        tail.store(&*self.directory)
+    }
+
+    fn remove_stored_tail(&self) -> io::Result<()> {
+        if self.has_stored_tail.load(SeqCst) {
+            self.directory.remove(Path::new(TAIL_FILE))?;
             self.directory.sync()?;
-            self.has_early_file.store(false, SeqCst);
+            self.has_stored_tail.store(false, SeqCst);
         }
         Ok(())
     }
 
-    fn seal_point_in(
-        &self,
-        journal: &mut Journal,
-        point: RecoveryPoint,
-        early: Option<EarlyWrites>,
-    ) -> io::Result<()> {
-        // Early points are too many for a look at the free space each. Their writes have had one.
-        if early.is_none() {
-            self.expect_room_to_fold(0, journal.unfolded_bytes())?;
-        }
-        journal.seal_point(point, early)?;
-        self.points.lock().has_unsynced_point = true;
-        Ok(())
-    }
-
-    /// Takes note of the journal's newest durable recovery point, after a sync.
-    pub(super) fn note_durable(&self, journal: &Journal) {
-        if let Some(point) = journal.durable_point() {
+    /// Takes note of the log's newest durable recovery point, after a sync.
+    pub(super) fn note_durable(&self, log: &StandbyLog) {
+        if let Some(point) = log.durable_point() {
             let mut points = self.points.lock();
             points.durable = Some(point);
-            points.has_unsynced_point = false;
+            points.unsynced = None;
         }
-        // The journal's own proof that the point was durable lies in the same sector as the point.
-        if let Err(error) = self.state.note_journal_end(journal.staging()) {
-            tracing::warn!(%error, "cannot store where the journal ends");
+        // Nothing in the log itself shows that its last record was durable.
+        if let Err(error) = self.state.note_log_end(log.staging()) {
+            tracing::warn!(%error, "cannot store where the log ends");
         }
     }
 
@@ -167,7 +156,7 @@ impl Replica {
         *self.points.lock() = Points {
             newest: Some(point),
             durable: Some(point),
-            has_unsynced_point: false,
+            ..Points::default()
         };
         Ok(())
     }

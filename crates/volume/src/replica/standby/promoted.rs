@@ -38,7 +38,7 @@ impl Preserver for Mutex<Folder> {
         let Folder { pins, image, .. } = &mut *self.lock();
         let save = |pins: &mut Pins| {
             pins.reload()?;
-            pins.drop_those_in_journal()?;
+            pins.drop_those_in_log()?;
             pins.save(writes)
         };
         let mut saved = save(pins);

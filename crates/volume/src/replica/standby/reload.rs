@@ -1,12 +1,13 @@
 //! Empties a standby's staging area into its image, between streams or after a crash, and moves a
-//! catch-up from the journal to the spill.
+//! catch-up from the log to the spill.
 
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
+use super::old_journal::JOURNAL_FILES;
 use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
-use crate::replica::journal::{JOURNAL_FILES, Journal};
+use crate::replica::log::{LOG_FILES, StandbyLog};
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;
@@ -18,7 +19,7 @@ impl Replica {
     /// that only once, so it is stored now, while this process still knows of those points.
     pub(super) fn distrust_staging(&self, inner: &mut Inner) {
         inner.area = StagingArea::Unknown;
-        let may_have_lost_points = self.points.lock().has_unsynced_point;
+        let may_have_lost_points = self.points.lock().unsynced.is_some();
         if may_have_lost_points
             && let Err(error) = self.state.update(|state| state.cache = Cache::Lost)
         {
@@ -27,7 +28,7 @@ impl Replica {
     }
 
     /// Applies every sealed write, syncs the image, and drops everything else that is staged, apart
-    /// from what checkpoints have saved of an unfinished catch-up. Only a journal that has had no
+    /// from what checkpoints have saved of an unfinished catch-up. Only a log that has had no
     /// error goes on from where it was. Anything else is opened anew, as after a crash.
     pub(super) fn reload(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         folder.segment = None;
@@ -39,8 +40,9 @@ impl Replica {
             folder.pins.discard_all()?;
             folder.changes.discard_all()?;
         }
+        let is_read_anew = !matches!(area, StagingArea::Log(_));
         let applied = match area {
-            StagingArea::Journal(journal) => self.empty_journal(folder, journal),
+            StagingArea::Log(log) => self.empty_log(folder, log),
             _ => self.apply_files_to_image(folder, staging),
         };
         let (point, area) = match applied.map_err(|error| self.patience.judge(error)) {
@@ -81,10 +83,15 @@ impl Replica {
                 state.point = point;
                 state.staging = Staging::Nothing;
             })?;
-            self.remove_files(JOURNAL_FILES)?;
+            self.remove_files(LOG_FILES)?;
             self.remove_files(SPILL_FILES)?;
+            self.remove_files(JOURNAL_FILES)?;
         }
-        if self.point().map(|point| point.position) > point.map(|point| point.position) {
+        let Points { unsynced, durable, mut doubtful_tail, .. } = *self.points.lock();
+        if is_read_anew {
+            doubtful_tail = self.tail()?.position;
+        }
+        if unsynced.or(durable).map(|point| point.position) > point.map(|point| point.position) {
             // The files have lost points that had been acknowledged.
             self.state.update(|state| state.cache = Cache::Lost)?;
         }
@@ -97,29 +104,30 @@ impl Replica {
         *points = Points {
             newest: same.or(point),
             durable: point,
-            has_unsynced_point: false,
+            unsynced: None,
+            doubtful_tail,
         };
         inner.area = area;
         self.patience.reset();
         Ok(())
     }
 
-    /// Moves an unfinished catch-up out of the journal and into the spill, where each block takes
+    /// Moves an unfinished catch-up out of the log and into the spill, where each block takes
     /// its space only once and can be read. This takes as long as the catch-up is large.
     pub(super) fn spill_catch_up(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         self.fold_to_newest(folder, inner)?;
-        let StagingArea::Journal(journal) = &inner.area else {
+        let StagingArea::Log(log) = &mut inner.area else {
             return Ok(());
         };
-        self.store_early_writes(journal)?;
-        Self::move_pins_out_of(folder, journal)?;
+        self.move_tail_out_of(log)?;
+        Self::move_pins_out_of(folder, log)?;
         // An attempt that was interrupted may have left files that take up the room.
         self.remove_files(SPILL_FILES)?;
-        expect_room(&*self.directory, journal.catch_up_distinct_bytes())?;
+        expect_room(&*self.directory, log.catch_up_distinct_bytes())?;
         self.image.sync()?;
         let size_bytes = self.image.size_bytes();
         let mut spill = Spill::create(&*self.directory, SPILL_FILES, size_bytes)?;
-        let (segment, mut records) = journal.unsealed();
+        let (segment, mut records) = log.unsealed();
         while !records.is_empty() {
             let bytes_max = self.directory.limits().fold_bytes;
             let writes = segment.read(&mut records, bytes_max, size_bytes)?;
@@ -127,12 +135,12 @@ impl Replica {
         }
         let staging = spill.sync(false)?;
         self.state.update(|state| {
-            state.point = journal.durable_point().or(state.point);
+            state.point = log.durable_point().or(state.point);
             state.staging = staging;
         })?;
         folder.segment = None;
         inner.area = StagingArea::Spill(spill);
-        self.remove_files(JOURNAL_FILES)
+        self.remove_files(LOG_FILES)
     }
 
     pub(super) fn remove_files(&self, names: [&str; 2]) -> io::Result<()> {
@@ -140,7 +148,7 @@ impl Replica {
     }
 
     /// Applies what the files of `staging` hold sealed. Returns the last recovery point that was
-    /// found in a journal, and what is still staged.
+    /// found in a log, and what is still staged.
     fn apply_files_to_image(
         &self,
         folder: &mut Folder,
@@ -151,17 +159,22 @@ impl Replica {
         match staging {
             Staging::Nothing | Staging::CutOver => Ok((None, StagingArea::Empty)),
             Staging::Journal { salt, first, saved } => {
+                self.remove_files(LOG_FILES)?;
+                self.empty_journal(folder, salt, first, saved)
+            }
+            Staging::Log { salt, first, saved } => {
                 // A crash during a catch-up's move may have left the files at its other end.
                 self.remove_files(SPILL_FILES)?;
-                let journal = Journal::open(directory, size_bytes, salt, first, saved)?;
-                self.empty_journal(folder, journal)
+                self.remove_files(JOURNAL_FILES)?;
+                let log = StandbyLog::open(directory, size_bytes, salt, first, saved)?;
+                self.empty_log(folder, log)
             }
             Staging::Spill {
                 salt,
                 index_bytes,
                 is_sealed,
             } => {
-                self.remove_files(JOURNAL_FILES)?;
+                self.remove_files(LOG_FILES)?;
                 let spill = Spill::open(directory, SPILL_FILES, size_bytes, salt, index_bytes)?;
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
@@ -172,24 +185,24 @@ impl Replica {
         }
     }
 
-    /// Folds all of the journal's recovery points, and returns the last. The journal is still needed
+    /// Folds all of the log's recovery points, and returns the last. The log is still needed
     /// only if a checkpoint has saved part of a catch-up in it.
-    fn empty_journal(
+    fn empty_log(
         &self,
         folder: &mut Folder,
-        mut journal: Journal,
+        mut log: StandbyLog,
     ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
-        journal.sync_points()?;
-        self.note_durable(&journal);
-        self.store_early_writes(&journal)?;
-        self.fold_up_to(folder, journal.durable_ends())?;
-        Self::move_pins_out_of(folder, &journal)?;
-        let point = journal.durable_point();
-        if !journal.rewind_to_checkpoint()? {
+        log.sync_points()?;
+        self.note_durable(&log);
+        self.move_tail_out_of(&mut log)?;
+        self.fold_up_to(folder, log.durable_ends())?;
+        Self::move_pins_out_of(folder, &log)?;
+        let point = log.durable_point();
+        if !log.rewind_to_checkpoint()? {
             return Ok((point, StagingArea::Empty));
         }
         self.image.sync()?;
-        self.retire(&mut journal)?;
-        Ok((point, StagingArea::Journal(journal)))
+        self.retire(&mut log)?;
+        Ok((point, StagingArea::Log(log)))
     }
 }

@@ -1,6 +1,6 @@
 //! Lets a catch-up end on any host that has room for its blocks once, and a little more.
 //!
-//! The journal is the faster place, but it keeps every version of a block, and is freed only as a whole.
+//! The log is the faster place, but it keeps every version of a block, and is freed only as a whole.
 //! So a catch-up leaves it while there is still room for that, and the spill is freed as it is applied.
 //! Catch-ups that do not fit together take turns.
 
@@ -12,21 +12,21 @@ use std::time::Instant;
 use super::{Folder, Replica, StagingArea, expect_room, headroom_bytes};
 use crate::crash;
 use crate::error::VolumeError;
-use crate::replica::journal::Journal;
+use crate::replica::log::StandbyLog;
 use crate::replica::spill::{PIECE_BYTES, SPILL_FILES, Spill};
 use crate::state::Staging;
 use crate::storage::is_out_of_space;
 use crate::units::{BLOCK_BYTES, BlockRange};
 
 impl Replica {
-    /// Whether the journal's catch-up should move to the spill now. On a host that is short of space it
+    /// Whether the log's catch-up should move to the spill now. On a host that is short of space it
     /// does so once it has taken a third, so that the move leaves a third to the host's other standbys.
-    pub(super) fn must_spill(&self, journal: &Journal) -> io::Result<bool> {
-        if !journal.is_catching_up() || journal.is_catch_up_wasteful() {
-            return Ok(journal.is_catching_up());
+    pub(super) fn must_spill(&self, log: &StandbyLog) -> io::Result<bool> {
+        if !log.is_catching_up() || log.is_catch_up_wasteful() {
+            return Ok(log.is_catching_up());
         }
-        Ok(!self.has_room(2 * journal.unsealed_bytes())?
-            && self.has_room(journal.catch_up_distinct_bytes())?)
+        Ok(!self.has_room(2 * log.unsealed_bytes())?
+            && self.has_room(log.catch_up_distinct_bytes())?)
     }
 
     /// Passes on the `result` of a step that was to stage `bytes`. If that has found no room, the catch-up
@@ -37,9 +37,9 @@ impl Replica {
         let Some(&VolumeError::NoHeadroom { free_bytes, .. }) = cause else {
             return result;
         };
-        if self.is_own_journal_in_the_way(bytes, free_bytes) {
+        if self.is_own_log_in_the_way(bytes, free_bytes) {
             tracing::warn!(
-                "a standby's catch-up has run out of room in the journal, and starts over"
+                "a standby's catch-up has run out of room in the log, and starts over"
             );
         } else if self.must_give_way(free_bytes) {
             tracing::warn!("a standby's catch-up has run out of room, and gives way to another's");
@@ -52,10 +52,10 @@ impl Replica {
     fn drop_catch_up(&self) -> io::Result<()> {
         self.forget_checkpoint()?;
         self.run_step(|inner| match &mut inner.area {
-            StagingArea::Journal(journal) => {
-                journal.forget_catch_up();
-                (self.state).update(|state| state.staging = journal.staging())?;
-                journal.rewind()
+            StagingArea::Log(log) => {
+                log.forget_catch_up();
+                (self.state).update(|state| state.staging = log.staging())?;
+                log.rewind()
             }
             StagingArea::Spill(_) => {
                 (self.state).update(|state| state.staging = Staging::Nothing)?;
@@ -68,7 +68,7 @@ impl Replica {
 
     fn catch_up_bytes(&self) -> u64 {
         match &self.inner.lock().area {
-            StagingArea::Journal(journal) if journal.is_catching_up() => journal.unsealed_bytes(),
+            StagingArea::Log(log) if log.is_catching_up() => log.unsealed_bytes(),
             StagingArea::Spill(spill) => spill.staged_bytes(),
             _ => 0,
         }
@@ -113,15 +113,15 @@ impl Replica {
         room
     }
 
-    fn is_own_journal_in_the_way(&self, bytes: u64, free_bytes: u64) -> bool {
+    fn is_own_log_in_the_way(&self, bytes: u64, free_bytes: u64) -> bool {
         let waste_bytes = match &self.inner.lock().area {
-            StagingArea::Journal(journal) if journal.is_catching_up() => {
+            StagingArea::Log(log) if log.is_catching_up() => {
                 // Nothing is gained while earlier points, or a few writes, are what lacks the room.
-                if journal.unsealed_bytes() < self.spill_step_bytes().max(journal.foldable_bytes())
+                if log.unsealed_bytes() < self.spill_step_bytes().max(log.foldable_bytes())
                 {
                     return false;
                 }
-                journal.unsealed_bytes() - journal.catch_up_distinct_bytes()
+                log.unsealed_bytes() - log.catch_up_distinct_bytes()
             }
             _ => return false,
         };

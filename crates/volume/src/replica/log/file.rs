@@ -1,0 +1,227 @@
+//! The file of one segment, which holds the same frames as an owner's log and is written directly.
+//!
+//! A frame's number is its offset, and it names as *settled* how much of the file was durable before it. That tells
+//! an end which a power cut has torn from damage. All frames vouch for the length of the segment before theirs.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tidewater_device::Buffer;
+use tidewater_ownership::Sequence;
+
+use super::segment::Records;
+use crate::error::Corruption;
+use crate::log::Record;
+use crate::log::frame::{Head, Link, encode, zeroes};
+use crate::storage::{
+    File, Operation, block_on, is_media_error, is_out_of_space, read_each_block, sync_and_evict,
+};
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory, within};
+use crate::write_op::WriteOp;
+
+/// A record holds at most this much data, in at most this many writes. Its frame then adds about 1%.
+pub(super) const RECORD_BYTES_MAX: u64 = 1 << 20;
+pub(super) const RECORD_WRITES_MAX: usize = 1024;
+/// The head and the frame of such a record are shorter than these.
+const HEAD_BYTES_MAX: u64 = 40 << 10;
+const FRAME_BYTES_MAX: u64 = RECORD_BYTES_MAX + 3 * HEAD_BYTES_MAX;
+
+#[derive(Debug)]
+pub(super) struct LogFile {
+    pub file: Arc<dyn File>,
+    salt: u64,
+    /// The unfolded records that are also in memory, oldest first. A standby that keeps up reads no other.
+    recent: Mutex<VecDeque<(ByteRange, Record)>>,
+}
+
+/// Where a segment's next frame goes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct End {
+    pub offset: u64,
+    /// How much of the file is durable.
+    pub synced_bytes: u64,
+    /// The [`End::checksum`] of the segment before this one.
+    pub follows: u32,
+}
+
+impl End {
+    pub(super) fn checksum(self) -> u32 {
+        crc_fast::crc32_iscsi(&self.offset.to_le_bytes())
+    }
+}
+
+impl LogFile {
+    pub(super) fn new(file: &Arc<dyn File>, salt: u64) -> Self {
+        Self {
+            file: Arc::clone(file),
+            salt,
+            recent: Mutex::default(),
+        }
+    }
+
+    /// Appends `records`, which then survive a crash of the agent. Those that end by `kept_end` stay in memory too.
+    pub(super) fn append(&self, end: &mut End, records: Vec<Record>, kept_end: u64) -> io::Result<()> {
+        let mut writes = Vec::with_capacity(records.len());
+        for mut record in records {
+            let offset = end.offset;
+            record.header.sequence = Sequence(offset);
+            let link = Link {
+                salt: self.salt,
+                offset,
+                settled: Sequence(end.synced_bytes),
+                previous: end.follows,
+            };
+            let (parts, _) = encode(&record, link)?;
+            end.offset += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            let durably = false;
+            writes.push(Arc::clone(&self.file).submit(Operation::Write { offset, parts, durably }));
+            if end.offset <= kept_end {
+                self.recent.lock().push_back((offset..end.offset, record));
+            }
+        }
+        block_on(join_all(writes)).into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Keeps zeroes written ahead of `offset`. A sync that lengthens the file would also wait for the file
+    /// system's journal. Returns the file's length.
+    pub(super) fn prepare(&self, offset: u64, step_bytes: u64) -> io::Result<u64> {
+        let length = self.file.length()?.next_multiple_of(BLOCK_BYTES).max(offset);
+        if length >= offset + step_bytes / 4 {
+            return Ok(length);
+        }
+        let write = Operation::write(length, zeroes(in_memory(step_bytes)).freeze());
+        match block_on(Arc::clone(&self.file).submit(write)) {
+            // The records themselves may still fit.
+            Err(error) if is_out_of_space(&error) => Ok(length),
+            result => result.map(|_| length + step_bytes),
+        }
+    }
+
+    /// Durably cuts the file off at `offset`, so that what followed cannot pass for the sequel of what is written next.
+    pub(super) fn truncate(&self, offset: u64) -> io::Result<()> {
+        self.recent.lock().retain(|(frame, _)| frame.end <= offset);
+        self.file.set_length(offset)?;
+        self.file.sync()
+    }
+
+    /// Makes durable what an earlier writer has left, and shows `visit` the head of each whole record.
+    pub(super) fn recover(&self, mut visit: impl FnMut(&Head) -> io::Result<()>) -> io::Result<End> {
+        self.file.claim()?;
+        // Nothing is folded unless it could be folded again after a power cut.
+        sync_and_evict(&*self.file)?;
+        let mut reader = Reader::new(self, self.file.length()?, FRAME_BYTES_MAX);
+        let mut end = End::default();
+        while let Some((head, _)) = reader.record_at(end.offset)? {
+            visit(&head)?;
+            end = End {
+                offset: head.end,
+                synced_bytes: head.end,
+                follows: head.link.previous,
+            };
+        }
+        let offset = end.offset;
+        match reader.find_head(offset..reader.end, |link| link.settled.0 > offset)? {
+            Some(_) => Err(Corruption::DamagedLog { offset }.into()),
+            None => Ok(end),
+        }
+    }
+}
+
+impl Records for LogFile {
+    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>> {
+        let mut reader = Reader::new(self, records.end, bytes_max);
+        let mut writes = Vec::new();
+        let stop = records.end.min(records.start + bytes_max);
+        while records.start < stop {
+            let offset = records.start;
+            let kept = self.recent.lock().pop_front_if(|(frame, _)| frame.start == offset);
+            let found = match kept {
+                Some((frame, record)) => Some((frame.end, record)),
+                None => reader.record_at(offset)?.map(|(head, record)| (head.end, record)),
+            };
+            let record;
+            (records.start, record) = found.ok_or(Corruption::DamagedLog { offset })?;
+            writes.extend(record.writes().ok_or(Corruption::ImpossibleJournalWrite)?);
+        }
+        Ok(writes)
+    }
+}
+
+/// Reads frames from the drive, in large pieces.
+struct Reader<'a> {
+    log: &'a LogFile,
+    /// Nothing is read from this offset on.
+    end: u64,
+    step_bytes: u64,
+    /// The part of the file that was read last, and its data, with zeroes for bad sectors.
+    window: ByteRange,
+    data: Bytes,
+    /// The numbers of the blocks in the window that have a bad sector.
+    unreadable: Vec<u64>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(log: &'a LogFile, end: u64, step_bytes: u64) -> Self {
+        Self {
+            log,
+            end: end.next_multiple_of(BLOCK_BYTES),
+            step_bytes: step_bytes.next_multiple_of(BLOCK_BYTES),
+            window: 0..0,
+            data: Bytes::new(),
+            unreadable: Vec::new(),
+        }
+    }
+
+    /// Returns as much of `bytes` as lies before the end.
+    fn bytes(&mut self, bytes: ByteRange) -> io::Result<Bytes> {
+        let bytes = bytes.start..bytes.end.min(self.end);
+        if bytes.is_empty() {
+            return Ok(Bytes::new());
+        } else if bytes.start < self.window.start || bytes.end > self.window.end {
+            let (file, window) = (&self.log.file, bytes.start..self.end.min(bytes.end + self.step_bytes));
+            let data;
+            (data, self.unreadable) = match block_on(Arc::clone(file).submit(Operation::Read(window.clone()))) {
+                Err(error) if is_media_error(&error) => {
+                    let mut data = Buffer::new(in_memory(window.end - window.start));
+                    let unreadable = read_each_block(file, &mut data, window.start)?;
+                    (data, unreadable)
+                }
+                data => (data?, Vec::new()),
+            };
+            (self.window, self.data) = (window, data.freeze());
+        }
+        Ok(self.data.slice(within(&bytes, self.window.start)))
+    }
+
+    /// Returns the first head that starts in `bytes` and `is_wanted`.
+    fn find_head(&mut self, bytes: ByteRange, is_wanted: impl Fn(Link) -> bool) -> io::Result<Option<Head>> {
+        for offset in (bytes.start..bytes.end.min(self.end)).step_by(in_memory(BLOCK_BYTES)) {
+            let head = Head::parse(&self.bytes(offset..offset + HEAD_BYTES_MAX)?, offset, self.log.salt);
+            if let Some(head) = head.filter(|head| is_wanted(head.link)) {
+                return Ok(Some(head));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the record at `offset`, or `None` if there is no whole one. Bad sectors are never taken for that.
+    fn record_at(&mut self, offset: u64) -> io::Result<Option<(Head, Record)>> {
+        let mut frame = offset..offset + FRAME_BYTES_MAX;
+        let head = self.find_head(frame.clone(), |link| link.offset == offset)?;
+        let head = head.filter(|head| head.end <= frame.end);
+        frame.end = head.as_ref().map_or(frame.end, |head| head.end);
+        let bytes = self.bytes(frame.clone())?;
+        let record = head.as_ref().and_then(|head| head.record(&bytes));
+        // Where no frame has begun, only its first head would tell how far it reaches.
+        let known = offset..head.as_ref().map_or(offset + 1, |head| head.end);
+        let mut unreadable = self.unreadable.iter().map(|block| block * BLOCK_BYTES);
+        match unreadable.find(|offset| record.is_none() && known.contains(offset)) {
+            Some(offset) => Err(Corruption::BadSector { offset }.into()),
+            None => Ok(head.zip(record)),
+        }
+    }
+}
