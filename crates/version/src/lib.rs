@@ -95,6 +95,9 @@ impl Version {
     /// The first version that stores how much an evacuation has given to new standbys.
     pub const SEEDED_BYTES: Self = Self(10);
 
+    /// The first version whose lanes carry whole frames. A stream with an older agent has no lanes.
+    pub const WHOLE_FRAME_LANES: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 
