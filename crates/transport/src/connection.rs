@@ -136,9 +136,18 @@ impl Connection {
 
     /// Moves the socket to the calling thread's runtime.
     pub(crate) fn reregister(&mut self) -> io::Result<()> {
+        self.socket_mut().reregister()
+    }
+
+    /// Lets the threads of several runtimes take turns at reading, without waking each other.
+    pub fn share_between_threads(&mut self) -> io::Result<()> {
+        self.socket_mut().share()
+    }
+
+    fn socket_mut(&mut self) -> &mut Socket {
         match &mut self.stream {
-            Stream::Plain(socket) => socket.reregister(),
-            Stream::Tls(tls) => tls.get_mut().0.socket.reregister(),
+            Stream::Plain(socket) => socket,
+            Stream::Tls(tls) => &mut tls.get_mut().0.socket,
         }
     }
 

@@ -24,6 +24,7 @@ mod low_water;
 mod read_ahead;
 mod revocation;
 mod security;
+mod shared;
 mod socket;
 mod tcp;
 mod thread;

@@ -7,11 +7,14 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use tokio::net::{TcpStream, UnixStream};
 
+use crate::shared::SharedSocket;
+
 /// A connected socket without TLS.
 #[derive(Debug)]
 pub(crate) enum Socket {
     Tcp(TcpStream),
     Unix(UnixStream),
+    Shared(Box<SharedSocket>),
 }
 
 impl Socket {
@@ -39,7 +42,16 @@ impl Socket {
         *self = match self {
             Self::Tcp(_) => Self::Tcp(TcpStream::from_std(duplicate.into())?),
             Self::Unix(_) => Self::Unix(UnixStream::from_std(duplicate.into())?),
+            Self::Shared(_) => Self::Shared(SharedSocket::new(duplicate)?.into()),
         };
+        Ok(())
+    }
+
+    /// Turns a TCP socket into a [`SharedSocket`].
+    pub(crate) fn share(&mut self) -> io::Result<()> {
+        if let Self::Tcp(stream) = self {
+            *self = Self::Shared(SharedSocket::new(stream.as_fd().try_clone_to_owned()?)?.into());
+        }
         Ok(())
     }
 }
@@ -49,6 +61,7 @@ impl AsFd for Socket {
         match self {
             Self::Tcp(stream) => stream.as_fd(),
             Self::Unix(stream) => stream.as_fd(),
+            Self::Shared(socket) => socket.as_fd(),
         }
     }
 }
@@ -117,4 +130,4 @@ macro_rules! forward_io {
 }
 pub(crate) use forward_io;
 
-forward_io!(Socket, |socket| socket, Socket::Tcp, Socket::Unix);
+forward_io!(Socket, |socket| socket, Socket::Tcp, Socket::Unix, Socket::Shared);

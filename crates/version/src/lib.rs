@@ -98,6 +98,10 @@ impl Version {
     /// The first version whose lanes carry whole frames. A stream with an older agent has no lanes.
     pub const WHOLE_FRAME_LANES: Self = Self(10);
 
+    /// The first version in which an owner and its sync standby sync at the same time. An older standby is sent
+    /// each write only once the owner has applied it.
+    pub const TAILS: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

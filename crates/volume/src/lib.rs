@@ -56,7 +56,7 @@ pub use replica::{
 };
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
-pub use sync_ack::{StandbyProgress, SyncAckWaiter};
+pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
     Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, Tracker,

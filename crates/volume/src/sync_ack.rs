@@ -3,10 +3,16 @@
 //! While the disk record may list the standby as in sync, no request is answered before the standby
 //! has confirmed it, not even a read. A standby that has fenced this owner confirms nothing, so the
 //! owner stops answering without the help of any clock.
+//!
+//! A flush has both copies sync at once. It is answered when the standby has synced its writes, and has heard that the
+//! owner has logged them. [`TailTrust`] leads to the rules that make this safe.
 
-use parking_lot::Mutex;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_device::Error;
-use tidewater_ownership::{CopyId, Sequence};
+use tidewater_ownership::{CopyId, Sequence, TailTrust};
 use tokio::sync::Notify;
 
 /// How far a standby has got, or must get.
@@ -18,6 +24,8 @@ pub struct StandbyProgress {
     pub received: Sequence,
     /// The standby has synced such a point, and so every write up to this sequence number.
     pub durable: Sequence,
+    /// The standby has synced every write up to this sequence number, though perhaps only as its tail.
+    pub synced: Sequence,
     /// Each waiting request takes the next ticket number. The standby still accepted this owner's
     /// stream after this one was taken, which is what makes a read safe to answer.
     pub ticket: u64,
@@ -36,6 +44,7 @@ impl StandbyProgress {
             written: self.written.max(other.written),
             received: self.received.max(other.received),
             durable: self.durable.max(other.durable),
+            synced: self.synced.max(other.synced),
             ticket: self.ticket.max(other.ticket),
         }
     }
@@ -48,6 +57,12 @@ pub(crate) struct Ticket {
     number: u64,
 }
 
+/// A stream that guests' own threads can drive, so that their requests need no change of thread.
+pub trait StandbyLine: Debug + Send + Sync {
+    /// Has the stream send what guests want. Returns `false` if that is left to the stream's own thread.
+    fn call(self: Arc<Self>) -> bool;
+}
+
 /// Where guests' requests and the stream to a sync standby meet.
 ///
 /// The agent turns the waiting on with [`SyncAckWaiter::engage`] and off with
@@ -58,6 +73,8 @@ pub struct SyncAckWaiter {
     state: Mutex<State>,
     confirmed: Notify,
     wanted: Notify,
+    /// Only the streams to awaited standbys have these.
+    lines: RwLock<Vec<(CopyId, Arc<dyn StandbyLine>)>>,
 }
 
 #[derive(Debug, Default)]
@@ -68,11 +85,25 @@ struct State {
     /// Counts releases, so that a waiting request notices one even if a new engagement followed it.
     term: u64,
     wanted: StandbyProgress,
+    tail_trust: TailTrust,
     /// Set once the copy refuses requests for good.
     abandoned: bool,
 }
 
+/// Who waits for a standby. Only a guest's thread drives a [`StandbyLine`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Guest,
+    Agent,
+}
+
 impl State {
+    /// Adds the position that a flush needs each standby to have stored.
+    fn with_stored_position(&self, needed: StandbyProgress) -> StandbyProgress {
+        let durable = needed.durable.max(self.tail_trust.must_be_stored(needed.synced));
+        StandbyProgress { durable, ..needed }
+    }
+
     fn awaits(&self, standby: CopyId) -> bool {
         self.standbys.iter().any(|(copy, _)| *copy == standby)
     }
@@ -95,13 +126,33 @@ impl SyncAckWaiter {
         let mut state = self.state.lock();
         if !state.awaits(standby) {
             state.standbys.push((standby, StandbyProgress::default()));
+            state.tail_trust = TailTrust::Withheld;
             self.wanted.notify_waiters();
         }
     }
 
-    /// Stops waiting for one of two standbys. The disk record must have retired it.
-    pub fn disengage(&self, standby: CopyId) {
+    /// Lets later flushes rest on the standbys' tails, if `newest` returns the newest batch.
+    pub(crate) fn trust_tails(&self, newest: impl FnOnce() -> Option<Sequence>) {
         let mut state = self.state.lock();
+        state.tail_trust = newest().map_or(state.tail_trust, TailTrust::After);
+    }
+
+    /// Sets or removes the line to `standby`.
+    pub fn set_line(&self, standby: CopyId, line: Option<Arc<dyn StandbyLine>>) {
+        let mut lines = self.lines.write();
+        lines.retain(|(copy, _)| *copy != standby);
+        lines.extend(line.map(|line| (standby, line)));
+    }
+
+    /// Whether any stream is being driven by guests' threads.
+    pub(crate) fn has_line(&self) -> bool {
+        !self.lines.read().is_empty()
+    }
+
+    /// Stops waiting for one of several standbys, while `newest` is the newest batch.
+    pub(crate) fn disengage(&self, standby: CopyId, newest: Sequence) {
+        let mut state = self.state.lock();
+        state.tail_trust.renew(newest);
         state.standbys.retain(|(copy, _)| *copy != standby);
         assert!(
             !state.standbys.is_empty(),
@@ -148,40 +199,45 @@ impl SyncAckWaiter {
     /// Asks the standby for a sign of life, without waiting. Returns `None` if guests wait for no
     /// standby.
     pub(crate) fn take_ticket(&self) -> Option<Ticket> {
-        self.ask(StandbyProgress::default(), None)
+        self.ask(StandbyProgress::default(), None, Asker::Guest)
     }
 
-    /// Asks the standby to sync the batches up to `sequence` once they are logged, without waiting.
-    pub(crate) fn announce_flush(&self, sequence: Sequence) {
-        let mut state = self.state.lock();
+    /// Asks the standby to sync the batches up to `sealed`, which no more writes can join, without waiting.
+    pub(crate) fn announce_flush(&self, sealed: Sequence) {
+        let needed = StandbyProgress { synced: sealed, ..StandbyProgress::default() };
+        let state = self.state.lock();
         if !state.standbys.is_empty() {
-            state.wanted.durable = state.wanted.durable.max(sequence);
+            self.want(state, needed, Asker::Guest);
         }
     }
 
-    /// Tells the stream that it may now be able to send what has been asked for.
-    pub(crate) fn wake_stream(&self) {
-        if self.standby().is_some() {
+    /// Adds `needed` to what is wanted, and tells the streams.
+    fn want(&self, mut state: MutexGuard<'_, State>, needed: StandbyProgress, asker: Asker) {
+        if state.wanted.covers(needed) {
+            return;
+        }
+        state.wanted = state.wanted.join(needed);
+        let lines = self.lines.read();
+        let has_line = |(standby, _): &(CopyId, _)| lines.iter().any(|(copy, _)| copy == standby);
+        let mut is_handled = asker == Asker::Guest && state.standbys.iter().all(has_line);
+        drop(state);
+        for (_, line) in lines.iter().filter(|_| asker == Asker::Guest) {
+            is_handled &= Arc::clone(line).call();
+        }
+        if !is_handled {
             self.wanted.notify_waiters();
         }
     }
 
-    fn ask(&self, needed: StandbyProgress, earlier: Option<Ticket>) -> Option<Ticket> {
-        let mut state = self.state.lock();
+    fn ask(&self, needed: StandbyProgress, earlier: Option<Ticket>, asker: Asker) -> Option<Ticket> {
+        let state = self.state.lock();
         state.standbys.first()?;
         let ticket = (earlier.filter(|ticket| ticket.term == state.term)).unwrap_or(Ticket {
             term: state.term,
             number: state.wanted.ticket + 1,
         });
-        let wanted = state.wanted.join(StandbyProgress {
-            ticket: ticket.number,
-            ..needed
-        });
-        let has_changed = std::mem::replace(&mut state.wanted, wanted) != wanted;
-        drop(state);
-        if has_changed {
-            self.wanted.notify_waiters();
-        }
+        let needed = state.with_stored_position(StandbyProgress { ticket: ticket.number, ..needed });
+        self.want(state, needed, asker);
         Some(ticket)
     }
 
@@ -192,8 +248,9 @@ impl SyncAckWaiter {
         &self,
         mut needed: StandbyProgress,
         earlier: Option<Ticket>,
+        asker: Asker,
     ) -> Result<(), Error> {
-        let Some(ticket) = self.ask(needed, earlier) else {
+        let Some(ticket) = self.ask(needed, earlier, asker) else {
             return Ok(());
         };
         needed.ticket = ticket.number;
@@ -201,6 +258,8 @@ impl SyncAckWaiter {
             let confirmed = self.confirmed.notified();
             {
                 let state = self.state.lock();
+                // The standbys may have changed meanwhile.
+                needed = state.with_stored_position(needed);
                 let mut progress = state.standbys.iter().map(|(_, confirmed)| confirmed);
                 if ticket.term != state.term || progress.all(|it| it.covers(needed)) {
                     return Ok(());
@@ -210,6 +269,7 @@ impl SyncAckWaiter {
                         "this copy no longer serves the disk".into(),
                     ));
                 }
+                self.want(state, needed, asker);
             }
             confirmed.await;
         }

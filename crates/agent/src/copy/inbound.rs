@@ -156,7 +156,9 @@ impl CopyTask {
         connection: Box<Connection>,
     ) -> Result<(), Refused> {
         // Such a replica is left as it is, until the controller has it kept.
-        let held = self.copy.volume.highest_known_position();
+        let tail = self.copy.volume.replica().doubtful_tail();
+        let waived = tail.filter(|tail| history.gaps.overruled().contain(*tail));
+        let held = (self.copy.volume.highest_known_position()).max(waived.unwrap_or_default());
         if history.gaps.contain(held) || held.epoch > epoch.max(registry_epoch) {
             let why = format!("the replica holds the disk at {held}, which the owner lacks");
             let response = Box::new(PeerResponse::Refused(why));

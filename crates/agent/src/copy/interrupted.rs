@@ -4,6 +4,9 @@
 //! the flush had yet to raise the position. The standby may then be the only copy with that write. So before
 //! the owner claims its epoch, it reads the blocks that it had not synced from the standby's recovery point.
 //! After a mere power cut, that only brings back writes which nobody had flushed.
+//!
+//! Nor does it find fault if a sync standby has restarted before it stored the position of a flush. So the owner also
+//! takes over its standbys' doubtful tails.
 
 use std::io;
 use std::pin::pin;
@@ -13,10 +16,11 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{CopyLocation, DiskRecord};
+use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, Volume, pieces, unblock};
+use tidewater_volume::{ByteRange, Runs, SnapshotReader, Tail, Volume, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -51,7 +55,9 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         .filter(|at| record.in_sync().is_none() && !record.differs(at.copy))
         .filter(|at| !copy.volume.differences().get().contains(&at.copy))
         .filter(|_| copy.volume.has_interrupted_writes());
-    let is_overruled = record.gaps.has_overruled_since(copy.volume.epochs().won);
+    let won = copy.volume.epochs().won;
+    let is_overruled = record.gaps.has_overruled_since(won);
+    let may_lack_tail = !copy.volume.was_closed_in_order() && copy.volume.notes().get().replicas.may_have_trusted_tail(won);
     let disk = &record.name;
     let way_out = format!(
         "`tidewater standby remove {disk}` ends the wait. That loses a flushed write only if this host's \
@@ -61,8 +67,27 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         "first save the standby's data, which may be the only healthy copy, with `tidewater disk recover \
          {disk} --as NEW`. Then {way_out}"
     );
-    let read = async |standby| {
-        let mut reading = pin!(read_back(copy, standby, is_overruled));
+    let read = async {
+        let mut reading = pin!(async {
+            let mut position = copy.volume.durable_position();
+            let for_point = standby.map(|at| (at, Wanted::Interrupted, true));
+            let holders = record.tail_holders().filter(|_| may_lack_tail);
+            let for_tails = holders.map(|(at, must_answer)| (at, Wanted::Tail, must_answer));
+            let sources = Vec::from_iter(for_point.into_iter().chain(for_tails));
+            for &(at, wanted, must_answer) in &sources {
+                let may_skip = is_overruled || !must_answer;
+                match read_back(copy, at, wanted, &mut position, may_skip).await {
+                    Err(error) if may_skip => {
+                        tracing::warn!(%error, "going on without the standby's version of the last writes");
+                    }
+                    result => result?,
+                }
+            }
+            match sources.is_empty() {
+                true => Ok(()),
+                false => Ok(on_blocking_thread(&copy.volume, Volume::end_interrupted_writes).await?),
+            }
+        });
         if let Ok(result) = timeout(SLOW_AFTER, &mut reading).await {
             return result;
         }
@@ -72,9 +97,7 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         reading.await
     };
     let attempt = async {
-        if let Some(standby) = standby
-            && let Err(error) = read(standby).await
-        {
+        if let Err(error) = read.await {
             if !is_overruled {
                 let advice = match error {
                     ReadError::Io(_) => format!(
@@ -97,34 +120,61 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
     copy.stopped.run_until_cancelled(attempt).await == Some(true)
 }
 
+/// What an owner reads from a standby.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wanted {
+    Interrupted,
+    /// Those writes and the doubtful tail, if there is one.
+    Tail,
+}
+
+/// Reads from one standby. The owner has the writes up to `position`, which rises if it takes a tail over.
 async fn read_back(
     copy: &LocalCopy,
     standby: &CopyLocation,
-    is_overruled: bool,
+    wanted: Wanted,
+    position: &mut Position,
+    may_skip: bool,
 ) -> Result<(), ReadError> {
-    let hello = copy.hello(standby, PeerRequest::Point { from: copy.id() });
+    let from = copy.id();
+    let hello = copy.hello(standby, match wanted {
+        Wanted::Interrupted => PeerRequest::Point { from },
+        Wanted::Tail => PeerRequest::Tail { from, position: *position },
+    });
     let dialled = dial(&copy.context, standby, &hello);
-    let (connection, response) = match is_overruled {
-        true => timeout(OVERRULED_TIMEOUT, dialled).await??,
-        false => dialled.await?,
+    let dialled = match may_skip {
+        true => timeout(OVERRULED_TIMEOUT, dialled).await?,
+        false => dialled.await,
+    };
+    let (mut connection, point, size_bytes) = match dialled {
+        Ok((connection, PeerResponse::Fetch { point, size_bytes })) => (connection, point, size_bytes),
+        Ok((_, PeerResponse::NoPoint)) => return Ok(()),
+        Ok(_) => return Err(ReadError::UnexpectedResponse),
+        Err(error) if error.is_unsupported() => return Ok(()),
+        Err(error) => return Err(error.into()),
     };
     let volume = &copy.volume;
-    match response {
-        PeerResponse::NoPoint => {}
-        PeerResponse::Fetch { point, size_bytes } => {
-            let client = Client::over(connection);
-            let blocks = volume.interrupted_blocks_in(point.position);
-            let size_bytes = size_bytes.min(volume.size_bytes());
-            let runs = blocks.iter().map(|run| run.to_bytes(size_bytes));
-            let mut left = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, EXTENTS_SPAN_BYTES)));
-            while !left.is_empty() {
-                let spans = left.split_off(left.len().saturating_sub(SPANS_AT_ONCE));
-                left.extend(fetch_spans(volume, &client, spans).await?);
-            }
+    let blocks = match wanted {
+        Wanted::Interrupted => volume.interrupted_blocks_in(point.position),
+        Wanted::Tail => {
+            let mut frames = FrameReader::new(&mut connection, FRAME_BYTES_MAX);
+            let (tail, _) = timeout(REPLY_TIMEOUT, frames.read::<Runs>()).await??;
+            tracing::info!(from = %standby.host, "taking over the tail of a standby that has restarted");
+            on_blocking_thread(volume, move |volume| volume.adopt_tail(&tail)).await?
         }
-        _ => return Err(ReadError::UnexpectedResponse),
+    };
+    let client = Client::over(connection);
+    let size_bytes = size_bytes.min(volume.size_bytes());
+    let runs = blocks.iter().map(|run| run.to_bytes(size_bytes));
+    let mut left = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, EXTENTS_SPAN_BYTES)));
+    while !left.is_empty() {
+        let spans = left.split_off(left.len().saturating_sub(SPANS_AT_ONCE));
+        left.extend(fetch_spans(volume, &client, spans).await?);
     }
-    Ok(on_blocking_thread(volume, |volume| volume.end_interrupted_writes()).await?)
+    if wanted == Wanted::Tail {
+        *position = point.position;
+    }
+    Ok(())
 }
 
 /// Puts the standby's version of `spans` into the image, and returns the parts of them that are left to do.
@@ -177,19 +227,28 @@ async fn fetch_spans(
 
 /// On a standby: serves the newest recovery point to the disk's owner, as NBD. Nothing is saved for the
 /// reader, because that owner sends no stream until it has finished.
-pub(crate) async fn lend_writes(
-    copy: Arc<LocalCopy>,
-    mut connection: Connection,
-) -> io::Result<()> {
-    let volume = Arc::clone(&copy.volume);
-    let opened = unblock(move || volume.replica().open_snapshot(0)).await;
-    let opened =
-        opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point"));
-    let Ok(Some(snapshot)) = opened else {
-        return send_response(&mut connection, &PeerResponse::NoPoint).await;
-    };
+pub(crate) async fn lend_writes(copy: Arc<LocalCopy>, mut connection: Connection) -> io::Result<()> {
+    let opened = on_blocking_thread(&copy.volume, |volume| volume.replica().open_snapshot(0)).await;
+    match opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point")) {
+        Ok(Some(snapshot)) => lend(copy, connection, snapshot, None).await,
+        _ => send_response(&mut connection, &PeerResponse::NoPoint).await,
+    }
+}
+
+/// Like [`lend_writes`], if an owner at `position` lacks this standby's doubtful tail.
+pub(crate) async fn lend_tail(copy: Arc<LocalCopy>, position: Position, mut connection: Connection) -> io::Result<()> {
+    match on_blocking_thread(&copy.volume, move |volume| volume.replica().open_tail(position)).await {
+        Ok(Some((snapshot, tail))) => lend(copy, connection, snapshot, Some(tail)).await,
+        Ok(None) => send_response(&mut connection, &PeerResponse::NoPoint).await,
+        Err(error) => send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await,
+    }
+}
+
+async fn lend(copy: Arc<LocalCopy>, connection: Connection, snapshot: Arc<SnapshotReader>, tail: Option<Tail>) -> io::Result<()> {
+    let mut point = snapshot.point();
+    point.position = tail.as_ref().map_or(point.position, |tail| tail.position);
     let offer = PeerResponse::Fetch {
-        point: snapshot.point(),
+        point,
         size_bytes: snapshot.size_bytes(),
     };
     let revoked = copy.context.security.revoked(connection.peer());
@@ -199,6 +258,10 @@ pub(crate) async fn lend_writes(
     let stopped = copy.stopped.clone();
     let serve = async move |mut connection| {
         send_response(&mut connection, &offer).await?;
+        if let Some(tail) = tail {
+            let (mut frames, runs) = (FrameWriter::new(&mut connection), Runs::from_iter(tail.blocks.iter()));
+            timeout(REPLY_TIMEOUT, frames.write(&runs, &[])).await??;
+        }
         let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
         let served = tidewater_nbd::transmit(connection, &device, revoked);
         stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))

@@ -50,7 +50,7 @@ pub(crate) use backups::{
 };
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
-pub(crate) use interrupted::lend_writes;
+pub(crate) use interrupted::{lend_tail, lend_writes};
 pub(crate) use rebuild::lend_point;
 pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};

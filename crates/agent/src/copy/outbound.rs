@@ -22,7 +22,7 @@ use super::change_records::backlogs_to_keep;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
 use crate::context::Backoff;
-use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial};
+use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial_for_version};
 use crate::peer::socket_route::SocketRoute;
 use crate::threads;
 
@@ -363,13 +363,13 @@ impl Sender {
         let hello = copy.hello(to, request);
         let Some(dialled) = self
             .stop
-            .run_until_cancelled(dial(&copy.context, to, &hello))
+            .run_until_cancelled(dial_for_version(&copy.context, to, &hello))
             .await
         else {
             return Ok(());
         };
-        let connection = match dialled.map_err(std::io::Error::other)? {
-            (connection, PeerResponse::Mirror) => connection,
+        let (connection, version) = match dialled.map_err(std::io::Error::other)? {
+            (connection, PeerResponse::Mirror, version) => (connection, version),
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;
@@ -382,12 +382,14 @@ impl Sender {
             copy.volume.identity(),
             epoch,
             copy.thread_group,
+            version,
         );
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();
         let (started, runtime) = oneshot::channel();
-        let sending = threads::SEND.serve(copy.thread_group, connection, async move |connection| {
+        let sending = threads::SEND.serve(copy.thread_group, connection, async move |mut connection| {
             started.send(Handle::current()).ok();
+            connection.share_between_threads()?;
             let result = tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),

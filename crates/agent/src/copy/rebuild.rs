@@ -97,8 +97,11 @@ impl CopyTask {
                 });
             }
         };
+        // The new copy gets no tail, so its position must cover every flush.
+        let mut point = snapshot.point();
+        point.position = (self.copy.volume.replica().doubtful_tail()).unwrap_or(point.position);
         let offer = PeerResponse::Fetch {
-            point: snapshot.point(),
+            point,
             size_bytes: snapshot.size_bytes(),
         };
         let revoked = self.copy.context.security.revoked(connection.peer());

@@ -114,6 +114,7 @@ async fn confirm(copy: &LocalCopy, standby: CopyId) -> Option<Position> {
     copy.volume.wait_for_standby(true).await.ok()?;
     let durable = copy.mirror(standby)?.stats().durable;
     copy.note_in_sync(standby, durable.epoch).await.ok()?;
+    copy.volume.trust_tails(durable.epoch);
     Some(durable)
 }
 

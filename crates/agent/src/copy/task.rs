@@ -367,7 +367,7 @@ impl CopyTask {
                 Effect::Enrollment(operation) => self.run_enrollment(operation),
                 Effect::Failover(operation) => self.run_failover(operation).await,
                 Effect::WaitForStandby(standby) => self.copy.volume.sync_acks().engage(standby),
-                Effect::StopWaitingFor(standby) => self.copy.volume.sync_acks().disengage(standby),
+                Effect::StopWaitingFor(standby) => self.copy.volume.stop_awaiting(standby),
                 Effect::EndOutbound(replica) => self.outgoing.hang_up(replica),
                 Effect::Announce(record) => self.copy.record_cache.update_from_peer(*record),
                 Effect::HandoffEnded { id, result } => self.report_handoff(id, result),

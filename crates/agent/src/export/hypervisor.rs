@@ -267,6 +267,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn poll_drive(&self) {
+        tidewater_mirror::poll_lines();
         tidewater_volume::storage::poll_ring();
     }
 

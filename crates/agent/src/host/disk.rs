@@ -170,7 +170,7 @@ impl Disk {
             });
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
-                let furthest = copy.volume.highest_known_position();
+                let furthest = copy.volume.furthest_position(record);
                 record.overlooks(id, copy.volume.epochs().won, furthest)
             })
         };

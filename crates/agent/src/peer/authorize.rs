@@ -54,6 +54,8 @@ pub(super) enum Grant {
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
     /// Read this standby's recovery point, as an owner that may have lost its last writes.
     Point { copy: Arc<LocalCopy> },
+    /// Do that if the standby has a doubtful tail which reaches beyond `position`.
+    Tail { copy: Arc<LocalCopy>, position: Position },
     /// Read one instant of this owner's disk, to fill the disk of `new`.
     Template {
         copy: Arc<LocalCopy>,
@@ -164,6 +166,16 @@ impl PeerAuthorizer {
                     PeerResponse::Forbidden("the record asks for no such rebuilding".into());
                 return is_requested(&record)
                     .then_some(Grant::Fetch { copy, epoch })
+                    .ok_or(refusal);
+            }
+            PeerRequest::Tail { from, position } => {
+                let may_read = |record: &DiskRecord| {
+                    record.tail_holders().any(|(at, _)| at.copy == copy.id()) && is_owner(peer, from, record)
+                };
+                let record = self.record(&disk, may_read).await?;
+                let refusal = PeerResponse::Forbidden("only the disk's owner may ask that".into());
+                return may_read(&record)
+                    .then_some(Grant::Tail { copy, position })
                     .ok_or(refusal);
             }
             PeerRequest::Point { from } => {
@@ -346,7 +358,7 @@ impl PeerAuthorizer {
             }
         }
         // A standby that is lost, or that is made only for the owner's stream, must not hold that owner up.
-        if let PeerRequest::Point { .. } = hello.request {
+        if let PeerRequest::Point { .. } | PeerRequest::Tail { .. } = hello.request {
             disk.opened.cancelled().await;
             disk.copy(hello.copy).ok_or(PeerResponse::NoPoint)?;
         }

@@ -130,6 +130,14 @@ pub enum PeerRequest {
     RetiredBoot,
     /// An owner of version 9 asks whether a hypervisor is connected.
     RetiredHasHypervisor,
+    /// Like [`PeerRequest::Point`], but only if the standby has a doubtful tail that the owner lacks. A frame with the
+    /// tail's blocks follows the response.
+    Tail {
+        /// The owner's copy.
+        from: CopyId,
+        /// How far the owner's writes reach.
+        position: Position,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -273,6 +281,11 @@ pub(crate) enum HandshakeError {
 }
 
 impl DialError {
+    /// Returns whether the peer is too old for the request.
+    pub(crate) fn is_unsupported(&self) -> bool {
+        matches!(self, Self::Handshake { cause: HandshakeError::Io(error), .. } if error.kind() == io::ErrorKind::Unsupported)
+    }
+
     /// Returns whether the caller lacks the right to connect, which an operator must put right.
     pub(crate) fn is_forbidden(&self) -> bool {
         match self {
@@ -292,6 +305,16 @@ pub(crate) async fn dial(
     to: &CopyLocation,
     hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse), DialError> {
+    let (connection, response, _) = dial_for_version(context, to, hello).await?;
+    Ok((connection, response))
+}
+
+/// Like [`dial`], and also returns the version on which the two agents have agreed.
+pub(crate) async fn dial_for_version(
+    context: &Context,
+    to: &CopyLocation,
+    hello: &PeerHello,
+) -> Result<(Connection, PeerResponse, Version), DialError> {
     let host = &to.host;
     let address = context
         .address_of(host)
@@ -305,7 +328,7 @@ pub(crate) async fn dial_at(
     host: &HostName,
     address: String,
     hello: &PeerHello,
-) -> Result<(Connection, PeerResponse), DialError> {
+) -> Result<(Connection, PeerResponse, Version), DialError> {
     let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, hello)).await;
     let result = dialled.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into())));
     result.map_err(|cause| DialError::Handshake {
@@ -320,7 +343,7 @@ async fn connect(
     host: &HostName,
     address: &str,
     hello: &PeerHello,
-) -> Result<(Connection, PeerResponse), HandshakeError> {
+) -> Result<(Connection, PeerResponse, Version), HandshakeError> {
     let security = &context.security;
     let mut connection = match hello.request {
         PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
@@ -331,11 +354,12 @@ async fn connect(
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    expect_understood(hello, exchange_versions(&mut connection).await?)?;
+    let version = exchange_versions(&mut connection).await?;
+    expect_understood(hello, version)?;
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
-        response => Ok((connection, response)),
+        response => Ok((connection, response, version)),
     }
 }
 
@@ -368,11 +392,14 @@ pub async fn read_hello(
 
 /// Fails if the two ends, which have agreed on `version`, would mean different things by `hello`.
 fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
-    if matches!(hello.request, PeerRequest::Lane { .. }) && version < Version::WHOLE_FRAME_LANES {
-        let why = "a stream has only one connection until both of its agents have been upgraded";
-        return Err(io::Error::new(io::ErrorKind::Unsupported, why));
-    }
-    Ok(())
+    let why = match hello.request {
+        PeerRequest::Lane { .. } if version < Version::WHOLE_FRAME_LANES => {
+            "a stream has only one connection until both of its agents have been upgraded"
+        }
+        PeerRequest::Tail { .. } if version < Version::TAILS => "no flush rests on the tail of so old a standby",
+        _ => return Ok(()),
+    };
+    Err(io::Error::new(io::ErrorKind::Unsupported, why))
 }
 
 /// Completes the accepting side of the handshake.

@@ -76,6 +76,7 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
             copy::take_change_record(copy, id, position, connection).await
         }
         Grant::Point { copy } => copy::lend_writes(copy, connection).await,
+        Grant::Tail { copy, position } => copy::lend_tail(copy, position, connection).await,
         Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,
     }
 }

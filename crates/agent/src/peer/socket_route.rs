@@ -9,6 +9,7 @@ use socket2::SockRef;
 use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, Epoch};
 use tidewater_transport::{Connection, TcpSendCounters};
+use tidewater_version::Version;
 use tidewater_volume::Identity;
 
 use crate::context::Context;
@@ -30,6 +31,7 @@ pub(crate) struct SocketRoute {
     epoch: Epoch,
     /// The group of threads for the drive that the lanes read.
     thread_group: u64,
+    version: Version,
     overhead: f64,
     /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
     /// from its counters.
@@ -60,6 +62,7 @@ impl SocketRoute {
         from: &Identity,
         epoch: Epoch,
         thread_group: u64,
+        version: Version,
     ) -> Self {
         Self {
             context: Arc::clone(context),
@@ -68,6 +71,7 @@ impl SocketRoute {
             from: from.copy,
             epoch,
             thread_group,
+            version,
             overhead: overhead(connection),
             socket: socket_to_sample(connection, context),
             lane_sockets: Mutex::default(),
@@ -90,6 +94,10 @@ impl SocketRoute {
 }
 
 impl Route for SocketRoute {
+    fn version(&self) -> Version {
+        self.version
+    }
+
     fn overhead(&self) -> f64 {
         self.overhead
     }

@@ -83,7 +83,7 @@ pub enum ProtocolError {
     ShortPayload,
     /// An early recovery point came first in its stream, or ended a catch-up.
     #[error("the sender ran ahead of its logs before the standby had caught up")]
-    EarlyPointTooSoon,
+    TailTooSoon,
     /// A cut is not of this disk, or does not follow a recovery point.
     #[error("a cut is of other disks, or does not follow a recovery point")]
     UnexpectedCut,

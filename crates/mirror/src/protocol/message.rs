@@ -8,9 +8,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position};
+use tidewater_ownership::{Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position, Sequence};
 use tidewater_volume::{
-    ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
+    ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
 use crate::protocol::error::ProtocolError;
@@ -87,8 +87,7 @@ pub enum Message {
     Reached(Position),
     /// In version 9 this stood for blocks on a lane. A stream of that version now has no lanes.
     RetiredBlocksOnLane,
-    /// Like [`Message::Point`], at an instant that may be later than the point's position. It must
-    /// follow another point of the same stream, with no catch-up in between.
+    /// What an owner of version 9 sends in place of [`Message::Tail`].
     EarlyPoint {
         /// The position that the sender has logged, and the time of the instant.
         point: RecoveryPoint,
@@ -111,12 +110,33 @@ pub enum Message {
     Cut(Cut),
     /// Keeps the place of a frame that is sent on a lane, which is an extra connection of the same stream.
     OnLane(Placeholder),
+    /// Like [`Message::Point`], at an instant that may be later than the point's position. It must
+    /// follow another point of the same stream, with no catch-up in between.
+    Tail {
+        /// The position that the sender has logged, and the time of the instant.
+        point: RecoveryPoint,
+        /// The newest batch of which the stream may hold writes.
+        through: Sequence,
+        /// Whether the standby must sync the recovery point before it acknowledges this frame.
+        durably: bool,
+    },
+    /// Asks a standby to sync the writes of its recovery points, and only then to acknowledge this frame.
+    Sync,
+}
+
+/// What an owner of version 9 says about the writes beyond a recovery point's position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlyWrites {
+    /// The newest batch of which the point may hold writes.
+    pub through: Sequence,
+    /// Their blocks, which a standby now finds in its log.
+    pub blocks: Runs,
 }
 
 impl Message {
     /// Whether this marks a recovery point.
     pub fn is_point(&self) -> bool {
-        matches!(self, Self::Point { .. } | Self::EarlyPoint { .. })
+        matches!(self, Self::Point { .. } | Self::EarlyPoint { .. } | Self::Tail { .. })
     }
 }
 

@@ -218,11 +218,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             }
             let batch_ends = tokio::time::Instant::now() + BATCH_TIME_MAX;
             let mut batch = Vec::new();
-            let joins_batch = |next: &mut io::Result<Arrival>| {
-                next.as_ref()
-                    .is_ok_and(|(message, _)| Inbound::may_batch(message))
-            };
-            while let Some(arrival) = next.take_if(joins_batch) {
+            while let Some(arrival) = next.take_if(|it| matches!(it, Ok((message, _)) if inbound.may_batch(&batch, message))) {
                 batch.push(arrival?);
                 if batch.len() < BATCH_FRAMES_MAX
                     && let Ok(mut pending) = arrivals.try_recv()
@@ -233,10 +229,14 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             }
             if !batch.is_empty() {
                 let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
+                follows_point = batch.iter().any(|(message, _)| message.is_point());
                 inbound = self.apply_batch(inbound, batch).await?;
                 // The acknowledgement of a recovery point takes those of its writes along.
-                if !is_point_next || inbound.is_catching_up() {
+                if follows_point || !is_point_next || inbound.is_catching_up() {
                     self.replies.lock().await.write_held().await?;
+                }
+                if follows_point {
+                    self.pause(retire).await;
                 }
                 continue;
             }
@@ -256,8 +256,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // A guest may be waiting for a recovery point, so it is sealed on this thread. The one
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
-                Message::Point { .. } | Message::EarlyPoint { .. } => !inbound.is_catching_up(),
-                Message::Ping | Message::Checkpoint(_) | Message::Cut(_) => true,
+                Message::Point { .. } | Message::Tail { .. } | Message::EarlyPoint { .. } => !inbound.is_catching_up(),
+                Message::Sync | Message::Ping | Message::Checkpoint(_) | Message::Cut(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
                 Message::Start { .. }
@@ -302,12 +302,16 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if follows_point && std::mem::take(&mut has_unsealed_cut) {
                 self.cut_arrived.notify_one();
             }
-            if self.volume.replica().needs_folding() {
-                retire.send_replace(());
-            }
-            // Yielding lets `stop` and the other loops run, however fast the frames arrive.
-            tokio::task::yield_now().await;
+            self.pause(retire).await;
         }
+    }
+
+    /// Starts folding if that is due. Yielding lets `stop` and the other loops run, however fast the frames arrive.
+    async fn pause(&self, retire: &watch::Sender<()>) {
+        if self.volume.replica().needs_folding() {
+            retire.send_replace(());
+        }
+        tokio::task::yield_now().await;
     }
 
     /// Waits for the next frame. The sender is told that this end is busy, unless it is a lane's
@@ -328,7 +332,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
 
     /// Applies frames that had queued up, and holds an acknowledgement ready for each of them.
     async fn apply_batch(&self, mut inbound: Inbound, batch: Vec<Arrival>) -> io::Result<Inbound> {
-        let is_plain_data = |(message, _): &Arrival| matches!(message, Message::Blocks(spans) if spans.iter().all(|span| span.content == Content::Data));
+        let is_plain_data = |(message, _): &Arrival| match message {
+            Message::Blocks(spans) => spans.iter().all(|span| span.content == Content::Data),
+            message => !matches!(message, Message::Reached(_)),
+        };
+        let first_sync = batch.iter().position(|(message, _)| matches!(message, Message::Sync));
         let is_quick = batch.iter().all(is_plain_data)
             && batch
                 .iter()
@@ -341,9 +349,15 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         self.order.borrow_mut().applied(differing.len());
-        let durable = self.volume.durable_position();
+        let mut durable = self.volume.durable_position();
         let mut replies = self.replies.lock().await;
-        for differing in differing {
+        for (index, differing) in differing.into_iter().enumerate() {
+            // A guest that waits for its write can then send its flush while the drive works.
+            if first_sync == Some(index) {
+                replies.write_held().await?;
+                inbound.sync()?;
+                durable = self.volume.durable_position();
+            }
             replies.hold(&Reply::Applied { differing, durable }, &[])?;
         }
         if self.decompressor.take_shortage() {
@@ -396,7 +410,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         Ok(())
     }
 
-    /// Folds a standby's journal into its image in the background.
+    /// Folds a standby's log into its image in the background.
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
             let fold = |volume: &Volume| volume.replica().fold_some();

@@ -102,7 +102,7 @@ impl Inbound {
         let replica = volume.replica();
         replica.begin_stream()?;
         // This may forget the checkpoint.
-        let early_blocks = replica.early_blocks()?;
+        let early_blocks = replica.tail()?.blocks.iter().collect();
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
@@ -159,31 +159,57 @@ impl Inbound {
         })
     }
 
-    /// Returns whether `message` may be part of a batch for [`Inbound::apply_batch`].
-    pub fn may_batch(message: &Message) -> bool {
-        matches!(message, Message::Blocks(_) | Message::Reached(_))
+    fn follows_point(&self) -> bool {
+        self.has_sealed_point && !self.is_catching_up
     }
 
-    /// Applies consecutive frames together, and returns the differing blocks for each of them.
+    /// Returns whether `message` may join a `batch` for [`Inbound::apply_batch`].
+    pub fn may_batch(&self, batch: &[(Message, Bytes)], message: &Message) -> bool {
+        match message {
+            // A comparison must find every earlier point sealed.
+            Message::Blocks(spans) => !(spans.iter().any(Span::compares) && batch.iter().any(|(it, _)| it.is_point())),
+            Message::Point { durably: false, .. } | Message::Tail { durably: false, .. } | Message::Sync => self.follows_point(),
+            message => matches!(message, Message::Reached(_)),
+        }
+    }
+
+    /// Applies consecutive frames together, and returns the differing blocks for each of them. If there is a
+    /// [`Message::Sync`] among them, the caller must call [`Inbound::sync`] before it acknowledges that one.
     ///
-    /// A busy guest puts a [`Message::Reached`] between any two frames of blocks. It must take effect
-    /// before the blocks that follow it, and may do so earlier, so the highest is applied first.
+    /// A busy guest puts a [`Message::Reached`] or a recovery point between any two frames of blocks. The first must take
+    /// effect before the blocks that follow it, and may do so earlier, so the highest is applied first. Of the points
+    /// only the last is sealed, so that all share one write.
     pub fn apply_batch(&mut self, batch: Vec<(Message, Bytes)>) -> io::Result<Vec<Runs>> {
         self.start.ok_or(ProtocolError::NotStarted)?;
-        let mut reached = None;
-        let to_blocks = |(message, payload)| match message {
-            Message::Blocks(spans) => (spans, payload),
-            Message::Reached(position) => {
-                reached = reached.max(Some(position));
-                (Vec::new(), payload)
+        let (mut reached, mut last_point) = (None, None);
+        let to_blocks = |(index, (message, payload))| {
+            match message {
+                Message::Blocks(spans) => return (spans, payload),
+                Message::Reached(position) => reached = reached.max(Some(position)),
+                Message::Point { .. } | Message::Tail { .. } => last_point = Some((index, message)),
+                Message::Sync => {}
+                _ => unreachable!("the caller has asked `may_batch`"),
             }
-            _ => unreachable!("the caller has asked `may_batch`"),
+            (Vec::new(), payload)
         };
-        let frames = batch.into_iter().map(to_blocks).collect();
+        let mut frames = Vec::from_iter(batch.into_iter().enumerate().map(to_blocks));
         if let Some(position) = reached {
             self.volume.replica().note_reached(position)?;
         }
-        self.apply_blocks(frames)
+        let Some((index, point)) = last_point else {
+            return self.apply_blocks(frames);
+        };
+        let unsealed = frames.drain(index..).skip(1).collect();
+        let mut differing = self.apply_blocks(frames)?;
+        self.apply(point, Bytes::new())?;
+        differing.push(Runs::new());
+        differing.extend(self.apply_blocks(unsealed)?);
+        Ok(differing)
+    }
+
+    /// Carries out each [`Message::Sync`] of the last batch.
+    pub fn sync(&self) -> io::Result<()> {
+        self.volume.replica().sync_sealed_writes()
     }
 
     /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
@@ -291,20 +317,13 @@ impl Inbound {
                 self.is_catching_up = true;
                 replica.begin_catch_up()?;
             }
-            Message::EarlyPoint { .. } if !self.has_sealed_point || self.is_catching_up => {
-                return Err(ProtocolError::EarlyPointTooSoon.into());
+            Message::Tail { .. } | Message::EarlyPoint { .. } | Message::Sync if !self.follows_point() => {
+                return Err(ProtocolError::TailTooSoon.into());
             }
-            Message::EarlyPoint {
-                point,
-                durably,
-                early,
-            } => {
-                let blocks = block_count(self.volume.size_bytes());
-                if (early.blocks.iter()).any(|run| run.start >= run.end || run.end > blocks) {
-                    return Err(ProtocolError::SpanOutsideDisk.into());
-                }
-                replica.seal_early_point(point, durably, early)?;
-            }
+            Message::Tail { point, through, durably } => replica.seal_with_tail(point, through, durably)?,
+            // Such an owner takes no tail over, so each position must be stored.
+            Message::EarlyPoint { point, early, .. } => replica.seal_with_tail(point, early.through, true)?,
+            Message::Sync => replica.sync_sealed_writes()?,
             Message::Point { point, durably } => {
                 self.is_catching_up = false;
                 replica.seal_point(point, durably || !self.has_sealed_point)?;
@@ -321,7 +340,7 @@ impl Inbound {
             Message::Cut(cut) => {
                 let is_plausible = cut.disks.len() <= UNIT_DISKS_MAX
                     && cut.disks.contains(&self.volume.identity().disk);
-                if !is_plausible || !self.has_sealed_point || self.is_catching_up {
+                if !is_plausible || !self.follows_point() {
                     return Err(ProtocolError::UnexpectedCut.into());
                 }
                 replica.mark_cut(cut)?;

@@ -147,7 +147,7 @@ pub struct Mirror {
     pub(crate) purpose: Purpose,
     pub(crate) mirror_config: watch::Sender<MirrorConfig>,
     pub(crate) status: watch::Sender<Status>,
-    pub(crate) stats: Mutex<MirrorStats>,
+    pub(crate) stats: Arc<Mutex<MirrorStats>>,
     /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
     pub(crate) has_failed: AtomicBool,
     /// Alive for as long as a [`crate::Cutter`] will take a cut whenever this stream is ready for one.
@@ -214,7 +214,7 @@ impl Mirror {
                 is_lost: true,
                 ..Status::default()
             }),
-            stats: stats.into(),
+            stats: Arc::new(stats.into()),
             has_failed: false.into(),
             cutter: Mutex::default(),
             findings: 0.into(),

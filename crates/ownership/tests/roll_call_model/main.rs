@@ -364,7 +364,11 @@ fn parallel_flushes() -> Scenario {
 
 #[test]
 fn a_sync_standby_is_ahead_of_its_owner() {
-    parallel_flushes().keeps_every_promise();
+    let scenario = Scenario {
+        machine: Some(Machine::Host(ASH)),
+        ..parallel_flushes()
+    };
+    search(&scenario).unwrap_or_else(|path| panic!("{path}"));
 }
 
 #[test]

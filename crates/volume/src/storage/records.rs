@@ -200,16 +200,6 @@ impl Writer {
         Ok(())
     }
 
-    /// Durably says in a block of its own that the records end no sooner than here, so that damage to their
-    /// last block cannot erase the proof too. They must be durable, and none may follow.
-    pub(crate) fn finish(&mut self) -> io::Result<()> {
-        self.restore_proof()?;
-        let offset = self.end.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES;
-        let header = self.header(offset, self.durable, &[], &[]);
-        self.write_at(&[&header], offset)?;
-        self.file.sync()
-    }
-
     /// Returns the file, and how much of it is durable.
     pub(crate) fn durable_part(&self) -> (Arc<dyn File>, u64) {
         (Arc::clone(&self.file), self.durable)
@@ -362,21 +352,6 @@ impl Reader {
             }
         }
         Ok(offsets)
-    }
-
-    /// Reads to the end, cuts off a torn tail, and marks all before it as durable. From then on,
-    /// damage to any record is an error, and never passes for a tear.
-    pub(crate) fn seal<T: DeserializeOwned>(mut self) -> io::Result<()> {
-        let mut last_end = None;
-        while self.read::<T>()?.is_some() {
-            last_end = Some(self.offset);
-        }
-        let mut writer = self.finish()?;
-        if last_end != Some(writer.end) {
-            return Ok(());
-        }
-        writer.file.set_length(writer.end)?;
-        writer.sync()
     }
 
     fn parse(&self, header: &[u8], offset: u64) -> Option<Header> {

@@ -246,7 +246,7 @@ impl Cluster {
                 self.link = None;
             }
             Effect::WaitForStandby(standby) => volume.sync_acks().engage(standby),
-            Effect::StopWaitingFor(standby) => volume.sync_acks().disengage(standby),
+            Effect::StopWaitingFor(standby) => volume.stop_awaiting(standby),
             Effect::Enrollment(operation) => {
                 self.nodes[node].enrollment = operation.map(|operation| match operation {
                     EnrollmentOperation::Confirm { .. } => {

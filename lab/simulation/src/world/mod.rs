@@ -510,7 +510,7 @@ impl World {
         if let Err(error) = &result {
             trace!("  the stream ends: {error}");
             assert!(
-                error.to_string() != ProtocolError::EarlyPointTooSoon.to_string(),
+                error.to_string() != ProtocolError::TailTooSoon.to_string(),
                 "no early point ends a catch-up"
             );
             assert!(

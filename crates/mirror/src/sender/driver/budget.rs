@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_device::SECTOR_BYTES;
+use tidewater_version::Version;
 
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
@@ -41,6 +42,11 @@ pub trait Route {
     /// Returns the kernel's counters, for estimating the link's rate. It is `None` if no estimate
     /// is needed, or if the socket has no counters.
     fn socket_counters(&self) -> Option<SocketCounters>;
+
+    /// Returns the version on which the two agents have agreed.
+    fn version(&self) -> Version {
+        Version::CURRENT
+    }
 }
 
 /// One stream's use of the rate limits. Dropping it removes the stream from their queues.
@@ -93,7 +99,41 @@ impl Fare {
     }
 }
 
+/// Lets a guest's thread pay for the frames that it waits for.
+pub(super) struct GuestFare {
+    links: Vec<Arc<PriorityTokenBucket>>,
+    limit: Arc<PriorityTokenBucket>,
+    overhead: f64,
+}
+
+impl GuestFare {
+    pub(super) fn is_affordable(&self, now: Instant) -> bool {
+        let mut buckets = self.links.iter().chain([&self.limit]);
+        buckets.all(|bucket| bucket.delay(Class::Guest, now).is_zero())
+    }
+
+    pub(super) fn pay(&self, bytes: u64, now: Instant) {
+        self.limit.charge(Class::Guest, bytes, 1.0, now);
+        for link in &self.links {
+            link.note_sending(bytes, self.overhead, now);
+            if bytes >= SECTOR_BYTES {
+                link.note_forwarding(now);
+            }
+            link.charge(Class::Guest, bytes, self.overhead, now);
+        }
+    }
+}
+
 impl<'a> Budget<'a> {
+    /// Returns the means for a guest's thread to pay, unless the stream must give way to others.
+    pub(super) fn guest_fare(&self) -> Option<GuestFare> {
+        (self.write_class() == Class::Guest).then(|| GuestFare {
+            links: self.mirror.mirror_config.borrow().links.clone(),
+            limit: Arc::clone(&self.limit),
+            overhead: self.route.overhead(),
+        })
+    }
+
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
         Self {
             mirror,

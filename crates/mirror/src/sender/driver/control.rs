@@ -10,6 +10,7 @@ use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
+use super::line::Terms;
 use super::{Queued, SILENCE_TIMEOUT, Stream, Way, respond};
 use crate::pacing::awake::Awake;
 use crate::protocol::compression::free_spare_encoders;
@@ -33,6 +34,10 @@ const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
 /// A larger lag is never small, however fast the link is. If it is made of scattered blocks, a fast
 /// drive needs about [`SMALL_LAG_TIME`] for this much.
 const SMALL_LAG_BYTES_MAX: u64 = 1 << 20;
+/// While a guest's thread is busy on the line, this loop looks at the stream only this often.
+const ATTENDED_PAUSE: Duration = Duration::from_millis(5);
+/// It takes the line back once a reply is this late, in case that thread is stuck. Both values are judgements.
+const ATTENDED_SILENCE_MAX: Duration = Duration::from_millis(50);
 /// How many commands may wait. A handoff and a verification each have only one at a time.
 const COMMANDS_MAX: usize = 16;
 
@@ -56,6 +61,11 @@ pub(super) struct ControlLoop<'a> {
     /// The requests for a settlement, each with its own once that has been planned.
     settling: Vec<(oneshot::Sender<()>, Option<Settlement>)>,
     has_sent_cutover: bool,
+    /// Whether guests have been told of the line, and whether one of their threads is driving it.
+    offers_line: bool,
+    is_attended: bool,
+    /// How many frames had been planned when this loop last sent any.
+    own_frames: u64,
 }
 
 /// Shrinks the replication lag before the gate closes.
@@ -93,6 +103,9 @@ impl<'a> ControlLoop<'a> {
             to_verify: Vec::new(),
             settling: Vec::new(),
             has_sent_cutover: false,
+            offers_line: false,
+            is_attended: false,
+            own_frames: 0,
         }
     }
 
@@ -100,14 +113,13 @@ impl<'a> ControlLoop<'a> {
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
         let Stream {
             mirror,
-            outbound,
-            replied,
+            line,
             ..
         } = self.stream;
         let (sender, mut commands) = mpsc::channel(COMMANDS_MAX);
         *mirror.commands.lock() = Some(sender);
         let mut mirror_config = mirror.mirror_config.subscribe();
-        let peer_tracker = Arc::clone(outbound.borrow().peer_tracker());
+        let peer_tracker = Arc::clone(line.outbound().peer_tracker());
         let mut command = None;
         let mut awake = Awake::default();
         loop {
@@ -125,18 +137,24 @@ impl<'a> ControlLoop<'a> {
                     None => std::future::pending().await,
                 }
             };
+            let backlog_changed = async {
+                if self.is_attended {
+                    tokio::time::sleep(ATTENDED_PAUSE).await;
+                }
+                peer_tracker.changed().await;
+            };
             let event = async {
                 tokio::select! {
                     next = commands.recv() => command = next,
-                    () = peer_tracker.changed() => {}
-                    () = replied.notified() => {}
+                    () = backlog_changed => {}
+                    () = line.changed.notified() => {}
                     () = more_wanted, if mirror.purpose == Purpose::Standby => {}
                     () = throttle_released => {}
                     Ok(()) = mirror_config.changed() => {}
                     () = tokio::time::sleep_until(wake_at.into()) => {}
                 }
             };
-            let is_awaited = mirror.volume.sync_acks().awaits(mirror.peer);
+            let is_awaited = !self.is_attended && mirror.volume.sync_acks().awaits(mirror.peer);
             awake.wait_for(is_awaited, event).await;
         }
     }
@@ -146,13 +164,14 @@ impl<'a> ControlLoop<'a> {
         let now = Instant::now();
         let unix_millis = unix_millis();
         let Stream {
-            outbound,
+            line,
             budget,
             busy_at,
             cas_result: awaited_result,
             ..
         } = self.stream;
-        let outbound = &mut *outbound.borrow_mut();
+        let outbound = &mut *line.outbound();
+        let taken_frames = outbound.taken_frames();
         self.follow_lanes(outbound, now);
         if outbound
             .silence(now)
@@ -255,6 +274,10 @@ impl<'a> ControlLoop<'a> {
         budget.set_queued(outbound.has_blocks_to_copy());
         self.publish(outbound, now);
         self.note_snapshot_failure(outbound);
+        if outbound.taken_frames() > taken_frames {
+            self.own_frames = outbound.taken_frames();
+        }
+        self.offer_line(outbound, allowance, now);
 
         Ok(if self.has_sent_cutover {
             now + SLEEP_MAX
@@ -265,9 +288,25 @@ impl<'a> ControlLoop<'a> {
         })
     }
 
+    /// Opens the line to guests' threads for as long as the stream has no other work.
+    fn offer_line(&mut self, outbound: &Outbound, allowance: SendAllowance, now: Instant) {
+        let Stream { mirror, line, budget, .. } = self.stream;
+        let is_handing_over = self.prepared.is_some() || self.final_throttle.is_some() || self.has_sent_cutover;
+        let is_plain = !is_handing_over && outbound.only_serves_guests() && outbound.silence(now) < ATTENDED_SILENCE_MAX;
+        let fare = is_plain.then(|| budget.guest_fare()).flatten();
+        let offered_before = std::mem::replace(&mut self.offers_line, fare.is_some());
+        let own_frames = self.own_frames;
+        self.is_attended = line.set_terms(fare.map(|fare| Terms { allowance, fare, own_frames }));
+        if self.offers_line != offered_before {
+            let line = self.offers_line.then(|| Arc::clone(line) as _);
+            mirror.volume.sync_acks().set_line(mirror.peer, line);
+        }
+    }
+
     /// Takes in what the lanes have done, and asks for more of them if the stream's rate needs that.
     fn follow_lanes(&self, outbound: &mut Outbound, now: Instant) {
         let lanes = &self.stream.lanes;
+        lanes.count_frames(outbound.taken_frames(), outbound.applied_frames());
         if (lanes.jobs.reading_since()).is_some_and(|since| now >= since + SLOW_READ) {
             outbound.excuse_silence(now);
         }
@@ -434,9 +473,7 @@ impl Drop for ControlLoop<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
         mirror.volume.backpressure().set_limit(mirror.peer, None);
-        if let Ok(mut outbound) = self.stream.outbound.try_borrow_mut() {
-            self.note_snapshot_failure(&mut outbound);
-        }
+        self.note_snapshot_failure(&mut self.stream.line.outbound());
         Buffer::free_spare();
         free_spare_encoders();
         *mirror.idle_state.lock() = None;

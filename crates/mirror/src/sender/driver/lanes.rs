@@ -106,9 +106,10 @@ impl Lanes {
         is_taken
     }
 
-    /// Records that the peer has acknowledged another frame.
-    pub(super) fn acknowledged(&self) {
-        self.acknowledged_frames.update(|frames| frames + 1);
+    /// Takes in the planner's counts of frames. A guest's thread sends some that are never offered here.
+    pub(super) fn count_frames(&self, taken: u64, acknowledged: u64) {
+        self.offered_frames.set(taken);
+        self.acknowledged_frames.set(acknowledged);
     }
 
     /// Counts a payload of `bytes` that is being sent, on any connection.

@@ -3,7 +3,8 @@
 //! Five loops share the stream's own thread. The [`control`] loop plans frames and carries out
 //! commands, one loop writes the frames in order, one reads replies, one completes the checkpoints
 //! that the peer has saved, and one opens and closes [`lanes`]. The first loop to fail ends the
-//! stream. They share state through `RefCell`s, which none may keep borrowed across an `await`.
+//! stream. They share the planner and the connection with each other, and with a guest's thread, through the
+//! [`line`]. None may keep a lock or a `RefCell` across an `await`.
 //!
 //! The timeouts are judgements, and no promise rests on them.
 
@@ -11,6 +12,7 @@ mod budget;
 mod control;
 mod lane;
 mod lanes;
+mod line;
 mod read_queue;
 
 use std::cell::{Cell, RefCell};
@@ -25,7 +27,7 @@ use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Position};
 use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
 use self::budget::Budget;
 pub use self::budget::Route;
@@ -34,6 +36,8 @@ pub use self::lane::OutgoingLane;
 use self::lane::{Job, Jobs};
 pub use self::lanes::LaneDialer;
 use self::lanes::Lanes;
+pub use self::line::poll_lines;
+use self::line::{Line, Writer};
 use self::read_queue::{PendingFrame, ReadQueue};
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
@@ -69,7 +73,7 @@ enum Way {
 /// What the loops of one stream share.
 struct Stream<'a> {
     mirror: &'a Mirror,
-    outbound: RefCell<Outbound>,
+    line: Arc<Line>,
     budget: Budget<'a>,
     lanes: Lanes,
     reads: Arc<ReadQueue>,
@@ -78,11 +82,16 @@ struct Stream<'a> {
     busy_at: Cell<Instant>,
     /// Since when the next frame has been waiting for another thread to read it from the image.
     reading_since: Cell<Option<Instant>>,
-    /// Wakes the control loop after each reply.
-    replied: Notify,
     /// Where the result of the destination's compare-and-swap goes. It is set when the cutover
     /// message is planned.
     cas_result: RefCell<Option<oneshot::Sender<DiskRecord>>>,
+}
+
+impl Drop for Stream<'_> {
+    fn drop(&mut self) {
+        self.mirror.volume.sync_acks().set_line(self.mirror.peer, None);
+        self.line.end();
+    }
 }
 
 impl Mirror {
@@ -93,7 +102,7 @@ impl Mirror {
     /// be running. A caller that drops the future must then wait for [`Mirror::await_end`].
     pub async fn send(
         &self,
-        connection: impl AsyncRead + AsyncWrite,
+        connection: impl AsyncRead + AsyncWrite + Send + 'static,
         route: &(impl Route + LaneDialer),
     ) -> Result<(), Error> {
         let (reader, writer) = tokio::io::split(connection);
@@ -106,31 +115,32 @@ impl Mirror {
             other => return Err(failure(other)),
         };
         hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);
-        let outbound = self.open(hello.clone()).await?;
+        let mut outbound = self.open(hello.clone()).await?;
+        outbound.limit_to(route.version());
         self.record_hello(&hello);
 
         let id = StreamId::of(&outbound.reader().key);
         let lanes_above = self.mirror_config.borrow().lanes_above_bytes_per_second;
         let jobs = Jobs::new(outbound.reader(), &self.drive.queue);
+        let writer = Arc::new(Mutex::new(Writer::new(Box::new(writer))));
         let stream = Stream {
             mirror: self,
             lanes: Lanes::new(id, jobs, lanes_above, Instant::now()),
             reads: ReadQueue::new(outbound.reader(), &self.drive.queue),
-            outbound: outbound.into(),
+            line: Line::new(outbound, replies, &writer, &self.stats),
             budget: Budget::new(self, route),
             started: Instant::now(),
             busy_at: Instant::now().into(),
             reading_since: None.into(),
-            replied: Notify::new(),
             cas_result: None.into(),
         };
         // The planner's limit on frames in flight bounds this queue.
         let (queue, queued) = mpsc::unbounded_channel();
         let (saved, to_complete) = watch::channel(0);
         tokio::select! {
-            result = stream.read_replies(replies, &saved) => result,
+            result = stream.read_replies(&saved) => result,
             Err(error) = ControlLoop::new(&stream, &queue).run() => Err(error),
-            Err(error) = stream.write_frames(FrameWriter::new(writer), queued) => Err(error.into()),
+            Err(error) = stream.write_frames(&writer, queued) => Err(error.into()),
             Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
             Err(error) = stream.lanes.maintain(route) => Err(error.into()),
         }
@@ -204,13 +214,12 @@ impl Stream<'_> {
     /// Writes the planned frames in order, as the token buckets allow.
     async fn write_frames(
         &self,
-        mut writer: FrameWriter<impl AsyncWrite + Unpin>,
+        writer: &Mutex<Writer>,
         mut queue: mpsc::UnboundedReceiver<Queued>,
     ) -> io::Result<Infallible> {
-        let mut number = 0;
         loop {
-            let next = flush_and_wait(&mut writer, queue.recv()).await?;
-            let Queued { way, prepaid } = next.ok_or(io::ErrorKind::BrokenPipe)?;
+            let Queued { way, prepaid } = queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+            let mut writer = writer.lock().await;
             let mut charged = prepaid.unwrap_or(0);
             let frame = async {
                 let tokens = async {
@@ -236,12 +245,13 @@ impl Stream<'_> {
                     }
                     Way::OnLane(item) => {
                         tokens.await;
-                        Ok(self.send_on_lane(number, item, std::mem::take(&mut charged)))
+                        Ok(self.send_on_lane(item, std::mem::take(&mut charged)))
                     }
                 }
             };
             let frame = flush_and_wait(&mut writer, frame).await??;
-            self.outbound.borrow_mut().sending(Instant::now());
+            self.line.outbound().sending(Instant::now());
+            self.line.expect_reply();
             self.lanes.measure(frame.payload_bytes(), Instant::now());
             let fits = writer.held_bytes() + frame.payload_bytes() <= HELD_BYTES_MAX;
             let bytes = match fits && !queue.is_empty() {
@@ -251,14 +261,14 @@ impl Stream<'_> {
             if self.cas_result.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
-            self.outbound.borrow().count_sent(bytes);
+            self.line.outbound().count_sent(bytes);
             self.budget.charge_frame(bytes, charged);
-            number += 1;
         }
     }
 
-    /// Gives frame `number` to the lanes, and returns its placeholder.
-    fn send_on_lane(&self, number: u64, item: Item, charged: u64) -> Frame {
+    /// Gives the next frame to the lanes, and returns its placeholder.
+    fn send_on_lane(&self, item: Item, charged: u64) -> Frame {
+        let number = self.line.outbound().sent_frames();
         let placeholder = item.placeholder(self.mirror.volume.size_bytes());
         self.lanes.measure(item.payload_bytes(), Instant::now());
         let fare = self.budget.fare(item.payload_bytes(), charged);
@@ -275,26 +285,23 @@ impl Stream<'_> {
     /// Passes the peer's replies to the planner, until one of them ends the stream.
     async fn read_replies(
         &self,
-        mut replies: FrameReader<impl AsyncRead + Unpin>,
         saved: &watch::Sender<u64>,
     ) -> Result<(), Error> {
         loop {
-            match replies.read().await?.0 {
+            match self.line.next_reply().await? {
                 Reply::Applied { differing, durable } => {
-                    self.outbound
-                        .borrow_mut()
-                        .applied(&differing, Instant::now())?;
-                    if !differing.is_empty() && self.outbound.borrow().has_found_difference() {
+                    // Whoever has waited for this frame may look at the position next.
+                    self.record_peer_position(durable);
+                    self.line.outbound().applied(&differing, Instant::now())?;
+                    if !differing.is_empty() && self.line.outbound().has_found_difference() {
                         self.mirror.note_difference();
                     }
-                    self.lanes.acknowledged();
-                    self.record_peer_position(durable);
                 }
                 Reply::Saved {
                     checkpoint,
                     durable,
                 } => {
-                    self.outbound.borrow_mut().saved(checkpoint);
+                    self.line.outbound().saved(checkpoint);
                     saved.send_replace(checkpoint);
                     self.mirror.has_failed.store(false, Relaxed);
                     self.record_peer_position(durable);
@@ -305,7 +312,7 @@ impl Stream<'_> {
                 Reply::CommonPoint(cut) => self.mirror.stats.lock().common_point = Some(cut),
                 Reply::Busy => self.busy_at.set(Instant::now()),
                 Reply::ShortOfCpu => {
-                    let outbound = self.outbound.borrow();
+                    let outbound = self.line.outbound();
                     (outbound.reader().compressor).peer_is_short_of_cpu(Instant::now());
                 }
                 Reply::CasResult(record) => {
@@ -321,7 +328,7 @@ impl Stream<'_> {
                     return Err(failure(other));
                 }
             }
-            self.replied.notify_one();
+            self.line.changed.notify_one();
         }
     }
 
@@ -334,8 +341,8 @@ impl Stream<'_> {
         loop {
             saved.changed().await.map_err(io::Error::other)?;
             let number = *saved.borrow_and_update();
-            let tracker = Arc::clone(self.outbound.borrow().tracker());
-            let peer_tracker = Arc::clone(self.outbound.borrow().peer_tracker());
+            let tracker = Arc::clone(self.line.outbound().tracker());
+            let peer_tracker = Arc::clone(self.line.outbound().peer_tracker());
             unblock(move || tracker.complete_checkpoint(&peer_tracker, number)).await?;
         }
     }

@@ -1,13 +1,49 @@
 //! Sends a sync standby the guest's writes as soon as they are staged, so that a guest waits for one
-//! round trip, and not for the owner's drive as well. [`tidewater_volume::EarlyWrites`] is what the
-//! standby is told about them.
+//! round trip, and not for the owner's drive as well. Those writes are the standby's [`tidewater_volume::Tail`].
+
+use std::io;
+use std::time::Instant;
 
 use tidewater_ownership::Sequence;
-use tidewater_volume::{Backlog, EarlyWrites, Runs, StandbyProgress};
+use tidewater_version::Version;
+use tidewater_volume::{Backlog, StandbyProgress};
 
-use super::Outbound;
+use super::{Item, Outbound, Preparation, SendAllowance};
+use crate::protocol::message::Frame;
 
 impl Outbound {
+    /// Keeps the stream to what an agent of `version` understands. Call this before the first planning round.
+    pub fn limit_to(&mut self, version: Version) {
+        self.knows_tails = version >= Version::TAILS;
+    }
+
+    /// Returns whether guests wait for this stream, and it has nothing to do but to carry their writes.
+    pub(crate) fn only_serves_guests(&self) -> bool {
+        let is_plain = matches!(self.preparation, Preparation::Done) && self.is_caught_up();
+        is_plain && self.may_send_early(&self.peer_tracker.backlog())
+    }
+
+    /// Like [`Outbound::plan_frames`] on such a stream, but plans only what guests are waiting for.
+    pub(crate) fn plan_for_guests(&mut self, now: Instant, unix_millis: u64, allowance: &SendAllowance) -> io::Result<()> {
+        let sent = self.standby.as_ref().map(|standby| standby.sent);
+        if self.in_flight.has_room() && sent.is_some_and(|sent| self.is_point_awaited(sent, &self.peer_tracker.backlog())) {
+            self.plan_round(now, unix_millis, allowance, None, false)?;
+        }
+        Ok(())
+    }
+
+    /// Takes all planned frames, if they need no reading, have at most `bytes_max`, and are the next to be sent.
+    pub(crate) fn take_small_frames(&mut self, bytes_max: u64) -> Option<Vec<Frame>> {
+        let are_small = self.items.iter().map(Item::payload_bytes).sum::<u64>() <= bytes_max
+            && self.items.iter().all(|item| matches!(item, Item::Ready(_)));
+        let are_next = self.items.is_empty() || self.taken_frames() == self.sent_frames();
+        let ready = |item| match item {
+            Item::Ready(frame) => Some(frame),
+            Item::Unread(_) => None,
+        };
+        (are_small && are_next).then(|| self.items.drain(..).filter_map(ready).collect())
+    }
+
     /// Returns what guests want of the peer, if they wait for it.
     pub(super) fn wanted(&self) -> Option<StandbyProgress> {
         self.volume.sync_acks().wanted(self.peer_tracker.peer())
@@ -17,30 +53,33 @@ impl Outbound {
     fn may_send_early(&self, backlog: &Backlog) -> bool {
         let standby = self.standby.as_ref();
         standby.is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up)
+            && self.knows_tails
             && self.verification.is_none()
             && backlog.may_queue_early()
             && self.wanted().is_some()
     }
 
-    /// Queues the staged writes if they may be sent early, and returns their blocks.
-    pub(super) fn queue_early(&self, backlog: &mut Backlog) -> Runs {
-        match self.may_send_early(backlog) {
-            true => self.tracker.queue_early(backlog),
-            false => Runs::new(),
-        }
+    /// Queues the staged writes if they may be sent early. Returns a batch all of whose writes have then been queued.
+    pub(super) fn queue_early(&self, backlog: &mut Backlog) -> Sequence {
+        // A batch is sealed before guests want it synced, so this must be read first.
+        let wanted = self.wanted().filter(|_| self.may_send_early(backlog));
+        wanted.map_or(Sequence::ZERO, |wanted| {
+            self.tracker.queue_early(backlog);
+            wanted.synced.min(backlog.front().newest)
+        })
     }
 
     /// Returns as much of `wanted` as a recovery point could confirm now. The rest is waiting for the
     /// owner's own drive.
     pub(super) fn attainable(&self, wanted: StandbyProgress, backlog: &Backlog) -> StandbyProgress {
-        let front = match self.may_send_early(backlog) {
-            true => self.tracker.front(),
-            false => backlog.front(),
-        };
+        let is_early = self.may_send_early(backlog);
+        let front = if is_early { self.tracker.front() } else { backlog.front() };
+        let whole = if is_early { front.newest } else { front.logged };
         StandbyProgress {
             written: wanted.written.min(front.cost_bytes),
             received: wanted.received.min(front.logged),
             durable: wanted.durable.min(front.logged),
+            synced: wanted.synced.min(whole),
             ticket: wanted.ticket,
         }
     }
@@ -63,11 +102,4 @@ impl Outbound {
             !sent.covers(attainable)
         })
     }
-}
-
-/// Returns what the standby must be told with the next recovery point, before which the writes to
-/// `blocks` were queued early.
-pub(super) fn early_writes(backlog: &Backlog, blocks: Runs) -> Option<EarlyWrites> {
-    let through = backlog.front().newest;
-    (backlog.is_ahead_of_image()).then_some(EarlyWrites { through, blocks })
 }

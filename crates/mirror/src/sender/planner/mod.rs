@@ -159,6 +159,8 @@ pub struct Outbound {
     sparing: Option<Sparing>,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
+    /// Whether the peer understands [`Message::Tail`] and [`Message::Sync`].
+    knows_tails: bool,
 }
 
 /// How far the preparation for a handoff has come.
@@ -293,6 +295,7 @@ impl Outbound {
             verification: None,
             sparing: None,
             heartbeat_at: now,
+            knows_tails: true,
         };
         let resumes = shared.is_some();
         let size_bytes = volume.size_bytes();
@@ -325,6 +328,21 @@ impl Outbound {
     /// Takes the oldest planned frame.
     pub fn next_item(&mut self) -> Option<Item> {
         self.items.pop_front()
+    }
+
+    /// Returns how many frames the caller has taken.
+    pub(crate) fn taken_frames(&self) -> u64 {
+        self.in_flight.planned() - self.items.len() as u64
+    }
+
+    /// Returns how many of those have gone to the socket.
+    pub(crate) fn sent_frames(&self) -> u64 {
+        self.in_flight.sent()
+    }
+
+    /// Returns how many of those the peer has acknowledged.
+    pub(crate) fn applied_frames(&self) -> u64 {
+        self.in_flight.applied()
     }
 
     /// Records that the next frame is going to the socket. Call it once for each item, in order.

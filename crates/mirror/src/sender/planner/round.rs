@@ -9,11 +9,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_ownership::{Cut, Position};
-use tidewater_volume::{Backlog, EarlyWrites, Front, RecoveryPoint, StandbyProgress, WriteOp};
+use tidewater_ownership::{Cut, Position, Sequence};
+use tidewater_volume::{Backlog, Front, RecoveryPoint, StandbyProgress, WriteOp};
 
 use super::convergence::{Mode, Observation};
-use super::early::early_writes;
 use super::in_flight::AckAction;
 use super::sparing::Sparing;
 use crate::pacing::token_bucket::BULK_GUARANTEE;
@@ -213,7 +212,7 @@ impl Outbound {
         }
         self.begin_instant(backlog, as_of);
         self.plan_position(backlog);
-        let early_blocks = self.queue_early(backlog);
+        let sealed = self.queue_early(backlog);
         let follows_point = (self.standby.as_ref())
             .is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up);
         let cut = backlog.take_queued_cut().filter(|_| follows_point);
@@ -255,10 +254,10 @@ impl Outbound {
             self.items.push_back(Item::Unread(copy_batch));
         }
         if is_consistent {
-            let early = early_writes(backlog, early_blocks);
+            let sealed = backlog.is_ahead_of_image().then_some(sealed);
             self.plan_point(
                 backlog,
-                early,
+                sealed,
                 now,
                 unix_millis,
                 as_of,
@@ -361,11 +360,12 @@ impl Outbound {
     }
 
     /// Plans a recovery point, if the peer is a standby. The frames so far must bring the standby to
-    /// one instant of the disk, which is the backlog's frozen one if it has any.
+    /// one instant of the disk, which is the backlog's frozen one if it has any. If they are ahead of the image,
+    /// `sealed` is a batch of which they hold every write.
     pub(super) fn plan_point(
         &mut self,
         backlog: &Backlog,
-        early: Option<EarlyWrites>,
+        sealed: Option<Sequence>,
         now: Instant,
         unix_millis: u64,
         as_of: Instant,
@@ -381,21 +381,22 @@ impl Outbound {
             logged: sequence,
             ..
         } = backlog.frozen_front().unwrap_or(backlog.front());
-        let is_flushed =
-            wanted.is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable);
-        let durably = is_forced || is_flushed || now >= self.heartbeat_at;
-        let durable = if durably {
-            sequence
-        } else {
-            standby.sent.durable
-        };
-        let progress = StandbyProgress {
+        let whole = sequence.max(sealed.unwrap_or_default());
+        let must_sync = wanted.is_some_and(|wanted| wanted.synced.min(whole) > standby.sent.synced);
+        let must_store = wanted.is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable)
+            || (must_sync && !self.knows_tails);
+        let durably = is_forced || must_store || now >= self.heartbeat_at;
+        let mut progress = StandbyProgress {
             written: cost_bytes,
             received: sequence,
-            durable,
             ticket: wanted.map_or(0, |wanted| wanted.ticket),
+            ..standby.sent
         };
-        standby.sent = progress;
+        if durably {
+            (progress.durable, progress.synced) = (sequence, whole);
+        }
+        let synced = (must_sync && !durably).then_some(StandbyProgress { synced: whole, ..progress });
+        standby.sent = synced.unwrap_or(progress);
         standby.is_catching_up = false;
         if durably {
             self.heartbeat_at = now + HEARTBEAT_INTERVAL;
@@ -409,15 +410,14 @@ impl Outbound {
             progress,
             as_of: durably.then_some(as_of),
         };
-        let message = match early {
-            Some(early) => Message::EarlyPoint {
-                point,
-                durably,
-                early,
-            },
+        let message = match sealed {
+            Some(_) => Message::Tail { point, through: backlog.front().newest, durably },
             None => Message::Point { point, durably },
         };
         self.plan(message.into(), action);
+        if let Some(progress) = synced {
+            self.plan(Message::Sync.into(), AckAction::Point { progress, as_of: None });
+        }
     }
 
     /// Plans a checkpoint, if there is anything to save and one is due or forced.

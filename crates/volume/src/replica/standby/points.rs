@@ -2,12 +2,14 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidewater_ownership::{Position, Sequence};
+use tidewater_ownership::{Position, Sequence, Validity};
 
 use super::{Points, Replica, StagingArea};
 use crate::replica::log::StandbyLog;
+use crate::replica::snapshot::SnapshotReader;
 use crate::replica::tail::{Seal, TAIL_FILE, Tail};
 use crate::state::{RecoveryPoint, Staging};
 use crate::storage::is_corrupt;
@@ -113,6 +115,17 @@ impl Replica {
     pub fn doubtful_tail(&self) -> Option<Position> {
         let points = self.points.lock();
         Some(points.doubtful_tail).filter(|tail| points.newest.is_some_and(|it| it.position < *tail))
+    }
+
+    /// Opens a reader of the doubtful tail, if that has all the writes which an owner at `position` lacks.
+    pub fn open_tail(&self, position: Position) -> io::Result<Option<(Arc<SnapshotReader>, Tail)>> {
+        let is_wanted = self.doubtful_tail().is_some_and(|tail| position.lacks_tail(tail))
+                && self.point().is_some_and(|point| point.position <= position);
+        // An image that was rolled back may not fit its log.
+        if !is_wanted || self.state.get().epochs.validity == Validity::Quarantined {
+            return Ok(None);
+        }
+        Ok(self.open_snapshot(0)?.zip(Some(self.tail()?)))
     }
 
     /// Moves the tail to its file, so that `log` may go. All recovery points must be durable.

@@ -40,6 +40,7 @@ impl Replica {
             folder.pins.discard_all()?;
             folder.changes.discard_all()?;
         }
+        let Points { unsynced, durable, mut doubtful_tail, .. } = *self.points.lock();
         let is_read_anew = !matches!(area, StagingArea::Log(_));
         let applied = match area {
             StagingArea::Log(log) => self.empty_log(folder, log),
@@ -87,7 +88,6 @@ impl Replica {
             self.remove_files(SPILL_FILES)?;
             self.remove_files(JOURNAL_FILES)?;
         }
-        let Points { unsynced, durable, mut doubtful_tail, .. } = *self.points.lock();
         if is_read_anew {
             doubtful_tail = self.tail()?.position;
         }

@@ -1,5 +1,5 @@
 //! Queues staged writes for a sync standby before they are in the image, or even logged.
-//! `replica/early.rs` says why that is safe.
+//! `replica/tail.rs` says why that is safe.
 //!
 //! Each such *early* write is queued once, and is skipped when its batch is recorded. That holds only
 //! while nothing older can follow it on the stream. So as soon as blocks are read from the image or
