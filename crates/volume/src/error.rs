@@ -114,9 +114,6 @@ pub enum VolumeError {
         /// What the journal would hold with the refused write.
         bytes: u64,
     },
-    /// A sync standby was sent more early writes than any owner stages.
-    #[error("the sender is too far ahead of its own logs")]
-    TooManyEarlyWrites,
     /// A stream tried to write to a copy that has won an epoch.
     #[error("the copy has owned the disk, and takes no replicated writes")]
     NotReplica,
@@ -219,7 +216,6 @@ impl VolumeError {
             | Self::IntentLogAwaitsBatch { .. }
             | Self::CheckpointInsidePoint
             | Self::PointTooLarge { .. }
-            | Self::TooManyEarlyWrites
             | Self::Recovering
             | Self::StagingDropped
             | Self::UnreadableForNow { .. }

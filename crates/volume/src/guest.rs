@@ -13,8 +13,8 @@ use tokio::sync::MutexGuard;
 use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
-use crate::sync_ack::StandbyProgress;
-use crate::tracking::{Front, PIECE_BYTES_MAX, Patience, Staged, Tracker};
+use crate::sync_ack::{Asker, StandbyProgress};
+use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
@@ -126,13 +126,14 @@ impl Volume {
         let mut needed = StandbyProgress::default();
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
-            needed.durable = self.flush_for_guest().await?;
-            // An empty batch follows the flush, and the standby must receive it: see `mark_flush`.
-            needed.received = self.front().map_or(Sequence::ZERO, |front| front.logged);
+            self.flush_for_guest().await?;
+            // A later batch may be what proves the flush: see `mark_flush`.
+            needed.received = self.tracker().map_or(Sequence::ZERO, |it| it.front().logged);
+            needed.synced = needed.received;
         }
         // Even a read waits until the standby has every write that it may have seen.
         needed.written = self.backpressure.written();
-        self.sync_acks().wait(needed, ticket).await?;
+        self.sync_acks().wait(needed, ticket, Asker::Guest).await?;
         Ok(reply)
     }
 
@@ -173,19 +174,15 @@ impl Volume {
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With
     /// `durably`, the standby must also have synced those writes.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        let newest = self.front().map_or(Sequence::ZERO, |front| front.newest);
+        let newest = self.tracker().map_or(Sequence::ZERO, |it| it.newest_sequence());
         let needed = StandbyProgress {
             written: self.backpressure.written(),
             received: newest,
             durable: if durably { newest } else { Sequence::ZERO },
-            ticket: 0,
+            ..StandbyProgress::default()
         };
         self.request_apply();
-        self.sync_acks().wait(needed, None).await
-    }
-
-    fn front(&self) -> Option<Front> {
-        self.tracker().map(|tracker| tracker.front())
+        self.sync_acks().wait(needed, None, Asker::Agent).await
     }
 
     /// Whether any of the guests' work is waiting for this copy's own device. Writes that the device
@@ -229,7 +226,6 @@ impl Volume {
         self.sync_acks().announce_flush(tracker.newest_sequence());
         let flushed = tracker.flush().await?;
         self.flushed_since_bump.store(true, Ordering::Release);
-        self.sync_acks().wake_stream();
         self.mark_flush(&tracker, writes).await?;
         Ok(flushed)
     }

@@ -8,6 +8,7 @@ mod interrupted;
 mod last_write;
 mod sequence;
 mod succession;
+mod tails;
 
 use std::io;
 use std::path::Path;
@@ -541,7 +542,7 @@ impl Volume {
         if size_bytes > old_bytes && !old_bytes.is_multiple_of(BLOCK_BYTES) {
             let last = WriteOp::zero(old_bytes - 1..old_bytes);
             self.replica.record_change(&last)?;
-            (self.tracker()).map_or(Ok(()), |tracker| tracker.record_change(last.blocks()))?;
+            (self.tracker()).map_or(Ok(()), |tracker| tracker.record_changes(&vec![last.blocks()]))?;
         }
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;

@@ -45,20 +45,25 @@ impl Tracker {
     }
 
     /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.
-    pub(crate) fn record_change(&self, blocks: BlockRange) -> io::Result<()> {
+    pub(crate) fn record_changes(&self, blocks: &Runs) -> io::Result<()> {
         let mut logs = block_on(self.lock_logs_between_batches())?;
         let peer_trackers = self.peer_trackers();
         let entries = peer_trackers
             .iter()
             .map(|peer_tracker| Entry::Unreplicated {
                 peer: peer_tracker.peer(),
-                blocks: vec![blocks].into(),
+                blocks: blocks.clone().into(),
             });
         self.record(&mut logs, entries)?;
         for peer_tracker in &peer_trackers {
-            peer_tracker.backlog().mark_changed(blocks);
+            blocks.iter().for_each(|run| peer_tracker.backlog().mark_changed(*run));
         }
         Ok(())
+    }
+
+    /// Durably forgets the samples that recovery has found, so that the image may change without a batch.
+    pub(crate) fn withdraw_samples(&self) -> io::Result<()> {
+        self.record(&mut block_on(self.lock_index()), || [Entry::Samples(Vec::new())])
     }
 
     /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.
