@@ -45,7 +45,7 @@ pub use sender::cutover::{
     Cutover, OtherCopies, StandbyBacklogs, StandbySeed, export_standby_state,
 };
 pub use sender::cutter::{CUT_INTERVAL, Cutter};
-pub use sender::driver::{LaneDialer, OutgoingLane, poll_lines, Route};
+pub use sender::driver::{LaneDialer, OutgoingLane, Route, poll_lines};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};

@@ -45,7 +45,8 @@ impl DiskRecord {
     /// standby that has been removed, since that is how an operator frees it from one which it cannot reach.
     pub fn tail_holders(&self) -> impl Iterator<Item = (&CopyLocation, bool)> {
         let removed = self.retired.iter().filter(|old| old.owned.is_none());
-        (self.standby_locations().map(|at| (at, true))).chain(removed.map(|old| (&old.location, false)))
+        (self.standby_locations().map(|at| (at, true)))
+            .chain(removed.map(|old| (&old.location, false)))
     }
 
     /// Returns the position by which `copy` is judged, given the highest that it `knows` its owner to have logged.

@@ -4,7 +4,7 @@
 
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::thread::{self, ThreadId};
@@ -24,10 +24,18 @@ pub(crate) struct SharedSocket {
     reader: Option<(ThreadId, AsyncFd<OwnedFd>)>,
 }
 
+fn watch<T: AsRawFd + From<OwnedFd>>(
+    socket: OwnedFd,
+    interest: Interest,
+) -> io::Result<AsyncFd<T>> {
+    // SAFETY: the `AsyncFd` owns the descriptor, and this module never replaces it.
+    Ok(unsafe { AsyncFd::register_with_interest(socket.into(), interest) }?)
+}
+
 impl SharedSocket {
     pub(crate) fn new(socket: OwnedFd) -> io::Result<Self> {
         Ok(Self {
-            stream: AsyncFd::with_interest(socket.into(), Interest::WRITABLE)?,
+            stream: watch(socket, Interest::WRITABLE)?,
             reader: None,
         })
     }
@@ -36,7 +44,7 @@ impl SharedSocket {
         let here = THIS_THREAD.with(|thread| *thread);
         let reader = match self.reader.take().filter(|(thread, _)| *thread == here) {
             Some((_, reader)) => reader,
-            None => AsyncFd::with_interest(self.as_fd().try_clone_to_owned()?, Interest::READABLE)?,
+            None => watch(self.as_fd().try_clone_to_owned()?, Interest::READABLE)?,
         };
         Ok(&self.reader.insert((here, reader)).1)
     }
@@ -49,7 +57,11 @@ impl AsFd for SharedSocket {
 }
 
 impl AsyncRead for SharedSocket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         loop {
             // A thread that polls must not have to wait for its runtime to notice the data.
             match self.stream.get_ref().read(buffer.initialize_unfilled()) {
@@ -62,11 +74,19 @@ impl AsyncRead for SharedSocket {
 }
 
 impl AsyncWrite for SharedSocket {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
-    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         loop {
             match self.stream.get_ref().write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

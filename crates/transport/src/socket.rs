@@ -130,4 +130,10 @@ macro_rules! forward_io {
 }
 pub(crate) use forward_io;
 
-forward_io!(Socket, |socket| socket, Socket::Tcp, Socket::Unix, Socket::Shared);
+forward_io!(
+    Socket,
+    |socket| socket,
+    Socket::Tcp,
+    Socket::Unix,
+    Socket::Shared
+);

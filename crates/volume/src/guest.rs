@@ -75,6 +75,7 @@ impl Volume {
             request,
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
         );
+        let is_write = request.is_write();
         let mut reply = Reply::Done;
         // A read may take effect at any moment after it has arrived, so the standby's sign of life
         // can travel while the drive works.
@@ -126,10 +127,18 @@ impl Volume {
         let mut needed = StandbyProgress::default();
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
+            if let Some(started) = self.eager_flush.take() {
+                let _wait = self.io_wait.begin();
+                started.await;
+            }
             self.flush_for_guest().await?;
             // A later batch may be what proves the flush: see `mark_flush`.
-            needed.received = self.tracker().map_or(Sequence::ZERO, |it| it.front().logged);
+            needed.received = self
+                .tracker()
+                .map_or(Sequence::ZERO, |it| it.front().logged);
             needed.synced = needed.received;
+        } else if is_write {
+            self.flush_if_expected();
         }
         // Even a read waits until the standby has every write that it may have seen.
         needed.written = self.backpressure.written();
@@ -174,7 +183,9 @@ impl Volume {
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With
     /// `durably`, the standby must also have synced those writes.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        let newest = self.tracker().map_or(Sequence::ZERO, |it| it.newest_sequence());
+        let newest = self
+            .tracker()
+            .map_or(Sequence::ZERO, |it| it.newest_sequence());
         let needed = StandbyProgress {
             written: self.backpressure.written(),
             received: newest,
@@ -222,12 +233,15 @@ impl Volume {
             return self.mark_flush(&tracker, writes).await.map(|()| flushed);
         };
         let _wait = self.io_wait.begin();
-        // The standby can sync as soon as the writes are logged, while this copy finishes its part.
-        self.sync_acks().announce_flush(tracker.newest_sequence());
-        let flushed = tracker.flush().await?;
+        let flushed = self.flush_everywhere(&tracker).await?;
         self.flushed_since_bump.store(true, Ordering::Release);
         self.mark_flush(&tracker, writes).await?;
         Ok(flushed)
+    }
+
+    /// Flushes the staged writes, and has the sync standbys sync them meanwhile.
+    pub(crate) async fn flush_everywhere(&self, tracker: &Arc<Tracker>) -> io::Result<Sequence> {
+        tracker.flush().await
     }
 
     /// Flushes a disk that was not tracked when the flush came.

@@ -19,6 +19,7 @@ pub mod crash;
 mod differences;
 mod doubt;
 mod drive_queue;
+mod eager_flush;
 mod error;
 mod extents;
 mod fingerprint;
@@ -51,8 +52,8 @@ pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, Tail, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
-    StandbyChanges, StandbyGroup, is_unreadable, pin_files,
+    CommonPoint, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader, StandbyChanges,
+    StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};

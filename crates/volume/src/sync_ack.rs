@@ -100,7 +100,9 @@ pub(crate) enum Asker {
 impl State {
     /// Adds the position that a flush needs each standby to have stored.
     fn with_stored_position(&self, needed: StandbyProgress) -> StandbyProgress {
-        let durable = needed.durable.max(self.tail_trust.must_be_stored(needed.synced));
+        let durable = needed
+            .durable
+            .max(self.tail_trust.must_be_stored(needed.synced));
         StandbyProgress { durable, ..needed }
     }
 
@@ -204,7 +206,10 @@ impl SyncAckWaiter {
 
     /// Asks the standby to sync the batches up to `sealed`, which no more writes can join, without waiting.
     pub(crate) fn announce_flush(&self, sealed: Sequence) {
-        let needed = StandbyProgress { synced: sealed, ..StandbyProgress::default() };
+        let needed = StandbyProgress {
+            synced: sealed,
+            ..StandbyProgress::default()
+        };
         let state = self.state.lock();
         if !state.standbys.is_empty() {
             self.want(state, needed, Asker::Guest);
@@ -229,14 +234,22 @@ impl SyncAckWaiter {
         }
     }
 
-    fn ask(&self, needed: StandbyProgress, earlier: Option<Ticket>, asker: Asker) -> Option<Ticket> {
+    fn ask(
+        &self,
+        needed: StandbyProgress,
+        earlier: Option<Ticket>,
+        asker: Asker,
+    ) -> Option<Ticket> {
         let state = self.state.lock();
         state.standbys.first()?;
         let ticket = (earlier.filter(|ticket| ticket.term == state.term)).unwrap_or(Ticket {
             term: state.term,
             number: state.wanted.ticket + 1,
         });
-        let needed = state.with_stored_position(StandbyProgress { ticket: ticket.number, ..needed });
+        let needed = state.with_stored_position(StandbyProgress {
+            ticket: ticket.number,
+            ..needed
+        });
         self.want(state, needed, asker);
         Some(ticket)
     }

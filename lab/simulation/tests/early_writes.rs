@@ -6,7 +6,7 @@ use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::Peer::Standby;
 use tidewater_simulation::{Disk, Fault, World, new_identity, seeds};
 use tidewater_volume::storage::Limits;
-use tidewater_volume::{BLOCK_BYTES, BlockRange, EarlyWrites, RecoveryPoint, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteOp};
 
 const EARLY_BLOCK: BlockRange = BlockRange { start: 0, end: 1 };
 
@@ -87,7 +87,7 @@ fn write(volume: &Volume, block: u64) {
     volume.replica().apply(write).unwrap();
 }
 
-/// Returns a standby whose journal has an early write of batch 2, in a segment that is full.
+/// Returns a standby whose log has an early write of batch 2, in a segment that is full.
 fn standby_with_early_write() -> (Disk, Volume) {
     let disk = Disk::new(Limits {
         segment_bytes: 1,
@@ -97,22 +97,18 @@ fn standby_with_early_write() -> (Disk, Volume) {
     let volume = Volume::create(Arc::new(disk.clone()), &identity, 1 << 20).unwrap();
     volume.replica().seal_point(point(1), true).unwrap();
     write(&volume, 0);
-    let early = EarlyWrites {
-        through: Sequence(2),
-        blocks: vec![EARLY_BLOCK],
-    };
-    let sealed = volume.replica().seal_early_point(point(1), true, early);
+    let sealed = volume.replica().seal_with_tail(point(1), Sequence(2), true);
     sealed.unwrap();
     (disk, volume)
 }
 
-/// Cuts the power twice, since the first start empties the journal.
+/// Cuts the power twice, since the first start empties the log.
 fn expect_listed_after_power_cuts(disk: &Disk) {
     for _ in 0..2 {
         disk.crash(Fault::PowerCut);
         disk.restart();
         let volume = Volume::open(Arc::new(disk.clone())).unwrap().unwrap();
-        let listed = volume.replica().early_blocks().unwrap();
+        let listed = Vec::from_iter(volume.replica().tail().unwrap().blocks.iter());
         assert!(listed == [EARLY_BLOCK], "early writes stay listed");
     }
 }
@@ -139,14 +135,17 @@ fn a_segment_is_retired_once_its_early_writes_are_logged_although_later_ones_are
     let replica = volume.replica();
     replica.fold_all().unwrap();
     write(&volume, 1);
-    let blocks = vec![BlockRange::single(1)];
-    let early = EarlyWrites {
-        through: Sequence(3),
-        blocks: blocks.clone(),
-    };
-    replica.seal_early_point(point(2), true, early).unwrap();
+    replica.seal_with_tail(point(2), Sequence(3), true).unwrap();
     assert!(replica.fold_some().unwrap());
-    assert_eq!(replica.early_blocks().unwrap(), blocks);
+    replica.begin_stream().unwrap();
+    assert!(
+        replica
+            .tail()
+            .unwrap()
+            .blocks
+            .iter()
+            .eq([BlockRange::single(1)])
+    );
 }
 
 /// The kernel reports a failed sync only once, so the next process cannot find it out by itself.

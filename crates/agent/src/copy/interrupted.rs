@@ -57,7 +57,13 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         .filter(|_| copy.volume.has_interrupted_writes());
     let won = copy.volume.epochs().won;
     let is_overruled = record.gaps.has_overruled_since(won);
-    let may_lack_tail = !copy.volume.was_closed_in_order() && copy.volume.notes().get().replicas.may_have_trusted_tail(won);
+    let may_lack_tail = !copy.volume.was_closed_in_order()
+        && copy
+            .volume
+            .notes()
+            .get()
+            .replicas
+            .may_have_trusted_tail(won);
     let disk = &record.name;
     let way_out = format!(
         "`tidewater standby remove {disk}` ends the wait. That loses a flushed write only if this host's \
@@ -85,7 +91,9 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
             }
             match sources.is_empty() {
                 true => Ok(()),
-                false => Ok(on_blocking_thread(&copy.volume, Volume::end_interrupted_writes).await?),
+                false => {
+                    Ok(on_blocking_thread(&copy.volume, Volume::end_interrupted_writes).await?)
+                }
             }
         });
         if let Ok(result) = timeout(SLOW_AFTER, &mut reading).await {
@@ -137,17 +145,25 @@ async fn read_back(
     may_skip: bool,
 ) -> Result<(), ReadError> {
     let from = copy.id();
-    let hello = copy.hello(standby, match wanted {
-        Wanted::Interrupted => PeerRequest::Point { from },
-        Wanted::Tail => PeerRequest::Tail { from, position: *position },
-    });
+    let hello = copy.hello(
+        standby,
+        match wanted {
+            Wanted::Interrupted => PeerRequest::Point { from },
+            Wanted::Tail => PeerRequest::Tail {
+                from,
+                position: *position,
+            },
+        },
+    );
     let dialled = dial(&copy.context, standby, &hello);
     let dialled = match may_skip {
         true => timeout(OVERRULED_TIMEOUT, dialled).await?,
         false => dialled.await,
     };
     let (mut connection, point, size_bytes) = match dialled {
-        Ok((connection, PeerResponse::Fetch { point, size_bytes })) => (connection, point, size_bytes),
+        Ok((connection, PeerResponse::Fetch { point, size_bytes })) => {
+            (connection, point, size_bytes)
+        }
         Ok((_, PeerResponse::NoPoint)) => return Ok(()),
         Ok(_) => return Err(ReadError::UnexpectedResponse),
         Err(error) if error.is_unsupported() => return Ok(()),
@@ -227,7 +243,10 @@ async fn fetch_spans(
 
 /// On a standby: serves the newest recovery point to the disk's owner, as NBD. Nothing is saved for the
 /// reader, because that owner sends no stream until it has finished.
-pub(crate) async fn lend_writes(copy: Arc<LocalCopy>, mut connection: Connection) -> io::Result<()> {
+pub(crate) async fn lend_writes(
+    copy: Arc<LocalCopy>,
+    mut connection: Connection,
+) -> io::Result<()> {
     let opened = on_blocking_thread(&copy.volume, |volume| volume.replica().open_snapshot(0)).await;
     match opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point")) {
         Ok(Some(snapshot)) => lend(copy, connection, snapshot, None).await,
@@ -236,15 +255,30 @@ pub(crate) async fn lend_writes(copy: Arc<LocalCopy>, mut connection: Connection
 }
 
 /// Like [`lend_writes`], if an owner at `position` lacks this standby's doubtful tail.
-pub(crate) async fn lend_tail(copy: Arc<LocalCopy>, position: Position, mut connection: Connection) -> io::Result<()> {
-    match on_blocking_thread(&copy.volume, move |volume| volume.replica().open_tail(position)).await {
+pub(crate) async fn lend_tail(
+    copy: Arc<LocalCopy>,
+    position: Position,
+    mut connection: Connection,
+) -> io::Result<()> {
+    match on_blocking_thread(&copy.volume, move |volume| {
+        volume.replica().open_tail(position)
+    })
+    .await
+    {
         Ok(Some((snapshot, tail))) => lend(copy, connection, snapshot, Some(tail)).await,
         Ok(None) => send_response(&mut connection, &PeerResponse::NoPoint).await,
-        Err(error) => send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await,
+        Err(error) => {
+            send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await
+        }
     }
 }
 
-async fn lend(copy: Arc<LocalCopy>, connection: Connection, snapshot: Arc<SnapshotReader>, tail: Option<Tail>) -> io::Result<()> {
+async fn lend(
+    copy: Arc<LocalCopy>,
+    connection: Connection,
+    snapshot: Arc<SnapshotReader>,
+    tail: Option<Tail>,
+) -> io::Result<()> {
     let mut point = snapshot.point();
     point.position = tail.as_ref().map_or(point.position, |tail| tail.position);
     let offer = PeerResponse::Fetch {
@@ -259,7 +293,10 @@ async fn lend(copy: Arc<LocalCopy>, connection: Connection, snapshot: Arc<Snapsh
     let serve = async move |mut connection| {
         send_response(&mut connection, &offer).await?;
         if let Some(tail) = tail {
-            let (mut frames, runs) = (FrameWriter::new(&mut connection), Runs::from_iter(tail.blocks.iter()));
+            let (mut frames, runs) = (
+                FrameWriter::new(&mut connection),
+                Runs::from_iter(tail.blocks.iter()),
+            );
             timeout(REPLY_TIMEOUT, frames.write(&runs, &[])).await??;
         }
         let device = PacedReads::new(SnapshotDevice(snapshot), pacer);

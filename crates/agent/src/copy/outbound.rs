@@ -387,19 +387,23 @@ impl Sender {
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();
         let (started, runtime) = oneshot::channel();
-        let sending = threads::SEND.serve(copy.thread_group, connection, async move |mut connection| {
-            started.send(Handle::current()).ok();
-            connection.share_between_threads()?;
-            let result = tokio::select! {
-                biased;
-                () = stop.cancelled() => Ok(()),
-                _ = hang_up.changed() => Ok(()),
-                () = revoked => Err(Error::PeerRevoked),
-                result = mirror.send(connection, &route) => result,
-            };
-            mirror.await_end().await;
-            result
-        });
+        let sending = threads::SEND.serve(
+            copy.thread_group,
+            connection,
+            async move |mut connection| {
+                started.send(Handle::current()).ok();
+                connection.share_between_threads()?;
+                let result = tokio::select! {
+                    biased;
+                    () = stop.cancelled() => Ok(()),
+                    _ = hang_up.changed() => Ok(()),
+                    () = revoked => Err(Error::PeerRevoked),
+                    result = mirror.send(connection, &route) => result,
+                };
+                mirror.await_end().await;
+                result
+            },
+        );
         tokio::select! {
             result = sending => result?,
             never = self.watch_thread(runtime) => match never {},

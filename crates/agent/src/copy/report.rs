@@ -150,7 +150,9 @@ impl LocalCopy {
             holds_instant: Some(self.holds_instant()),
             cannot_open: false,
             is_unreadable: false,
-            furthest: (self.record_cache.record()).map_or(volume.highest_known_position(), |it| volume.furthest_position(&it)),
+            furthest: (self.record_cache.record()).map_or(volume.highest_known_position(), |it| {
+                volume.furthest_position(&it)
+            }),
             is_in_doubt: self.doubt().is_some(),
             notes: notes.replicas,
             proof: status.grant.map(|grant| grant.proof).or(notes.proof),

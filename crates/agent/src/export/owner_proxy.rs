@@ -415,7 +415,9 @@ impl OwnerProxy {
             request,
         };
         let address = self.address_of(owner)?;
-        let dialled = dial_at(context, &owner.host, address, &hello).await.map(|(connection, response, _)| (connection, response));
+        let dialled = dial_at(context, &owner.host, address, &hello)
+            .await
+            .map(|(connection, response, _)| (connection, response));
         let (connection, no_loss_since) = match dialled {
             Ok((
                 connection,

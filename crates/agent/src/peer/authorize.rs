@@ -55,7 +55,10 @@ pub(super) enum Grant {
     /// Read this standby's recovery point, as an owner that may have lost its last writes.
     Point { copy: Arc<LocalCopy> },
     /// Do that if the standby has a doubtful tail which reaches beyond `position`.
-    Tail { copy: Arc<LocalCopy>, position: Position },
+    Tail {
+        copy: Arc<LocalCopy>,
+        position: Position,
+    },
     /// Read one instant of this owner's disk, to fill the disk of `new`.
     Template {
         copy: Arc<LocalCopy>,
@@ -170,7 +173,8 @@ impl PeerAuthorizer {
             }
             PeerRequest::Tail { from, position } => {
                 let may_read = |record: &DiskRecord| {
-                    record.tail_holders().any(|(at, _)| at.copy == copy.id()) && is_owner(peer, from, record)
+                    record.tail_holders().any(|(at, _)| at.copy == copy.id())
+                        && is_owner(peer, from, record)
                 };
                 let record = self.record(&disk, may_read).await?;
                 let refusal = PeerResponse::Forbidden("only the disk's owner may ask that".into());
@@ -360,7 +364,11 @@ impl PeerAuthorizer {
         // A standby that is lost, or that is made only for the owner's stream, must not hold that owner up.
         if let PeerRequest::Point { .. } | PeerRequest::Tail { .. } = hello.request {
             disk.opened.cancelled().await;
-            disk.copy(hello.copy).ok_or(PeerResponse::NoPoint)?;
+            // A copy that merely cannot be opened may have a tail.
+            let is_unopened = disk.unopened.lock().iter().any(|it| it.copy == hello.copy);
+            if !(is_unopened && matches!(hello.request, PeerRequest::Tail { .. })) {
+                disk.copy(hello.copy).ok_or(PeerResponse::NoPoint)?;
+            }
         }
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;

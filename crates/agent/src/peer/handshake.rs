@@ -396,7 +396,9 @@ fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
         PeerRequest::Lane { .. } if version < Version::WHOLE_FRAME_LANES => {
             "a stream has only one connection until both of its agents have been upgraded"
         }
-        PeerRequest::Tail { .. } if version < Version::TAILS => "no flush rests on the tail of so old a standby",
+        PeerRequest::Tail { .. } if version < Version::TAILS => {
+            "no flush rests on the tail of so old a standby"
+        }
         _ => return Ok(()),
     };
     Err(io::Error::new(io::ErrorKind::Unsupported, why))

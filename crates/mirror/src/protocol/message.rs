@@ -136,7 +136,10 @@ pub struct EarlyWrites {
 impl Message {
     /// Whether this marks a recovery point.
     pub fn is_point(&self) -> bool {
-        matches!(self, Self::Point { .. } | Self::EarlyPoint { .. } | Self::Tail { .. })
+        matches!(
+            self,
+            Self::Point { .. } | Self::EarlyPoint { .. } | Self::Tail { .. }
+        )
     }
 }
 

@@ -218,7 +218,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             }
             let batch_ends = tokio::time::Instant::now() + BATCH_TIME_MAX;
             let mut batch = Vec::new();
-            while let Some(arrival) = next.take_if(|it| matches!(it, Ok((message, _)) if inbound.may_batch(&batch, message))) {
+            while let Some(arrival) = next
+                .take_if(|it| matches!(it, Ok((message, _)) if inbound.may_batch(&batch, message)))
+            {
                 batch.push(arrival?);
                 if batch.len() < BATCH_FRAMES_MAX
                     && let Ok(mut pending) = arrivals.try_recv()
@@ -256,7 +258,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // A guest may be waiting for a recovery point, so it is sealed on this thread. The one
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
-                Message::Point { .. } | Message::Tail { .. } | Message::EarlyPoint { .. } => !inbound.is_catching_up(),
+                Message::Point { .. } | Message::Tail { .. } | Message::EarlyPoint { .. } => {
+                    !inbound.is_catching_up()
+                }
                 Message::Sync | Message::Ping | Message::Checkpoint(_) | Message::Cut(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
@@ -336,7 +340,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             Message::Blocks(spans) => spans.iter().all(|span| span.content == Content::Data),
             message => !matches!(message, Message::Reached(_)),
         };
-        let first_sync = batch.iter().position(|(message, _)| matches!(message, Message::Sync));
+        let first_sync = batch
+            .iter()
+            .position(|(message, _)| matches!(message, Message::Sync));
         let is_quick = batch.iter().all(is_plain_data)
             && batch
                 .iter()

@@ -167,8 +167,12 @@ impl Inbound {
     pub fn may_batch(&self, batch: &[(Message, Bytes)], message: &Message) -> bool {
         match message {
             // A comparison must find every earlier point sealed.
-            Message::Blocks(spans) => !(spans.iter().any(Span::compares) && batch.iter().any(|(it, _)| it.is_point())),
-            Message::Point { durably: false, .. } | Message::Tail { durably: false, .. } | Message::Sync => self.follows_point(),
+            Message::Blocks(spans) => {
+                !(spans.iter().any(Span::compares) && batch.iter().any(|(it, _)| it.is_point()))
+            }
+            Message::Point { durably: false, .. }
+            | Message::Tail { durably: false, .. }
+            | Message::Sync => self.follows_point(),
             message => matches!(message, Message::Reached(_)),
         }
     }
@@ -317,12 +321,20 @@ impl Inbound {
                 self.is_catching_up = true;
                 replica.begin_catch_up()?;
             }
-            Message::Tail { .. } | Message::EarlyPoint { .. } | Message::Sync if !self.follows_point() => {
+            Message::Tail { .. } | Message::EarlyPoint { .. } | Message::Sync
+                if !self.follows_point() =>
+            {
                 return Err(ProtocolError::TailTooSoon.into());
             }
-            Message::Tail { point, through, durably } => replica.seal_with_tail(point, through, durably)?,
+            Message::Tail {
+                point,
+                through,
+                durably,
+            } => replica.seal_with_tail(point, through, durably)?,
             // Such an owner takes no tail over, so each position must be stored.
-            Message::EarlyPoint { point, early, .. } => replica.seal_with_tail(point, early.through, true)?,
+            Message::EarlyPoint { point, early, .. } => {
+                replica.seal_with_tail(point, early.through, true)?
+            }
             Message::Sync => replica.sync_sealed_writes()?,
             Message::Point { point, durably } => {
                 self.is_catching_up = false;

@@ -365,10 +365,10 @@ fn parallel_flushes() -> Scenario {
 #[test]
 fn a_sync_standby_is_ahead_of_its_owner() {
     let scenario = Scenario {
-        machine: Some(Machine::Host(ASH)),
+        faults_max: 0,
         ..parallel_flushes()
     };
-    search(&scenario).unwrap_or_else(|path| panic!("{path}"));
+    scenario.keeps_every_promise();
 }
 
 #[test]

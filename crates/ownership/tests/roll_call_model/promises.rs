@@ -176,7 +176,8 @@ impl World {
                     let mut kept = later.record.iter().flat_map(|record| record.kept_copies());
                     // Nobody can tell whether a standby that has been removed with such a tail holds a flush.
                     let has_tail = |id| later.find(id).is_some_and(|(_, it)| it.tail.is_some());
-                    let keeps = kept.any(|(old, _)| !has_tail(old.location.copy)) && !scenario.has_unreadable_copies;
+                    let keeps = kept.any(|(old, _)| !has_tail(old.location.copy))
+                        && !scenario.has_unreadable_copies;
                     return self.ledger.note(NOTHING_KEPT, !(is_blameless && keeps));
                 }
             }

@@ -8,7 +8,11 @@ use crate::world::{LocalCopy, World, host_id};
 impl LocalCopy {
     /// `Volume::furthest_position`.
     pub(crate) fn furthest(&self, record: &DiskRecord) -> Position {
-        record.furthest(self.id, self.position, self.tail.filter(|_| self.shows_tail))
+        record.furthest(
+            self.id,
+            self.position,
+            self.tail.filter(|_| self.shows_tail),
+        )
     }
 
     /// Makes the writes beyond the stored position a doubtful tail, as a restart does.

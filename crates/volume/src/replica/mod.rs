@@ -27,7 +27,6 @@ mod standby;
 mod tail;
 
 pub use change_log::StandbyChanges;
-pub use tail::Tail;
 pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use patience::UnreadableTimes;
 pub use pins::pin_files;
@@ -36,3 +35,4 @@ pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};
 pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
 pub use standby::{Replica, is_unreadable};
+pub use tail::Tail;

@@ -34,7 +34,10 @@ pub(super) struct Seal {
 
 impl Seal {
     pub(super) fn end(self) -> Position {
-        Position { sequence: self.through, ..self.point.position }
+        Position {
+            sequence: self.through,
+            ..self.point.position
+        }
     }
 }
 
@@ -92,12 +95,14 @@ impl Tail {
     pub(super) fn store(&self, directory: &dyn Directory) -> io::Result<()> {
         let runs = Runs::from_iter(self.blocks.iter());
         let position = postcard::to_stdvec(&self.position).map_err(VolumeError::Encoding)?;
-        directory.reserve().spend(size_of_val(&runs[..]) as u64, || {
-            let mut writer = Writer::new(directory.create(Path::new(DRAFT_FILE))?, SALT);
-            writer.append(&runs, &position)?;
-            writer.sync()?;
-            directory.rename(Path::new(DRAFT_FILE), Path::new(TAIL_FILE))
-        })?;
+        directory
+            .reserve()
+            .spend(size_of_val(&runs[..]) as u64, || {
+                let mut writer = Writer::new(directory.create(Path::new(DRAFT_FILE))?, SALT);
+                writer.append(&runs, &position)?;
+                writer.sync()?;
+                directory.rename(Path::new(DRAFT_FILE), Path::new(TAIL_FILE))
+            })?;
         directory.sync()
     }
 }

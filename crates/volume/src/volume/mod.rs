@@ -73,6 +73,7 @@ pub struct Volume {
     gate: Gate,
     attachments: AttachmentsFile,
     sync_acks: SyncAckWaiter,
+    pub(crate) eager_flush: EagerFlush,
     pub(crate) backpressure: Arc<Backpressure>,
     /// Present while writes are tracked. The lock is never held over I/O, because the agent's
     /// thread for ownership decisions takes it.
@@ -232,6 +233,7 @@ impl Volume {
             gate: Gate::new(stored_attachments),
             attachments,
             sync_acks: SyncAckWaiter::default(),
+            eager_flush: EagerFlush::default(),
             switching: Mutex::new(()),
             written_since_bump: false.into(),
             flushed_since_bump: false.into(),
@@ -542,7 +544,9 @@ impl Volume {
         if size_bytes > old_bytes && !old_bytes.is_multiple_of(BLOCK_BYTES) {
             let last = WriteOp::zero(old_bytes - 1..old_bytes);
             self.replica.record_change(&last)?;
-            (self.tracker()).map_or(Ok(()), |tracker| tracker.record_changes(&vec![last.blocks()]))?;
+            (self.tracker()).map_or(Ok(()), |tracker| {
+                tracker.record_changes(&vec![last.blocks()])
+            })?;
         }
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;

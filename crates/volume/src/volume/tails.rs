@@ -11,7 +11,8 @@ use crate::units::{BlockRange, BlockSet, block_count};
 impl Volume {
     /// Lets later flushes rest on the standbys' tails. The owner must have noted a standby as in sync in `epoch`.
     pub fn trust_tails(&self, epoch: Epoch) {
-        (self.sync_acks).trust_tails(|| (self.epochs().won == epoch).then(|| self.newest_sequence()));
+        (self.sync_acks)
+            .trust_tails(|| (self.epochs().won == epoch).then(|| self.newest_sequence()));
     }
 
     /// Stops waiting for one of several standbys. The disk record must have retired it.
@@ -20,12 +21,18 @@ impl Volume {
     }
 
     pub(crate) fn newest_sequence(&self) -> Sequence {
-        self.tracker().map_or(self.state.get().sequence, |tracker| tracker.newest_sequence())
+        self.tracker().map_or(self.state.get().sequence, |tracker| {
+            tracker.newest_sequence()
+        })
     }
 
     /// Like [`Volume::highest_known_position`], but counts a doubtful tail that no owner will take over.
     pub fn furthest_position(&self, record: &DiskRecord) -> Position {
-        record.furthest(self.identity.copy, self.highest_known_position(), self.replica.doubtful_tail())
+        record.furthest(
+            self.identity.copy,
+            self.highest_known_position(),
+            self.replica.doubtful_tail(),
+        )
     }
 
     /// Whether this copy, which has yet to win an epoch again, cannot have made a write after its files were last changed.
@@ -37,8 +44,11 @@ impl Volume {
     /// as it is, so an owner that crashes meanwhile starts over. It blocks.
     pub fn adopt_tail(&self, tail: &[BlockRange]) -> io::Result<BlockSet> {
         let mut blocks = self.interrupted_blocks_in(self.durable_position());
-        let is_within = |run: &&BlockRange| run.start < run.end && run.end <= block_count(self.size_bytes());
-        tail.iter().filter(is_within).for_each(|run| blocks.insert(*run));
+        let is_within =
+            |run: &&BlockRange| run.start < run.end && run.end <= block_count(self.size_bytes());
+        tail.iter()
+            .filter(is_within)
+            .for_each(|run| blocks.insert(*run));
         if let Some(tracker) = self.tracker() {
             tracker.withdraw_samples()?;
             tracker.record_changes(&blocks.iter().collect())?;

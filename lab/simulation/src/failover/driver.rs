@@ -129,7 +129,10 @@ impl Cluster {
             Some(Enrolling::CheckingController) => EnrollmentEvent::Finished,
             Some(Enrolling::Confirming(wait)) => match self.pool.poll(wait) {
                 Poll::Pending => return,
-                Poll::Ready(Ok(())) => EnrollmentEvent::Confirmed(self.standby_position),
+                Poll::Ready(Ok(())) => {
+                    owner.host.volume.trust_tails(self.standby_position.epoch);
+                    EnrollmentEvent::Confirmed(self.standby_position)
+                }
                 Poll::Ready(Err(_)) => EnrollmentEvent::Failed,
             },
         };

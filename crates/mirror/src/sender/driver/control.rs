@@ -111,11 +111,7 @@ impl<'a> ControlLoop<'a> {
 
     /// Calls [`Self::step`] whenever something has changed or is due, until that fails.
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
-        let Stream {
-            mirror,
-            line,
-            ..
-        } = self.stream;
+        let Stream { mirror, line, .. } = self.stream;
         let (sender, mut commands) = mpsc::channel(COMMANDS_MAX);
         *mirror.commands.lock() = Some(sender);
         let mut mirror_config = mirror.mirror_config.subscribe();
@@ -290,13 +286,25 @@ impl<'a> ControlLoop<'a> {
 
     /// Opens the line to guests' threads for as long as the stream has no other work.
     fn offer_line(&mut self, outbound: &Outbound, allowance: SendAllowance, now: Instant) {
-        let Stream { mirror, line, budget, .. } = self.stream;
-        let is_handing_over = self.prepared.is_some() || self.final_throttle.is_some() || self.has_sent_cutover;
-        let is_plain = !is_handing_over && outbound.only_serves_guests() && outbound.silence(now) < ATTENDED_SILENCE_MAX;
+        let Stream {
+            mirror,
+            line,
+            budget,
+            ..
+        } = self.stream;
+        let is_handing_over =
+            self.prepared.is_some() || self.final_throttle.is_some() || self.has_sent_cutover;
+        let is_plain = !is_handing_over
+            && outbound.only_serves_guests()
+            && outbound.silence(now) < ATTENDED_SILENCE_MAX;
         let fare = is_plain.then(|| budget.guest_fare()).flatten();
         let offered_before = std::mem::replace(&mut self.offers_line, fare.is_some());
         let own_frames = self.own_frames;
-        self.is_attended = line.set_terms(fare.map(|fare| Terms { allowance, fare, own_frames }));
+        self.is_attended = line.set_terms(fare.map(|fare| Terms {
+            allowance,
+            fare,
+            own_frames,
+        }));
         if self.offers_line != offered_before {
             let line = self.offers_line.then(|| Arc::clone(line) as _);
             mirror.volume.sync_acks().set_line(mirror.peer, line);

@@ -146,11 +146,15 @@ impl Line {
 
     /// Locks the planner, for the stream's own thread.
     pub(super) fn outbound(&self) -> MappedMutexGuard<'_, Outbound> {
-        MutexGuard::map(self.outbound.lock(), |it| it.as_mut().expect("the stream is running"))
+        MutexGuard::map(self.outbound.lock(), |it| {
+            it.as_mut().expect("the stream is running")
+        })
     }
 
     fn wire(&self) -> MappedMutexGuard<'_, Wire> {
-        MutexGuard::map(self.wire.lock(), |it| it.as_mut().expect("the stream is running"))
+        MutexGuard::map(self.wire.lock(), |it| {
+            it.as_mut().expect("the stream is running")
+        })
     }
 
     /// Opens the line on `terms`, or closes it. The caller must hold the planner. Returns whether it is attended.
@@ -201,20 +205,29 @@ impl Line {
             if wire.unhandled.is_empty() && !is_attended() {
                 wire.poll(context);
             }
-            wire.unhandled.pop_front().map_or(Poll::Pending, Poll::Ready)
+            wire.unhandled
+                .pop_front()
+                .map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }
 
     /// Passes the acknowledgements to the planner, and sends what guests want next.
-    fn exchange(&self, outbound: &mut Outbound, wire: &mut Wire, context: &mut Context<'_>) -> Result<(), Error> {
+    fn exchange(
+        &self,
+        outbound: &mut Outbound,
+        wire: &mut Wire,
+        context: &mut Context<'_>,
+    ) -> Result<(), Error> {
         let Some(terms) = &wire.terms else {
             return Ok(());
         };
         let now = Instant::now();
         let is_applied = |reply: &mut Result<_, _>| matches!(reply, Ok(Reply::Applied { .. }));
         let mut concerns_stream = false;
-        while let Some(Ok(Reply::Applied { differing, durable })) = wire.unhandled.pop_front_if(is_applied) {
+        while let Some(Ok(Reply::Applied { differing, durable })) =
+            wire.unhandled.pop_front_if(is_applied)
+        {
             concerns_stream |= outbound.applied_frames() + 1 == terms.own_frames;
             let mut stats = self.stats.lock();
             (stats.durable, stats.heard_at) = (durable.max(stats.durable), now);
@@ -224,7 +237,9 @@ impl Line {
         let mut frames = None;
         if outbound.only_serves_guests() {
             outbound.plan_for_guests(now, unix_millis(), &terms.allowance)?;
-            if terms.fare.is_affordable(now) && let Ok(writer) = Arc::clone(&wire.writer).try_lock_owned() {
+            if terms.fare.is_affordable(now)
+                && let Ok(writer) = Arc::clone(&wire.writer).try_lock_owned()
+            {
                 frames = outbound.take_small_frames(BYTES_MAX).zip(Some(writer));
             }
         }
@@ -257,10 +272,13 @@ impl Wire {
     fn poll(&mut self, context: &mut Context<'_>) -> bool {
         if let Some(Poll::Ready(result)) = self.writing.as_mut().map(|it| it.poll_unpin(context)) {
             self.writing = None;
-            self.unhandled.extend(result.err().map(|error| Err(error.into())));
+            self.unhandled
+                .extend(result.err().map(|error| Err(error.into())));
         }
         let is_plain = |reply: &_| matches!(reply, Ok(Reply::Applied { differing, .. }) if differing.is_empty());
-        while self.unhandled.len() < Self::UNHANDLED_MAX && self.unhandled.back().is_none_or(is_plain) {
+        while self.unhandled.len() < Self::UNHANDLED_MAX
+            && self.unhandled.back().is_none_or(is_plain)
+        {
             let Poll::Ready(Some(reply)) = self.replies.poll_next_unpin(context) else {
                 return false;
             };
@@ -274,8 +292,15 @@ impl StandbyLine for Line {
     fn call(self: Arc<Self>) -> bool {
         let thread = THIS_THREAD.with(|thread| *thread);
         let mut post = self.post.lock();
-        let is_here = post.attendant.as_ref().is_some_and(|it| it.thread == thread);
-        post.foreign_calls = if is_here { 0 } else { post.foreign_calls.saturating_add(1) };
+        let is_here = post
+            .attendant
+            .as_ref()
+            .is_some_and(|it| it.thread == thread);
+        post.foreign_calls = if is_here {
+            0
+        } else {
+            post.foreign_calls.saturating_add(1)
+        };
         let mut new = None;
         if post.is_open
             && (post.attendant.is_none() || post.foreign_calls > FOREIGN_CALLS_MAX)
@@ -316,7 +341,11 @@ impl Attendant {
         let mut is_done = self.try_exchange(wire, context);
         is_done &= !wire.poll(context);
         is_done &= self.try_exchange(wire, context);
-        if wire.unhandled.front().is_some_and(|reply| !matches!(reply, Ok(Reply::Applied { .. }))) {
+        if wire
+            .unhandled
+            .front()
+            .is_some_and(|reply| !matches!(reply, Ok(Reply::Applied { .. })))
+        {
             // The control loop opens the line again, once the stream's thread has dealt with that.
             let mut post = line.post.lock();
             post.is_open = false;

@@ -89,7 +89,10 @@ struct Stream<'a> {
 
 impl Drop for Stream<'_> {
     fn drop(&mut self) {
-        self.mirror.volume.sync_acks().set_line(self.mirror.peer, None);
+        self.mirror
+            .volume
+            .sync_acks()
+            .set_line(self.mirror.peer, None);
         self.line.end();
     }
 }
@@ -283,10 +286,7 @@ impl Stream<'_> {
     }
 
     /// Passes the peer's replies to the planner, until one of them ends the stream.
-    async fn read_replies(
-        &self,
-        saved: &watch::Sender<u64>,
-    ) -> Result<(), Error> {
+    async fn read_replies(&self, saved: &watch::Sender<u64>) -> Result<(), Error> {
         loop {
             match self.line.next_reply().await? {
                 Reply::Applied { differing, durable } => {

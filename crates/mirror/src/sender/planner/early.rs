@@ -24,9 +24,16 @@ impl Outbound {
     }
 
     /// Like [`Outbound::plan_frames`] on such a stream, but plans only what guests are waiting for.
-    pub(crate) fn plan_for_guests(&mut self, now: Instant, unix_millis: u64, allowance: &SendAllowance) -> io::Result<()> {
+    pub(crate) fn plan_for_guests(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        allowance: &SendAllowance,
+    ) -> io::Result<()> {
         let sent = self.standby.as_ref().map(|standby| standby.sent);
-        if self.in_flight.has_room() && sent.is_some_and(|sent| self.is_point_awaited(sent, &self.peer_tracker.backlog())) {
+        if self.in_flight.has_room()
+            && sent.is_some_and(|sent| self.is_point_awaited(sent, &self.peer_tracker.backlog()))
+        {
             self.plan_round(now, unix_millis, allowance, None, false)?;
         }
         Ok(())
@@ -73,7 +80,11 @@ impl Outbound {
     /// owner's own drive.
     pub(super) fn attainable(&self, wanted: StandbyProgress, backlog: &Backlog) -> StandbyProgress {
         let is_early = self.may_send_early(backlog);
-        let front = if is_early { self.tracker.front() } else { backlog.front() };
+        let front = if is_early {
+            self.tracker.front()
+        } else {
+            backlog.front()
+        };
         let whole = if is_early { front.newest } else { front.logged };
         StandbyProgress {
             written: wanted.written.min(front.cost_bytes),

@@ -383,7 +383,8 @@ impl Outbound {
         } = backlog.frozen_front().unwrap_or(backlog.front());
         let whole = sequence.max(sealed.unwrap_or_default());
         let must_sync = wanted.is_some_and(|wanted| wanted.synced.min(whole) > standby.sent.synced);
-        let must_store = wanted.is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable)
+        let must_store = wanted
+            .is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable)
             || (must_sync && !self.knows_tails);
         let durably = is_forced || must_store || now >= self.heartbeat_at;
         let mut progress = StandbyProgress {
@@ -395,7 +396,10 @@ impl Outbound {
         if durably {
             (progress.durable, progress.synced) = (sequence, whole);
         }
-        let synced = (must_sync && !durably).then_some(StandbyProgress { synced: whole, ..progress });
+        let synced = (must_sync && !durably).then_some(StandbyProgress {
+            synced: whole,
+            ..progress
+        });
         standby.sent = synced.unwrap_or(progress);
         standby.is_catching_up = false;
         if durably {
@@ -411,12 +415,22 @@ impl Outbound {
             as_of: durably.then_some(as_of),
         };
         let message = match sealed {
-            Some(_) => Message::Tail { point, through: backlog.front().newest, durably },
+            Some(_) => Message::Tail {
+                point,
+                through: backlog.front().newest,
+                durably,
+            },
             None => Message::Point { point, durably },
         };
         self.plan(message.into(), action);
         if let Some(progress) = synced {
-            self.plan(Message::Sync.into(), AckAction::Point { progress, as_of: None });
+            self.plan(
+                Message::Sync.into(),
+                AckAction::Point {
+                    progress,
+                    as_of: None,
+                },
+            );
         }
     }
 

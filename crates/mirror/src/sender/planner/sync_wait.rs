@@ -81,6 +81,7 @@ mod tests {
             written: number,
             received: Sequence(number),
             durable: Sequence(number),
+            synced: Sequence(number),
             ticket: number,
         }
     }

@@ -64,7 +64,12 @@ impl LogFile {
     }
 
     /// Appends `records`, which then survive a crash of the agent. Those that end by `kept_end` stay in memory too.
-    pub(super) fn append(&self, end: &mut End, records: Vec<Record>, kept_end: u64) -> io::Result<()> {
+    pub(super) fn append(
+        &self,
+        end: &mut End,
+        records: Vec<Record>,
+        kept_end: u64,
+    ) -> io::Result<()> {
         let mut writes = Vec::with_capacity(records.len());
         for mut record in records {
             let offset = end.offset;
@@ -78,18 +83,28 @@ impl LogFile {
             let (parts, _) = encode(&record, link)?;
             end.offset += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             let durably = false;
-            writes.push(Arc::clone(&self.file).submit(Operation::Write { offset, parts, durably }));
+            writes.push(Arc::clone(&self.file).submit(Operation::Write {
+                offset,
+                parts,
+                durably,
+            }));
             if end.offset <= kept_end {
                 self.recent.lock().push_back((offset..end.offset, record));
             }
         }
-        block_on(join_all(writes)).into_iter().try_for_each(|result| result.map(drop))
+        block_on(join_all(writes))
+            .into_iter()
+            .try_for_each(|result| result.map(drop))
     }
 
     /// Keeps zeroes written ahead of `offset`. A sync that lengthens the file would also wait for the file
     /// system's journal. Returns the file's length.
     pub(super) fn prepare(&self, offset: u64, step_bytes: u64) -> io::Result<u64> {
-        let length = self.file.length()?.next_multiple_of(BLOCK_BYTES).max(offset);
+        let length = self
+            .file
+            .length()?
+            .next_multiple_of(BLOCK_BYTES)
+            .max(offset);
         if length >= offset + step_bytes / 4 {
             return Ok(length);
         }
@@ -109,7 +124,10 @@ impl LogFile {
     }
 
     /// Makes durable what an earlier writer has left, and shows `visit` the head of each whole record.
-    pub(super) fn recover(&self, mut visit: impl FnMut(&Head) -> io::Result<()>) -> io::Result<End> {
+    pub(super) fn recover(
+        &self,
+        mut visit: impl FnMut(&Head) -> io::Result<()>,
+    ) -> io::Result<End> {
         self.file.claim()?;
         // Nothing is folded unless it could be folded again after a power cut.
         sync_and_evict(&*self.file)?;
@@ -138,10 +156,15 @@ impl Records for LogFile {
         let stop = records.end.min(records.start + bytes_max);
         while records.start < stop {
             let offset = records.start;
-            let kept = self.recent.lock().pop_front_if(|(frame, _)| frame.start == offset);
+            let kept = self
+                .recent
+                .lock()
+                .pop_front_if(|(frame, _)| frame.start == offset);
             let found = match kept {
                 Some((frame, record)) => Some((frame.end, record)),
-                None => reader.record_at(offset)?.map(|(head, record)| (head.end, record)),
+                None => reader
+                    .record_at(offset)?
+                    .map(|(head, record)| (head.end, record)),
             };
             let record;
             (records.start, record) = found.ok_or(Corruption::DamagedLog { offset })?;
@@ -182,25 +205,37 @@ impl<'a> Reader<'a> {
         if bytes.is_empty() {
             return Ok(Bytes::new());
         } else if bytes.start < self.window.start || bytes.end > self.window.end {
-            let (file, window) = (&self.log.file, bytes.start..self.end.min(bytes.end + self.step_bytes));
+            let (file, window) = (
+                &self.log.file,
+                bytes.start..self.end.min(bytes.end + self.step_bytes),
+            );
             let data;
-            (data, self.unreadable) = match block_on(Arc::clone(file).submit(Operation::Read(window.clone()))) {
-                Err(error) if is_media_error(&error) => {
-                    let mut data = Buffer::new(in_memory(window.end - window.start));
-                    let unreadable = read_each_block(file, &mut data, window.start)?;
-                    (data, unreadable)
-                }
-                data => (data?, Vec::new()),
-            };
+            (data, self.unreadable) =
+                match block_on(Arc::clone(file).submit(Operation::Read(window.clone()))) {
+                    Err(error) if is_media_error(&error) => {
+                        let mut data = Buffer::new(in_memory(window.end - window.start));
+                        let unreadable = read_each_block(file, &mut data, window.start)?;
+                        (data, unreadable)
+                    }
+                    data => (data?, Vec::new()),
+                };
             (self.window, self.data) = (window, data.freeze());
         }
         Ok(self.data.slice(within(&bytes, self.window.start)))
     }
 
     /// Returns the first head that starts in `bytes` and `is_wanted`.
-    fn find_head(&mut self, bytes: ByteRange, is_wanted: impl Fn(Link) -> bool) -> io::Result<Option<Head>> {
+    fn find_head(
+        &mut self,
+        bytes: ByteRange,
+        is_wanted: impl Fn(Link) -> bool,
+    ) -> io::Result<Option<Head>> {
         for offset in (bytes.start..bytes.end.min(self.end)).step_by(in_memory(BLOCK_BYTES)) {
-            let head = Head::parse(&self.bytes(offset..offset + HEAD_BYTES_MAX)?, offset, self.log.salt);
+            let head = Head::parse(
+                &self.bytes(offset..offset + HEAD_BYTES_MAX)?,
+                offset,
+                self.log.salt,
+            );
             if let Some(head) = head.filter(|head| is_wanted(head.link)) {
                 return Ok(Some(head));
             }

@@ -74,19 +74,30 @@ pub(super) struct StandbyLog {
     durable_tail: Option<JournalOffset>,
 }
 
-fn new_segment(files: &[Arc<dyn File>; 2], salt: u64, number: u64, marks: Marks) -> Arc<Segment<LogFile>> {
+fn new_segment(
+    files: &[Arc<dyn File>; 2],
+    salt: u64,
+    number: u64,
+    marks: Marks,
+) -> Arc<Segment<LogFile>> {
     Arc::new(Segment {
         number,
         progress: Default::default(),
         marks,
-        file: LogFile::new(&files[usize::from(number % 2 == 1)], salt.wrapping_add(number)),
+        file: LogFile::new(
+            &files[usize::from(number % 2 == 1)],
+            salt.wrapping_add(number),
+        ),
     })
 }
 
 /// Divides `writes` among as few records as possible, and at least one.
 fn records_of(writes: Vec<WriteOp>) -> Vec<Record> {
     let (mut records, mut group, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for write in writes.into_iter().flat_map(|write| write.split(RECORD_BYTES_MAX)) {
+    for write in writes
+        .into_iter()
+        .flat_map(|write| write.split(RECORD_BYTES_MAX))
+    {
         let length = write.payload().len() as u64;
         if bytes + length > RECORD_BYTES_MAX || group.len() == RECORD_WRITES_MAX {
             records.push(Record::new(Sequence::ZERO, &std::mem::take(&mut group)));
@@ -108,11 +119,18 @@ impl StandbyLog {
         Ok(Self::new(files, salt, 0, directory.limits(), size_bytes))
     }
 
-    fn new(files: [Arc<dyn File>; 2], salt: u64, first: u64, mut limits: Limits, size: u64) -> Self {
+    fn new(
+        files: [Arc<dyn File>; 2],
+        salt: u64,
+        first: u64,
+        mut limits: Limits,
+        size: u64,
+    ) -> Self {
         let share_bytes = (size / SEGMENTS_PER_DISK).max(SEGMENT_BYTES_MIN);
         limits.segment_bytes = limits.segment_bytes.min(share_bytes);
         limits.unsynced_bytes = limits.unsynced_bytes.min(2 * share_bytes);
-        limits.log_step_bytes = (limits.log_step_bytes.min(share_bytes)).next_multiple_of(BLOCK_BYTES);
+        limits.log_step_bytes =
+            (limits.log_step_bytes.min(share_bytes)).next_multiple_of(BLOCK_BYTES);
         Self {
             current: new_segment(&files, salt, first, Marks::default()),
             files,
@@ -154,7 +172,10 @@ impl StandbyLog {
         let next_end = log.recover(&next)?;
         if next_end.offset > 0 {
             if next_end.follows != log.end.checksum() {
-                return Err(Corruption::DamagedLog { offset: log.end.offset }.into());
+                return Err(Corruption::DamagedLog {
+                    offset: log.end.offset,
+                }
+                .into());
             }
             log.end = next_end;
             log.older = Some(std::mem::replace(&mut log.current, next));
@@ -168,8 +189,10 @@ impl StandbyLog {
         let progress = &mut *segment.progress.lock();
         let end = segment.file.recover(|head| {
             if !head.header.note.is_empty() {
-                let seal: Seal = postcard::from_bytes(&head.header.note).or(Err(Corruption::ImpossibleJournalWrite))?;
-                self.tail.follow(seal, segment.place(progress.durable_bytes));
+                let seal: Seal = postcard::from_bytes(&head.header.note)
+                    .or(Err(Corruption::ImpossibleJournalWrite))?;
+                self.tail
+                    .follow(seal, segment.place(progress.durable_bytes));
                 (progress.point, progress.durable_bytes) = (Some(seal.point), head.end);
             }
             Ok(())
@@ -198,7 +221,9 @@ impl StandbyLog {
 
     /// Returns those segments, each with the offset at which its last durable recovery point ends.
     pub(super) fn durable_ends(&self) -> Vec<(Arc<Segment>, u64)> {
-        let ends = self.segments().map(|it| (Arc::clone(it) as _, it.unfolded().end));
+        let ends = self
+            .segments()
+            .map(|it| (Arc::clone(it) as _, it.unfolded().end));
         ends.collect()
     }
 
@@ -219,7 +244,9 @@ impl StandbyLog {
 
     /// Returns the size of all the records that are not in the image yet.
     pub(super) fn unfolded_bytes(&self) -> u64 {
-        self.foldable_bytes() + (self.end.offset - self.current.unfolded().end) + self.unwritten_bytes()
+        self.foldable_bytes()
+            + (self.end.offset - self.current.unfolded().end)
+            + self.unwritten_bytes()
     }
 
     /// Whether there is anything to fold, or a segment to retire.
@@ -253,7 +280,10 @@ impl StandbyLog {
         let Some((start, position)) = self.tail.start().zip(self.tail.end()) else {
             return Ok(None);
         };
-        let mut tail = Tail { position, ..Tail::default() };
+        let mut tail = Tail {
+            position,
+            ..Tail::default()
+        };
         for segment in self.segments().filter(|it| it.number >= start.segment) {
             let records = start.max(segment.place(0)).bytes..segment.unfolded().end;
             self.visit_blocks(segment, records, |run| tail.blocks.insert(run))?;
@@ -263,7 +293,12 @@ impl StandbyLog {
     }
 
     /// Reads from the drive which blocks `records` change.
-    fn visit_blocks(&self, segment: &Segment<LogFile>, mut records: ByteRange, mut visit: impl FnMut(BlockRange)) -> io::Result<()> {
+    fn visit_blocks(
+        &self,
+        segment: &Segment<LogFile>,
+        mut records: ByteRange,
+        mut visit: impl FnMut(BlockRange),
+    ) -> io::Result<()> {
         let stored = new_segment(&self.files, self.salt, segment.number, Marks::default());
         while !records.is_empty() {
             let writes = stored.read(&mut records, self.limits.fold_bytes, self.size_bytes)?;
@@ -351,7 +386,8 @@ impl StandbyLog {
         let last = records.last_mut().expect("there is at least one");
         last.header.note = postcard::to_stdvec(&seal).map_err(VolumeError::Encoding)?;
         self.append(records)?;
-        self.tail.follow(seal, self.current.place(self.sealed_bytes));
+        self.tail
+            .follow(seal, self.current.place(self.sealed_bytes));
         self.sealed_bytes = self.end.offset;
         (self.unsynced_point, self.heard, self.catch_up) = (Some(seal.point), None, None);
         Ok(())
@@ -384,7 +420,10 @@ impl StandbyLog {
     /// Seals the writes so far, which from now on survive a crash of the agent. A position that merely moves up within
     /// the tail is left for the next record, so that a commit takes only one.
     pub(super) fn seal(&mut self, seal: Seal) -> io::Result<()> {
-        if self.has_unsealed_writes() || self.is_catching_up() || self.tail.end() != Some(seal.end()) {
+        if self.has_unsealed_writes()
+            || self.is_catching_up()
+            || self.tail.end() != Some(seal.end())
+        {
             let writes = std::mem::take(&mut self.unwritten);
             return self.write_sealed(writes, seal);
         }
@@ -437,10 +476,17 @@ impl StandbyLog {
 
     /// Keeps zeroes ahead of a guest that flushes every few writes.
     fn prepare_for_small_syncs(&mut self) -> io::Result<()> {
-        let End { offset, synced_bytes, .. } = self.end;
+        let End {
+            offset,
+            synced_bytes,
+            ..
+        } = self.end;
         let step_bytes = self.limits.log_step_bytes;
         let ends_here = offset >= self.limits.segment_bytes && self.older.is_none();
-        if offset - synced_bytes <= step_bytes / 4 && self.prepared_bytes < offset + step_bytes / 4 && !ends_here {
+        if offset - synced_bytes <= step_bytes / 4
+            && self.prepared_bytes < offset + step_bytes / 4
+            && !ends_here
+        {
             self.prepared_bytes = self.current.file.prepare(offset, step_bytes)?;
         }
         Ok(())
@@ -454,7 +500,10 @@ impl StandbyLog {
         if is_full && is_at_point && self.older.is_none() {
             let next = self.next_segment();
             self.older = Some(std::mem::replace(&mut self.current, next));
-            self.end = End { follows: self.end.checksum(), ..End::default() };
+            self.end = End {
+                follows: self.end.checksum(),
+                ..End::default()
+            };
             (self.sealed_bytes, self.prepared_bytes) = (0, 0);
         }
     }
@@ -484,7 +533,9 @@ impl StandbyLog {
         self.truncate(bytes)?;
         if self.catch_up.is_none() {
             let touched = BlockBitmap::new(block_count(self.size_bytes));
-            self.visit_blocks(&self.current, self.sealed_bytes..bytes, |run| touched.set(run))?;
+            self.visit_blocks(&self.current, self.sealed_bytes..bytes, |run| {
+                touched.set(run)
+            })?;
             self.catch_up = Some(touched);
         }
         Ok(true)
@@ -513,7 +564,9 @@ impl StandbyLog {
     /// Whether the older segment has been folded, so that a sync of the image would let it retire.
     pub(super) fn can_retire(&self) -> bool {
         self.older.as_ref().is_some_and(|older| {
-            let holds_tail = self.durable_tail.is_some_and(|it| it.segment == older.number);
+            let holds_tail = self
+                .durable_tail
+                .is_some_and(|it| it.segment == older.number);
             older.unfolded().is_empty() && !holds_tail
         })
     }
@@ -540,6 +593,11 @@ impl StandbyLog {
 
     fn next_segment(&self) -> Arc<Segment<LogFile>> {
         let number = self.current.number.saturating_add(1);
-        new_segment(&self.files, self.salt, number, Arc::clone(&self.current.marks))
+        new_segment(
+            &self.files,
+            self.salt,
+            number,
+            Arc::clone(&self.current.marks),
+        )
     }
 }

@@ -8,7 +8,7 @@ use tidewater_ownership::{Cut, CutId, Validity};
 
 use super::{Folder, Replica, StagingArea};
 use crate::error::VolumeError;
-use crate::replica::log::{StandbyLog, Segment};
+use crate::replica::log::{Segment, StandbyLog};
 use crate::replica::snapshot::SnapshotReader;
 
 impl Replica {
@@ -114,7 +114,8 @@ impl Replica {
         let pins = &mut folder.pins;
         pins.add(segment.take_durable_marks())?;
         let folded = segment.place(segment.unfolded().start);
-        let is_far_ahead = || matches!(&self.inner.lock().area, StagingArea::Log(log) if log.is_far_ahead());
+        let is_far_ahead =
+            || matches!(&self.inner.lock().area, StagingArea::Log(log) if log.is_far_ahead());
         Ok(
             pins.places().any(|place| place <= folded)
                 && !folder.expects_cutover

@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 
 use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
-use crate::replica::log::{StandbyLog, Segment};
+use crate::replica::log::{Segment, StandbyLog};
 use crate::replica::snapshot::SnapshotReader;
 use crate::units::{BlockRange, ByteRange, overlap};
 

@@ -23,12 +23,12 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
-use super::tail::TAIL_FILE;
-use super::log::{LOG_FILES, StandbyLog, Segment};
+use super::log::{LOG_FILES, Segment, StandbyLog};
 use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
+use super::tail::TAIL_FILE;
 use crate::crash;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
@@ -226,7 +226,8 @@ impl Replica {
     /// Drops the writes that the previous stream left unfinished. It is like
     /// [`Replica::reset_to_last_point`], but leaves a long fold to be done beside the new stream.
     pub fn begin_stream(&self) -> io::Result<()> {
-        let is_far_ahead = |inner: &Inner| matches!(&inner.area, StagingArea::Log(log) if log.is_far_ahead());
+        let is_far_ahead =
+            |inner: &Inner| matches!(&inner.area, StagingArea::Log(log) if log.is_far_ahead());
         if !is_far_ahead(&self.inner.lock()) {
             self.reset_to_last_point()?;
             // A reader that is dropping damage now must have finished before the stream begins.
@@ -539,8 +540,7 @@ impl Replica {
     fn log<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut StandbyLog> {
         if matches!(inner.area, StagingArea::Empty) {
             let log = StandbyLog::create(&*self.directory, self.image.size_bytes())?;
-            self.state
-                .update(|state| state.staging = log.staging())?;
+            self.state.update(|state| state.staging = log.staging())?;
             inner.area = StagingArea::Log(log);
         }
         let StagingArea::Log(log) = &mut inner.area else {
@@ -557,9 +557,7 @@ impl Replica {
         }
         if inner.unchecked_bytes_left < bytes {
             let foldable_bytes = match &inner.area {
-                StagingArea::Log(log) if log.is_catching_up() => {
-                    log.foldable_bytes()
-                }
+                StagingArea::Log(log) if log.is_catching_up() => log.foldable_bytes(),
                 StagingArea::Log(log) => log.unfolded_bytes(),
                 _ => 0,
             };

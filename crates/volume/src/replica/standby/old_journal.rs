@@ -46,7 +46,9 @@ fn writes_of(entry: Entry, mut payload: Bytes) -> Option<Vec<WriteOp>> {
     };
     let writes = spans.into_iter().map(|(bytes, has_data)| {
         let length = bytes.end.checked_sub(bytes.start)? * u64::from(has_data);
-        let length = usize::try_from(length).ok().filter(|it| *it <= payload.len())?;
+        let length = usize::try_from(length)
+            .ok()
+            .filter(|it| *it <= payload.len())?;
         WriteOp::from_record(bytes, payload.split_to(length))
     });
     Option::from_iter(writes).filter(|_| payload.is_empty())
@@ -112,16 +114,29 @@ impl Replica {
     ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
         let (mut early, mut ends) = (Vec::new(), Vec::new());
         let (mut point, mut catch_up) = (None, None);
-        let mut folded = JournalOffset { segment: first, bytes: 0 };
+        let mut folded = JournalOffset {
+            segment: first,
+            bytes: 0,
+        };
         for number in [first, first.saturating_add(1)] {
             let name = Path::new(JOURNAL_FILES[usize::from(number % 2 == 1)]);
             let file = JournalFile {
-                file: self.directory.open(name)?.ok_or(Corruption::JournalMissing)?,
+                file: self
+                    .directory
+                    .open(name)?
+                    .ok_or(Corruption::JournalMissing)?,
                 salt: salt.wrapping_add(number),
             };
-            let saved_bytes = saved.filter(|it| it.segment == number).map_or(0, |it| it.bytes);
+            let saved_bytes = saved
+                .filter(|it| it.segment == number)
+                .map_or(0, |it| it.bytes);
             let progress = file.recover(saved_bytes, &mut early)?;
-            let segment: Arc<Segment> = Arc::new(Segment { number, progress: progress.into(), marks: Arc::default(), file });
+            let segment: Arc<Segment> = Arc::new(Segment {
+                number,
+                progress: progress.into(),
+                marks: Arc::default(),
+                file,
+            });
             if progress.point.is_some() {
                 (point, folded) = (progress.point, segment.place(progress.durable_bytes));
             }
@@ -132,7 +147,10 @@ impl Replica {
         }
         if !early.is_empty() {
             let mut tail = Tail::default();
-            early.into_iter().flat_map(|(_, runs)| runs).for_each(|run| tail.blocks.insert(run));
+            early
+                .into_iter()
+                .flat_map(|(_, runs)| runs)
+                .for_each(|run| tail.blocks.insert(run));
             self.store_tail(tail)?;
         }
         self.fold_up_to(folder, ends)?;
@@ -145,7 +163,12 @@ impl Replica {
     }
 
     /// Moves an unfinished catch-up, which follows `point`, to a new log. Without room for that, it starts over.
-    fn move_to_log(&self, segment: &Segment, mut records: ByteRange, point: Option<RecoveryPoint>) -> io::Result<StagingArea> {
+    fn move_to_log(
+        &self,
+        segment: &Segment,
+        mut records: ByteRange,
+        point: Option<RecoveryPoint>,
+    ) -> io::Result<StagingArea> {
         let (directory, size_bytes) = (&*self.directory, self.image.size_bytes());
         match expect_room(directory, 2 * (records.end - records.start)) {
             Err(error) if is_out_of_space(&error) => {

@@ -27,7 +27,12 @@ impl Replica {
 
     /// Like [`Replica::seal_point`], for a point that may hold writes of the batches `through` a later one than its
     /// position. It must follow another point of the same stream, with no catch-up in between.
-    pub fn seal_with_tail(&self, point: RecoveryPoint, through: Sequence, durably: bool) -> io::Result<()> {
+    pub fn seal_with_tail(
+        &self,
+        point: RecoveryPoint,
+        through: Sequence,
+        durably: bool,
+    ) -> io::Result<()> {
         self.seal(point, Some(through), durably)
     }
 
@@ -43,18 +48,28 @@ impl Replica {
         self.expect_no_damage()
     }
 
-    fn seal(&self, point: RecoveryPoint, through: Option<Sequence>, mut durably: bool) -> io::Result<()> {
+    fn seal(
+        &self,
+        point: RecoveryPoint,
+        through: Option<Sequence>,
+        mut durably: bool,
+    ) -> io::Result<()> {
         self.wait_for_folding()?;
         let has_sealed_spill = self.run_step(|inner| {
             let newest = self.point();
             let end = point.position.sequence.max(through.unwrap_or_default());
-            let seal = Seal { point, through: end };
+            let seal = Seal {
+                point,
+                through: end,
+            };
             let is_new_point = newest.is_none_or(|newest| newest.position != point.position)
                 || seal.end() > point.position;
             // Points with tails are too many for a look at the free space each. Their writes have had one.
             let seal_in = |log: &mut StandbyLog| match through {
                 Some(_) => log.seal(seal),
-                None => self.expect_room_to_fold(0, log.unfolded_bytes()).and_then(|()| log.seal(seal)),
+                None => self
+                    .expect_room_to_fold(0, log.unfolded_bytes())
+                    .and_then(|()| log.seal(seal)),
             };
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
@@ -114,13 +129,16 @@ impl Replica {
     /// This never waits for I/O.
     pub fn doubtful_tail(&self) -> Option<Position> {
         let points = self.points.lock();
-        Some(points.doubtful_tail).filter(|tail| points.newest.is_some_and(|it| it.position < *tail))
+        Some(points.doubtful_tail)
+            .filter(|tail| points.newest.is_some_and(|it| it.position < *tail))
     }
 
     /// Opens a reader of the doubtful tail, if that has all the writes which an owner at `position` lacks.
     pub fn open_tail(&self, position: Position) -> io::Result<Option<(Arc<SnapshotReader>, Tail)>> {
-        let is_wanted = self.doubtful_tail().is_some_and(|tail| position.lacks_tail(tail))
-                && self.point().is_some_and(|point| point.position <= position);
+        let is_wanted = self
+            .doubtful_tail()
+            .is_some_and(|tail| position.lacks_tail(tail))
+            && self.point().is_some_and(|point| point.position <= position);
         // An image that was rolled back may not fit its log.
         if !is_wanted || self.state.get().epochs.validity == Validity::Quarantined {
             return Ok(None);
@@ -130,7 +148,8 @@ impl Replica {
 
     /// Moves the tail to its file, so that `log` may go. All recovery points must be durable.
     pub(super) fn move_tail_out_of(&self, log: &mut StandbyLog) -> io::Result<()> {
-        log.take_tail()?.map_or(Ok(()), |tail| self.store_tail(tail))
+        log.take_tail()?
+            .map_or(Ok(()), |tail| self.store_tail(tail))
     }
 
     pub(super) fn store_tail(&self, mut tail: Tail) -> io::Result<()> {

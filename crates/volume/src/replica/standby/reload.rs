@@ -40,7 +40,12 @@ impl Replica {
             folder.pins.discard_all()?;
             folder.changes.discard_all()?;
         }
-        let Points { unsynced, durable, mut doubtful_tail, .. } = *self.points.lock();
+        let Points {
+            unsynced,
+            durable,
+            mut doubtful_tail,
+            ..
+        } = *self.points.lock();
         let is_read_anew = !matches!(area, StagingArea::Log(_));
         let applied = match area {
             StagingArea::Log(log) => self.empty_log(folder, log),

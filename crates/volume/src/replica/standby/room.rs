@@ -38,9 +38,7 @@ impl Replica {
             return result;
         };
         if self.is_own_log_in_the_way(bytes, free_bytes) {
-            tracing::warn!(
-                "a standby's catch-up has run out of room in the log, and starts over"
-            );
+            tracing::warn!("a standby's catch-up has run out of room in the log, and starts over");
         } else if self.must_give_way(free_bytes) {
             tracing::warn!("a standby's catch-up has run out of room, and gives way to another's");
         } else {
@@ -117,8 +115,7 @@ impl Replica {
         let waste_bytes = match &self.inner.lock().area {
             StagingArea::Log(log) if log.is_catching_up() => {
                 // Nothing is gained while earlier points, or a few writes, are what lacks the room.
-                if log.unsealed_bytes() < self.spill_step_bytes().max(log.foldable_bytes())
-                {
+                if log.unsealed_bytes() < self.spill_step_bytes().max(log.foldable_bytes()) {
                     return false;
                 }
                 log.unsealed_bytes() - log.catch_up_distinct_bytes()

@@ -12,7 +12,7 @@ use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
 use crate::tracking::intent_log::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
-use crate::units::{BlockBitmap, BlockRange, PackedBlocks, block_count};
+use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
 impl Tracker {
@@ -56,14 +56,19 @@ impl Tracker {
             });
         self.record(&mut logs, entries)?;
         for peer_tracker in &peer_trackers {
-            blocks.iter().for_each(|run| peer_tracker.backlog().mark_changed(*run));
+            blocks
+                .iter()
+                .for_each(|run| peer_tracker.backlog().mark_changed(*run));
         }
         Ok(())
     }
 
     /// Durably forgets the samples that recovery has found, so that the image may change without a batch.
     pub(crate) fn withdraw_samples(&self) -> io::Result<()> {
-        self.record(&mut block_on(self.lock_index()), || [Entry::Samples(Vec::new())])
+        self.record(
+            &mut *block_on(self.lock_logs_between_batches())?,
+            [Entry::Samples(Vec::new())],
+        )
     }
 
     /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.

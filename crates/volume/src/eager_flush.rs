@@ -1,0 +1,65 @@
+//! Starts a flush before the guest asks for it, if the guest has lately flushed after each of its writes.
+//!
+//! With a sync standby, the drives then work during the write's round trip and the guest's own turn.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::volume::Volume;
+
+/// After this many flushes of one write each, another is expected. A wrong guess costs one needless sync.
+const STREAK_MIN: u32 = 8;
+
+type Flush = BoxFuture<'static, ()>;
+
+#[derive(Debug, Default)]
+pub(crate) struct EagerFlush {
+    unflushed_writes: AtomicU32,
+    streak: AtomicU32,
+    running: Mutex<Option<WeakShared<Flush>>>,
+}
+
+impl EagerFlush {
+    /// Counts a guest's flush, and returns the one that was started for it. The guest's request should drive that,
+    /// because a thread that polls for its guest seldom runs its other tasks.
+    pub(crate) fn take(&self) -> Option<Shared<Flush>> {
+        match self.unflushed_writes.swap(0, Relaxed) {
+            0 => {}
+            1 => self
+                .streak
+                .store(STREAK_MIN.min(self.streak.load(Relaxed) + 1), Relaxed),
+            _ => self.streak.store(0, Relaxed),
+        }
+        self.running.lock().take()?.upgrade()
+    }
+}
+
+impl Volume {
+    /// Follows a guest's write that need not be durable.
+    pub(crate) fn flush_if_expected(self: &Arc<Self>) {
+        let EagerFlush {
+            unflushed_writes,
+            streak,
+            running,
+        } = &self.eager_flush;
+        if unflushed_writes.fetch_add(1, Relaxed) == 0
+            && streak.load(Relaxed) == STREAK_MIN
+            && self.sync_acks().has_line()
+            && let (Some(tracker), Ok(runtime)) = (self.tracker(), Handle::try_current())
+        {
+            let volume = Arc::clone(self);
+            // The tracker keeps a failure for the guest's own flush.
+            let flush = async move { drop(volume.flush_everywhere(&tracker).await) };
+            let flush = flush.boxed().shared();
+            *running.lock() = flush.downgrade();
+            if flush.clone().now_or_never().is_none() {
+                runtime.spawn(flush);
+            }
+        }
+    }
+}
