@@ -26,6 +26,7 @@ pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
+use crate::eager_flush::EagerFlush;
 use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
 use crate::image::Image;
