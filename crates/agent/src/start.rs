@@ -13,7 +13,8 @@ use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
 use tidewater_volume::storage::{
-    LocalDirectory, Reserve, Slot, forget_earlier_flushes, record_flushes, sync_plain,
+    LocalDirectory, Reserve, Slot, forget_earlier_flushes, record_flushes, remove_orphaned_memory,
+    sync_plain,
 };
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
@@ -235,6 +236,7 @@ async fn forget_flushes_once_opened(disks: Vec<Arc<Disk>>) {
         disk.opened.cancelled().await;
     }
     forget_earlier_flushes();
+    tidewater_volume::unblock(remove_orphaned_memory).await;
 }
 
 /// Waits until a controller has said that the cluster admits this version. Opening a drive converts its files, so

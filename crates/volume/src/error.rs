@@ -77,9 +77,6 @@ pub enum VolumeError {
     /// Another process has the file open for writing, or was killed and still has writes in flight.
     #[error("an earlier process may still be writing to the file")]
     EarlierWriter,
-    /// The commit log is missing or damaged, so the image may lack flushed writes.
-    #[error("the commit log is damaged, so the image may lack flushed writes")]
-    CommitLogDamaged,
     /// The log is missing, damaged or cut short, so the image may lack flushed writes.
     #[error("the log is damaged, so the image may lack flushed writes")]
     LogDamaged,
@@ -94,17 +91,9 @@ pub enum VolumeError {
         /// The text of the original error.
         message: String,
     },
-    /// An earlier write to the intent log failed, and the log has not been rewritten yet.
-    #[error("the intent log could not be written")]
-    IntentLogBroken,
-    /// A broken intent log cannot be rewritten until every batch in it has reached the image.
-    #[error("the intent log waits for a batch to be applied")]
-    IntentLogAwaitsBatch {
-        /// The last batch that has reached the image.
-        applied: Sequence,
-        /// The last batch in the log.
-        logged: Sequence,
-    },
+    /// An earlier write to the change index failed, and the log has not been rewritten yet.
+    #[error("the change index could not be written")]
+    ChangeIndexBroken,
     /// The sender asked for a checkpoint while the journal held unsealed writes.
     #[error("the sender began a checkpoint in the middle of a recovery point")]
     CheckpointInsidePoint,
@@ -208,15 +197,13 @@ impl VolumeError {
             Self::CannotLock { cause, .. } => cause.kind(),
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
-            | Self::CommitLogDamaged
             | Self::LogDamaged
             | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::GrewDuringMigration
             | Self::NotReplica
             | Self::TrackingStopped
-            | Self::IntentLogBroken
-            | Self::IntentLogAwaitsBatch { .. }
+            | Self::ChangeIndexBroken
             | Self::CheckpointInsidePoint
             | Self::PointTooLarge { .. }
             | Self::TooManyEarlyWrites
@@ -275,24 +262,27 @@ pub enum Corruption {
         /// Where the block starts in its file.
         offset: u64,
     },
-    /// No intent log was found.
-    #[error("no intent log")]
-    IntentLogMissing,
-    /// The intent log lacks the records with which every intent log starts.
-    #[error("the intent log has no beginning")]
-    IntentLogWithoutBeginning,
-    /// The intent log ends on a batch that is too early or too late to be the last one.
-    #[error("the intent log has been cut short, or ends on an impossible batch")]
-    IntentLogEnd {
+    /// The log is missing or too old, among files that were copied while they were in use.
+    #[error("the log does not belong to the copy's state")]
+    LogOutOfStep,
+    /// No change index was found.
+    #[error("no change index")]
+    ChangeIndexMissing,
+    /// The change index lacks the records with which every change index starts.
+    #[error("the change index has no beginning")]
+    ChangeIndexWithoutBeginning,
+    /// The change index ends on a batch that is too early or too late to be the last one.
+    #[error("the change index has been cut short, or ends on an impossible batch")]
+    ChangeIndexEnd {
         /// The batch on which the log ends.
         sequence: Sequence,
         /// The earliest batch on which it could end.
         sequence_min: Sequence,
     },
-    /// A record in the staging log does not describe a valid write.
+    /// A record in an old staging log does not describe a valid write.
     #[error("the staging log has an impossible write")]
     ImpossibleStagedWrite,
-    /// A write in the staging log reaches beyond the end of the disk.
+    /// A write that recovery has found reaches beyond the end of the disk.
     #[error("a staged write lies outside the disk")]
     StagedWriteOutsideDisk,
     /// The state file refers to a journal that does not exist.

@@ -26,8 +26,8 @@ enum Started<Written> {
     Queued(Written),
 }
 
-/// Where a write is appended to the staging log. That is a buffered write, which normally takes a few
-/// microseconds, but blocks its thread for as long as the file system hangs.
+/// Where the file system is asked whether a tracked write has room, when that is not known. The question
+/// normally takes a few microseconds, but blocks its thread for as long as the file system hangs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Staging {
     /// On the thread that serves the request, which is faster.
@@ -41,7 +41,7 @@ impl Volume {
     ///
     /// 1. A write waits for [`crate::Backpressure`], and then every request passes the
     ///    [`crate::Gate`].
-    /// 2. A write goes into the staging log if writes are tracked, and otherwise into the image. A
+    /// 2. A write goes into the write buffer if writes are tracked, and otherwise into the image. A
     ///    read sees the image with the staged writes laid over it.
     /// 3. A flush, or a write with FUA, waits until all earlier writes are durable.
     /// 4. If there is a sync standby, the reply waits for its acknowledgement.
@@ -58,7 +58,7 @@ impl Volume {
             .await
     }
 
-    /// Like [`Volume::execute`], but the caller chooses where a write is staged.
+    /// Like [`Volume::execute`], but the caller chooses the [`Staging`].
     pub async fn execute_with(
         self: &Arc<Self>,
         staging: Staging,
@@ -125,7 +125,7 @@ impl Volume {
         }
         let mut needed = StandbyProgress::default();
         if durably {
-            self.flushes.fetch_add(1, Ordering::Relaxed);
+            self.count_flush();
             needed.durable = self.flush_for_guest().await?;
             // An empty batch follows the flush, and the standby must receive it: see `mark_flush`.
             needed.received = self.front().map_or(Sequence::ZERO, |front| front.logged);
@@ -222,7 +222,10 @@ impl Volume {
                 return Ok(Sequence::ZERO);
             };
             let flushed = tracker.newest_sequence();
-            return self.mark_flush(&tracker, writes).await.map(|()| flushed);
+            return self
+                .mark_flush(&tracker, flushed, writes)
+                .await
+                .map(|()| flushed);
         };
         let _wait = self.io_wait.begin();
         // The standby can sync as soon as the writes are logged, while this copy finishes its part.
@@ -230,7 +233,7 @@ impl Volume {
         let flushed = tracker.flush().await?;
         self.flushed_since_bump.store(true, Ordering::Release);
         self.sync_acks().wake_stream();
-        self.mark_flush(&tracker, writes).await?;
+        self.mark_flush(&tracker, flushed, writes).await?;
         Ok(flushed)
     }
 
@@ -328,12 +331,8 @@ impl Volume {
                 let write = write.clone();
                 self.run_blocking(move |volume| volume.try_write(&write))
                     .await
-            } else if staging == Staging::OnHelper {
-                let write = write.clone();
-                self.run_blocking(move |volume| block_on(volume.write_on_this_thread(&write)))
-                    .await
             } else {
-                self.write_on_this_thread(&write).await
+                self.write_on_this_thread(staging, &write).await
             };
             let _wait = match staged {
                 Ok(Staged::Yes) => return Ok(()),
@@ -365,9 +364,9 @@ impl Volume {
         }
     }
 
-    async fn write_on_this_thread(&self, write: &WriteOp) -> io::Result<Staged> {
+    async fn write_on_this_thread(&self, staging: Staging, write: &WriteOp) -> io::Result<Staged> {
         let _wait = self.io_wait.begin();
-        let written = match self.start_write(write)? {
+        let written = match self.start_write(staging, write)? {
             Started::Staged(staged) => return Ok(staged),
             Started::Queued(written) => written,
         };
@@ -383,6 +382,7 @@ impl Volume {
     /// ranges of the image until it has polled them, and that I/O may be waiting for such a range.
     fn start_write(
         &self,
+        staging: Staging,
         write: &WriteOp,
     ) -> io::Result<Started<impl Future<Output = io::Result<()>>>> {
         let would_block = io::ErrorKind::WouldBlock;
@@ -396,7 +396,11 @@ impl Volume {
                 self.image().submit_write(write.bytes().start, parts),
             ));
         };
-        let staged = tracker.stage(write, Patience::None)?;
+        let patience = match staging {
+            Staging::OnThisThread => Patience::Brief,
+            Staging::OnHelper => Patience::None,
+        };
+        let staged = tracker.stage(write, patience)?;
         if staged == Staged::Yes {
             self.count_write(write);
         }
@@ -407,7 +411,7 @@ impl Volume {
     /// request must go through [`Volume::execute`].
     pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Buffer> {
         // The staged writes are looked up before the image is read, because a write that has left
-        // the staging log by then is in the image.
+        // the pipeline by then is in the image.
         let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
         let _wait = self.io_wait.begin();
         let mut buffer = self.image().submit_read(bytes.clone()).await?;

@@ -68,12 +68,12 @@ pub(crate) struct State {
     pub size_bytes: u64,
     pub epochs: DurableEpochs,
     /// A sequence number that this copy has reached as the owner. While writes are tracked, the
-    /// intent log may be further on.
+    /// log may be further on.
     pub sequence: Sequence,
     pub cache: Cache,
-    /// The salt of the current intent log, while writes are tracked.
+    /// The salt of the current change index, while writes are tracked.
     pub intents: Option<u64>,
-    /// The salt of the commit log, while that holds flushed writes which the image may lack.
+    /// The salt of the log, while that may hold flushed writes which the image lacks.
     pub commits: Option<u64>,
     /// The last checkpoint that this copy made durable as a replica.
     pub checkpoint: Option<Checkpoint>,

@@ -82,7 +82,7 @@ fn a_closed_copy_does_not_start_new_logs() {
     let closed = closed_owner(folder.path());
 
     assert!(closed.track(|_| Ok(())).is_err());
-    assert!(!folder.path().join("stage.0").exists());
+    assert!(!folder.path().join("log").exists());
 }
 
 /// The destination of a cutover takes the source's last position. If a replica heard of a later one,

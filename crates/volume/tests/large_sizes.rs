@@ -71,7 +71,7 @@ fn trim(volume: &Arc<Volume>, block: u64) {
 }
 
 #[test]
-fn the_intent_log_of_a_peer_that_is_far_behind_is_no_larger_than_a_bitmap() {
+fn the_change_index_of_a_peer_that_is_far_behind_is_no_larger_than_a_bitmap() {
     let blocks = BLOCKS / 16;
     let folder = tempfile::tempdir().unwrap();
     let volume = create(folder.path(), blocks);

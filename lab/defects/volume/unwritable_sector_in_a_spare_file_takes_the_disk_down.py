@@ -1,7 +1,7 @@
 """A sector that can't be written, in a file beside the image, keeps the disk from working for good. The image is whole.
 
 The file is written in place, and is used again after each failure, so every try meets the same sector. The argument names the file, which is
-`state`, `intents` or `commits`. The story passes if a guest that keeps reconnecting can in the end make 20 flushed writes in a row.
+`state`, `intents` or `log`. The story passes if a guest that keeps reconnecting can in the end make 20 flushed writes in a row.
 Works with the release binary."""
 import drive, glob, os, rig, sys, time
 from drive import connect, write

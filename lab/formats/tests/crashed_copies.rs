@@ -20,7 +20,9 @@ const EARLY_COPIES: &str = "early-crashed-copies.lz4";
 const SECTORS: u64 = 256;
 /// The beginnings of the names of the logs. Recovery tolerates a log that it cannot read, so the test
 /// makes sure that each of these makes a difference to some copy.
-const LOGS: [&str; 5] = ["stage", "intents", "commits", "journal", "spill"];
+const LOGS: [&str; 4] = ["log", "intents", "journal", "spill"];
+/// The same for formats 3 and 4.
+const OLD_LOGS: [&str; 5] = ["stage", "intents", "commits", "journal", "spill"];
 
 /// The contents of a copy's files, by name.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -29,7 +31,6 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 fn crash_copies(seed: u64) -> [Files; 2] {
     fastrand::seed(seed);
     let limits = Limits {
-        commit_log_bytes: 128 << 10,
         log_step_bytes: 4 << 10,
         mirror_queue_bytes: 32 << 10,
         catch_up_slack_bytes: 0,
@@ -151,7 +152,7 @@ fn the_crashed_copies_of_every_format_that_is_still_read_are_recovered() {
             let found = recover(files).unwrap_or_else(|error| error.to_string());
             assert_eq!(found, *expected, "format {format}. {ADVICE}");
         }
-        for log in LOGS {
+        for log in if format < 5 { &OLD_LOGS[..] } else { &LOGS } {
             let is_covered = copies.iter().any(|(_, files)| depends_on(files, log));
             assert!(is_covered, "no copy of format {format} depends on {log}");
         }

@@ -1,6 +1,7 @@
 //! Drives a [`World`] with random steps.
 
 use std::cell::RefCell;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tidewater_ownership::{DiskId, Position};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, BlockRange};
 
-use crate::disk::{BadSector, Fault, IMAGE, interleaved};
+use crate::disk::{BadSector, Disk, Fault, IMAGE, interleaved};
 use crate::drives::Drives;
 use crate::host::{random_fault, refill};
 use crate::stream::Stream;
@@ -25,7 +26,7 @@ const STEPS: usize = 680;
 pub(crate) enum Action {
     Write,
     Flush,
-    /// Several writes that are each flushed, which opens the commit log.
+    /// Several writes that are each flushed, as a database makes them.
     Commits,
     Read,
     ApplyStaged,
@@ -209,8 +210,8 @@ pub(crate) fn random_limits() -> Limits {
     Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         mirror_queue_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
-        commit_batch_bytes: any(&[0, 16 << 10, 256 << 10, 256 << 10]),
-        commit_log_bytes: any(&[32 << 10, 256 << 10]),
+        commit_bytes: any(&[0, 16 << 10, 256 << 10, 256 << 10]),
+        log_bytes_min: any(&[32 << 10, 128 << 10, 256 << 10]),
         log_step_bytes: 16 << 10,
         log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
         slice_blocks: any(&[1, 8, 1 << 17]),
@@ -288,6 +289,11 @@ pub(crate) fn any<T: Copy>(choices: &[T]) -> T {
     choices[fastrand::usize(..choices.len())]
 }
 
+/// Returns any byte of any record if `name` is the log, most of which is padding or unused.
+fn byte_of_record(disk: &Disk, name: &Path) -> Option<u64> {
+    fastrand::choice((name == "log").then(|| disk.used_bytes(name))?)
+}
+
 /// Applies the staged writes, while the streams and the guest go on between its storage operations.
 fn apply_staged_amid_streams(shared: &Rc<RefCell<World>>) {
     let volume = Arc::clone(&shared.borrow().owner.volume);
@@ -346,6 +352,10 @@ impl World {
                 self.flush();
             }
             Action::Commits => {
+                // An agent gives such a guest a log, even if its disk has no replica.
+                if !self.is_guest_paused() && fastrand::bool() {
+                    tolerate(owner.track(|_| Ok(())));
+                }
                 for _ in 0..fastrand::u8(1..8) {
                     self.submit_write(&self.guest.random_write());
                     if !self.flush() {
@@ -463,7 +473,7 @@ impl World {
         self.run_agents();
     }
 
-    /// Takes one small step of a stream. None of these locks the intent log, so they can run while
+    /// Takes one small step of a stream. None of these locks the log, so they can run while
     /// staged writes are being applied.
     pub(crate) fn step(&mut self, peer: Peer) {
         match fastrand::u8(..8) {
@@ -515,8 +525,7 @@ impl World {
 
     /// Damages one byte of a file of records, while the agent is down.
     fn damage(&mut self, host: Option<Peer>) {
-        // The staging log is emptied first. Damage to it would lose unflushed writes, just as
-        // damage to RAM would.
+        // The staged writes are applied first, because a damaged change index would cost those.
         self.repair(host);
         if self.volume(host).apply_staged().is_err() || self.host(host).has_failed() {
             return;
@@ -525,13 +534,14 @@ impl World {
         disk.crash(Fault::Kill);
         let mut files = disk.list();
         files.retain(|(name, length)| {
-            let holds_data = [IMAGE, "spill", "commits", "undo.0", "undo.1", "undo.2"]
+            let holds_data = [IMAGE, "spill", "undo.0", "undo.1", "undo.2"]
                 .iter()
                 .any(|data| name == *data);
             *length > 0 && !holds_data && name != RESERVE_FILE
         });
         let (name, length) = &files[fastrand::usize(..files.len())];
         let offset = fastrand::u64(..any(&[100, 2000, u64::MAX]).min(*length));
+        let offset = byte_of_record(&disk, name).unwrap_or(offset);
         trace!("  damage {name:?} at {offset}");
         disk.damage(name, offset);
         if let Some(peer) = host {
@@ -559,10 +569,11 @@ impl World {
             false => any(&[BadSector::Unreadable, BadSector::Erased]),
         };
         let block = any(&disk.sound_blocks(path));
+        let block = byte_of_record(&disk, path).map_or(block, |at| at / BLOCK_BYTES);
         trace!("  block {block} of {name} is {how:?}");
         disk.spoil(path, block, how);
         Drives::note_spoilt(&name);
-        if name.starts_with("stage") || name.starts_with("intents") {
+        if name.starts_with("intents") {
             disk.note_dropped_writes();
         }
         if let Some(peer) = host {

@@ -13,11 +13,7 @@ const IMAGE: &str = "image";
 
 /// Returns a world whose owner has three flushed blocks, and tracks its writes for a move.
 fn moving() -> World {
-    let limits = Limits {
-        commit_log_bytes: 32 * BLOCK_BYTES,
-        ..Limits::default()
-    };
-    let mut world = World::new(24, 0..0, limits);
+    let mut world = World::new(24, 0..0, Limits::default());
     world.write(0..24);
     assert!(world.flush());
     world.converge(Destination);
@@ -84,7 +80,7 @@ fn staged_writes_that_go_with_a_bad_sector_are_admitted_after_a_kill() {
 
 /// The destination would otherwise never be sent the blocks of the last batch.
 #[test]
-fn an_erased_end_of_the_intent_log_does_not_pass_for_a_torn_write() {
+fn an_erased_end_of_the_change_index_does_not_pass_for_a_torn_write() {
     seeds(0..3, || {
         let seed = fastrand::get_seed();
         for block in 0..2 {
@@ -170,7 +166,7 @@ fn a_flushed_write_is_moved_off_a_bad_sector_whenever_the_power_fails() {
             (world.disk(None)).spoil(Path::new(IMAGE), block, BadSector::Unwritable);
         }
         world.write(15..17);
-        assert!(world.flush(), "the commit log takes the write");
+        assert!(world.flush(), "the log takes the write");
         let (disk, written) = end(world, Fault::PowerCut);
 
         disk.arm(Fault::PowerCut, fastrand::u32(..120));
@@ -188,7 +184,7 @@ fn a_state_file_is_moved_off_a_sector_that_cannot_be_written() {
 }
 
 #[test]
-fn a_commit_log_is_moved_off_a_sector_that_cannot_be_written() {
+fn a_log_is_moved_off_a_sector_that_cannot_be_written() {
     let mut world = moving();
     let commit = |world: &mut World| {
         (0..12).all(|sector| {
@@ -199,7 +195,7 @@ fn a_commit_log_is_moved_off_a_sector_that_cannot_be_written() {
     assert!(commit(&mut world));
     world.volume(None).close().unwrap();
     let disk = world.disk(None).clone();
-    disk.spoil(Path::new("commits"), 0, BadSector::Unwritable);
+    disk.spoil(Path::new("log"), 0, BadSector::Unwritable);
     world.crash(None, Fault::Kill);
     // A commit that fails on a real drive counts in this way.
     disk.fail_syncs();
@@ -210,9 +206,9 @@ fn a_commit_log_is_moved_off_a_sector_that_cannot_be_written() {
     assert!(commit(&mut world));
 }
 
-/// Recovery appends to the intent log, and a log that replaces a damaged one is written to the same file.
+/// Recovery appends to the change index, and one that replaces a damaged one is written to the same file.
 #[test]
-fn an_intent_log_is_moved_off_a_sector_that_cannot_be_written() {
+fn a_change_index_is_moved_off_a_sector_that_cannot_be_written() {
     for (is_applied, is_unreadable) in [(true, false), (false, false), (true, true)] {
         let mut world = moving();
         world.write(0..8);

@@ -9,17 +9,11 @@ use tidewater_ownership::Requester;
 use tidewater_simulation::Peer::Destination;
 use tidewater_simulation::{Disk, Fault, World, seeds};
 use tidewater_volume::storage::{Directory, Limits, Slot, block_on};
-use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp};
-
-const COMMIT_LOG: &str = "commits";
+use tidewater_volume::{Volume, WriteOp};
 
 /// Returns a world whose owner tracks its writes for a move.
 fn moving() -> World {
-    let limits = Limits {
-        commit_log_bytes: 16 * BLOCK_BYTES,
-        ..Limits::default()
-    };
-    let mut world = World::new(24, 0..0, limits);
+    let mut world = World::new(24, 0..0, Limits::default());
     world.converge(Destination);
     world
 }
@@ -47,9 +41,9 @@ fn a_guest_cannot_read_from_a_moving_disk_whose_image_failed_to_sync() {
     });
 }
 
-/// The drive may have dropped the first write. Writing the intent log anew would not bring that back.
+/// The drive may have dropped the first write. Writing the log anew would not bring that back.
 #[test]
-fn a_failed_sync_of_the_intent_log_counts_for_an_image_with_unsynced_writes() {
+fn a_failed_sync_of_the_log_counts_for_an_image_with_unsynced_writes() {
     seeds(0..20, || {
         let mut world = moving();
         world.write(0..8);
@@ -89,7 +83,7 @@ fn a_failed_flush_of_a_full_drive_is_admitted_after_a_kill() {
     });
 }
 
-/// The intent log of an idle disk ends in an empty record that has not been synced.
+/// The change index of an idle disk ends in an empty record that has not been synced.
 #[test]
 fn a_failed_flush_costs_a_disk_without_unflushed_writes_no_later_flush() {
     seeds(0..20, || {
@@ -133,105 +127,6 @@ fn a_failed_sync_of_another_file_keeps_a_destination_from_storing_a_checkpoint()
 
         let checkpoint = volume.replica().checkpoint().unwrap();
         assert!(volume.replica().save(checkpoint).is_err());
-    });
-}
-
-/// Returns a disk that has lost power while only its commit log durably had some flushed writes.
-fn with_commits() -> Disk {
-    let mut world = moving();
-    for sector in 0..7 {
-        world.write(sector..sector + 1);
-        assert!(world.flush());
-    }
-    world.disk(None).crash(Fault::PowerCut);
-    let disk = world.disk(None).clone();
-    drop(world);
-    disk.restart();
-    disk
-}
-
-/// Returns the offsets in the commit log at which a byte belongs to a record.
-fn committed_bytes(disk: &Disk) -> Vec<u64> {
-    let mut offsets = disk.used_bytes(Path::new(COMMIT_LOG));
-    // Each copy of a record takes one block. The seven bytes before it count as used, but are padding.
-    offsets.retain(|offset| offset % BLOCK_BYTES < BLOCK_BYTES - 7);
-    offsets
-}
-
-#[test]
-fn damage_to_any_byte_of_one_copy_of_a_commit_loses_nothing() {
-    let contents = |disk: Disk| {
-        let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
-        volume.image().read(0..volume.size_bytes()).unwrap()
-    };
-    seeds(0..1, || {
-        let seed = fastrand::get_seed();
-        let disk = with_commits();
-        let offsets = committed_bytes(&disk);
-        let expected = contents(disk);
-        for offset in offsets {
-            fastrand::seed(seed);
-            let disk = with_commits();
-            disk.damage(Path::new(COMMIT_LOG), offset);
-            assert!(
-                contents(disk) == expected,
-                "damage at {offset} lost a write"
-            );
-        }
-    });
-}
-
-/// The last record is left out, because damage to both its copies cannot be told from a torn write.
-#[test]
-fn damage_to_both_copies_of_a_commit_before_the_last_keeps_the_copy_from_opening() {
-    const PAIR_BYTES: u64 = 2 * BLOCK_BYTES;
-    seeds(0..1, || {
-        let seed = fastrand::get_seed();
-        let mut offsets = committed_bytes(&with_commits());
-        let last_record = offsets.last().unwrap() / PAIR_BYTES * PAIR_BYTES;
-        offsets.retain(|offset| *offset < last_record && offset % PAIR_BYTES < BLOCK_BYTES);
-        assert!(last_record >= 2 * PAIR_BYTES);
-        for offset in offsets {
-            fastrand::seed(seed);
-            let disk = with_commits();
-            disk.damage(Path::new(COMMIT_LOG), offset);
-            disk.damage(Path::new(COMMIT_LOG), offset + BLOCK_BYTES);
-            let error = Volume::open(Arc::new(disk)).err();
-            let error = error.unwrap_or_else(|| panic!("damage at {offset} went unnoticed"));
-            assert!(error.to_string().contains("commit log is damaged"));
-        }
-    });
-}
-
-#[test]
-fn damage_to_any_byte_of_a_staged_write_is_admitted_after_a_kill() {
-    let prepare = || {
-        let mut world = moving();
-        world.write(0..1);
-        world.write(1..2);
-        let volume = Arc::clone(world.volume(None));
-        let expected = block_on(volume.read(0..1024)).unwrap().to_vec();
-        let disk = world.disk(None).clone();
-        disk.crash(Fault::Kill);
-        drop((world, volume));
-        disk.restart();
-        (disk, expected)
-    };
-    seeds(0..1, || {
-        let seed = fastrand::get_seed();
-        let mut admissions = 0;
-        for name in ["stage.0", "stage.1", "stage.2"].map(Path::new) {
-            fastrand::seed(seed);
-            for offset in prepare().0.used_bytes(name) {
-                fastrand::seed(seed);
-                let (disk, expected) = prepare();
-                disk.damage(name, offset);
-                let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
-                admissions += usize::from(volume.lost_writes());
-                assert!(volume.lost_writes() || volume.image().read(0..1024).unwrap() == expected);
-            }
-        }
-        assert!(admissions > 0);
     });
 }
 

@@ -116,7 +116,7 @@ fn a_bad_sector_in_any_kind_of_file_breaks_no_promise() {
     }
     let spoilt = spoilt.into_inner().unwrap();
     println!("these had bad sectors: {spoilt:?}");
-    let kinds = "image identity state doubt stage intents commits journal spill spill.index early \
+    let kinds = "image identity state doubt log intents journal spill spill.index early \
         changes pins undo undo.index";
     for kind in kinds.split(' ') {
         let is_replay = std::env::var_os("TIDEWATER_SEEDS").is_some();

@@ -88,6 +88,10 @@ impl Directory for Small {
         Arc::clone(&self.reserve)
     }
 
+    fn memory(&self) -> &dyn tidewater_volume::storage::Memory {
+        self.disk.memory()
+    }
+
     fn cache_identity(&self, name: &Path) -> Option<u64> {
         self.disk.cache_identity(name)
     }

@@ -298,7 +298,7 @@ fn a_verification_goes_past_a_block_that_the_owner_cannot_read_and_remembers_it(
     assert_eq!(owner.unreadable().get(), [bad_block]);
     let (offset, data) = (bad_block.start * BLOCK_BYTES, vec![3; 4096].into());
     (owner.write_blocking(&WriteOp::Data { offset, data })).unwrap();
-    owner.flush().unwrap();
+    owner.apply_staged().unwrap();
     owner.unreadable().retry(owner.image());
     assert!(owner.unreadable().get().is_empty());
 }

@@ -10,19 +10,21 @@ use std::time::Duration;
 pub struct Limits {
     /// A batch takes no more writes from this size on, and twice as much may wait for the image.
     pub batch_bytes: u64,
-    /// Only a batch of at most this cost goes through the commit log, where its data is written a
-    /// second time.
-    pub commit_batch_bytes: u64,
-    /// The size of the commit log's file, which must be whole blocks.
-    pub commit_log_bytes: u64,
+    /// The log takes at most this much data for one flush. The image alone gets any more, so that bulk is
+    /// written only once.
+    pub commit_bytes: u64,
+    /// The size of a new log.
+    pub log_bytes_min: u64,
+    /// The size to which a log may grow. The default is settled every 500 commits, at the cost of two syncs.
+    pub log_bytes: u64,
     /// A mirror queue that outgrows this turns into dirty blocks, so a slow peer never fills
     /// memory.
     pub mirror_queue_bytes: u64,
-    /// The intent log grows by this much at least. Growing waits for the file system's journal.
+    /// The change index grows by this much at least. Growing waits for the file system's journal.
     pub log_step_bytes: u64,
-    /// The intent log is compacted once this much follows its snapshot, unless the snapshot is huge.
+    /// The change index is compacted once this much follows its snapshot, unless the snapshot is huge.
     pub log_slack_bytes: u64,
-    /// Snapshots and checkpoints go into the intent log in slices of this many blocks. A record ends
+    /// Snapshots and checkpoints go into the change index in slices of this many blocks. A record ends
     /// once it has a quarter as many bytes.
     pub slice_blocks: u64,
     /// A standby's journal is synced once this much of it is unsynced.
@@ -46,6 +48,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// With this much free space, the staged writes of a few disks are likely to find room.
+    pub(crate) fn plenty_bytes(&self) -> u64 {
+        8 * self.batch_bytes
+    }
+
     /// A guest's other requests wait for about this much old data to be saved for one of its trims. It is what
     /// its writes can overwrite at a time.
     pub(crate) fn saved_bytes(&self) -> u64 {
@@ -57,8 +64,9 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             batch_bytes: 4 << 20,
-            commit_batch_bytes: 256 << 10,
-            commit_log_bytes: 8 << 20,
+            commit_bytes: 1 << 20,
+            log_bytes_min: 128 << 10,
+            log_bytes: 16 << 20,
             log_step_bytes: 256 << 10,
             mirror_queue_bytes: 64 << 20,
             log_slack_bytes: 8 << 20,

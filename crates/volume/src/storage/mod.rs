@@ -13,6 +13,7 @@ mod catch_ups;
 mod drive_cache;
 mod limits;
 mod local;
+mod memory;
 mod queue;
 mod range_lock;
 mod records;
@@ -42,7 +43,8 @@ pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes}
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
-pub use local::{forget_earlier_flushes, record_flushes};
+pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
+pub use memory::{Mapping, Memory};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
@@ -290,6 +292,9 @@ pub trait Directory: Debug + Send + Sync {
 
     /// Returns the space on the file system that is available to this process.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Returns the shared memory of the copy in this directory.
+    fn memory(&self) -> &dyn Memory;
 
     /// The space that is set aside for the files in this directory. By default there is none.
     fn reserve(&self) -> Arc<Reserve> {

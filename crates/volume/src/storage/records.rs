@@ -103,24 +103,6 @@ impl Writer {
         )
     }
 
-    /// Like [`Writer::append`], for a file that is never synced and is read only while its page cache
-    /// lasts. A record is safe there once it has been written, and the empty record that ends the same
-    /// write says so. That one starts the next block, so that no damaged sector can erase both.
-    pub(crate) fn append_cached(
-        &mut self,
-        value: &impl Serialize,
-        payload: &[u8],
-    ) -> io::Result<()> {
-        let value = postcard::to_stdvec(value).map_err(VolumeError::Encoding)?;
-        let end = self.end_after(&value, payload)?;
-        let header = self.header(self.end, self.end, &value, payload);
-        let proof = self.header(end.next_multiple_of(BLOCK_BYTES), end, &[], &[]);
-        let parts = [&header, &value[..], payload, padding_after(end), &proof];
-        self.write_at(&parts, self.end)?;
-        self.end = end;
-        Ok(())
-    }
-
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
         let end = self.end_after(value, payload)?;
         self.restore_proof()?;

@@ -114,12 +114,6 @@ impl Reserve {
         self.held_bytes() >= self.wanted_bytes()
     }
 
-    /// Whether less than a quarter is left. That is kept for finishing what has been acknowledged,
-    /// and for moving disks away, so guests' new writes may not use it.
-    pub(crate) fn is_nearly_spent(&self) -> bool {
-        self.held_bytes() < self.wanted_bytes() / 4
-    }
-
     /// Whether less than half is left. Requests that free nothing may not use the rest.
     pub(crate) fn is_half_spent(&self) -> bool {
         self.held_bytes() < self.wanted_bytes() / 2
@@ -369,6 +363,10 @@ impl<D: Directory> Directory for WithReserve<D> {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.directory.free_bytes()
+    }
+
+    fn memory(&self) -> &dyn super::Memory {
+        self.directory.memory()
     }
 
     fn reserve(&self) -> Arc<Reserve> {

@@ -1,17 +1,16 @@
-//! Change tracking that survives power loss.
+//! The owner's write path while it has a log, and change tracking that survives power loss.
 //!
 //! A write must not reach the image or a peer before a durable record says that its blocks may have
 //! changed. Making the guest wait for that record would cost it a sync for each write. So a tracked
-//! write takes three steps instead:
+//! write takes these steps instead:
 //!
-//! 1. The write goes into the [`staging_log`], which is never synced, and is acknowledged. Like any
-//!    unflushed write, it now survives the agent's death but not a power cut.
-//! 2. A moment later, or at a flush, the writes that have been staged are sealed as a *batch*. The
-//!    batch's block numbers go into the [`intent_log`], with one sync for all of them.
+//! 1. It is *staged*: it goes into the [`write_buffer`], and is acknowledged. Like any unflushed write, it
+//!    now survives the agent's death but not a power cut.
+//! 2. At a flush, or a moment later, the staged writes are sealed as a [`batch`], which becomes one record of the
+//!    [`crate::log`]. A flush waits for nothing else. Bulk gets a *bare* record, which has no data.
 //! 3. The batch is applied to the image, and recorded in each peer's [`backlog`].
-//!
-//! A guest that flushes every few writes would wait for two syncs each time. Its batches go into the
-//! [`commit_log`] instead, with their data, which takes one.
+//! 4. Before the record's place in the log is used again, the batch is *settled*: the image is synced, and
+//!    the batch's blocks go into the [`change_index`].
 //!
 //! A sync standby is the one peer that may get a write before its record is durable. It then keeps
 //! that record itself: see `replica/early.rs`.
@@ -23,29 +22,33 @@
 //!
 //! Batches are logged and applied in order, so their numbers serve as the disk's sequence numbers. The
 //! boundary between two batches is an instant of the disk that respects the order of flushes.
-//! `journal/tracking.md` compares this design with the others that were tried.
+//! `journal/one-log.md` compares this design with the others that were tried.
 
 mod backlog;
 mod backpressure;
-mod commit_log;
+mod batch;
+mod change_index;
 mod cut;
-mod intent_log;
 mod mirror_queue;
+mod old_logs;
 mod peer_tracker;
 mod recovery;
 mod refused_writes;
 mod replayed_bitmap;
 mod rewrites;
 mod samples;
-mod staging_log;
 mod tracker;
+mod write_buffer;
 
 pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
+pub use batch::Staged;
+pub(crate) use batch::{PIECE_BYTES_MAX, Patience};
 pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker};
 pub(crate) use recovery::discard_logs;
 pub(crate) use samples::lacks_durable_write;
-pub use staging_log::Staged;
-pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
 pub use tracker::{Tracker, TrackerTask};
+
+/// The file of an owner's log.
+const LOG_FILE: &str = "log";

@@ -1,22 +1,25 @@
-//! Recovery after a crash: rebuilds the backlogs from the intent log, and applies the staged
-//! writes.
+//! Recovery after a crash: rebuilds the backlogs from the change index, and puts the writes of the log and
+//! of the write buffer into the image.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
-use super::commit_log;
-use super::intent_log::{Entry, RecoveredLog, file_name};
+use super::change_index::{Entry, RecoveredIndex, file_name};
 use super::refused_writes::{apply_committed, apply_unflushed};
 use super::replayed_bitmap::ReplayedBitmap;
-use super::staging_log::Batch;
-use crate::error::Corruption;
+use super::write_buffer::{self, Remains};
+use super::{LOG_FILE, old_logs};
+use crate::error::{Corruption, VolumeError};
+use crate::fingerprint::FileEvidence;
 use crate::image::Image;
-use crate::state::{COUNT_MAX, Cache, StateFile};
-use crate::storage::{Directory, Reader, Writer, is_media_error, sync_and_evict};
+use crate::log::{self, Record};
+use crate::state::{COUNT_MAX, Cache, State, StateFile};
+use crate::storage::{Directory, Reader, Writer, is_corrupt, is_media_error, sync_and_evict};
 use crate::units::{BLOCK_BYTES, BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
@@ -29,13 +32,13 @@ pub(crate) struct Recovered {
     /// The last batches before the copy stopped, which it is not known to have synced by then.
     pub interrupted: Batches,
     /// `None` if tracking starts afresh.
-    pub log: Option<RecoveredLog>,
+    pub index: Option<RecoveredIndex>,
 }
 
 /// The numbers and blocks of consecutive batches, oldest first.
 pub(crate) type Batches = VecDeque<(Sequence, Runs)>;
 
-/// What the intent log says about one peer.
+/// What the change index says about one peer.
 #[derive(Debug)]
 pub(crate) struct RecoveredPeer<Bitmap = BlockBitmap> {
     pub resume_state: ResumeState,
@@ -43,13 +46,13 @@ pub(crate) struct RecoveredPeer<Bitmap = BlockBitmap> {
     pub unreplicated: Bitmap,
 }
 
-/// The state that builds up while the intent log is read, one entry at a time.
+/// The state that builds up while the change index is read, one entry at a time.
 #[derive(Debug)]
 struct Replay {
     blocks: u64,
     staging_salt: u64,
     sequence: Sequence,
-    /// The last two batches in the log, oldest first, unless they are durable in the image. All earlier
+    /// The last two batches in the index, oldest first, unless they are durable in the image. All earlier
     /// ones have been applied.
     last_batches: Batches,
     peer_trackers: BTreeMap<CopyId, RecoveredPeer<ReplayedBitmap>>,
@@ -60,48 +63,83 @@ struct Replay {
     ever_synced: bool,
 }
 
-/// Puts the batches in the commit log into the image, if that log is open, and returns their intents.
+/// Returns the records in the log that follow batch `settled`. Returns `None` if the log is gone, or ends before
+/// `reached`, so that a replay could put its writes over newer ones.
+pub(super) fn read_log(
+    directory: &dyn Directory,
+    state: &State,
+    settled: Sequence,
+    reached: Sequence,
+) -> io::Result<Option<Vec<Record>>> {
+    let Some(salt) = state.commits else {
+        return Ok(Some(Vec::new()));
+    };
+    match log::read(
+        directory,
+        Path::new(LOG_FILE),
+        salt,
+        settled.min(Sequence(COUNT_MAX)),
+    )? {
+        Some(found) => Ok((found.newest >= reached.max(state.sequence)).then_some(found.records)),
+        None => old_logs::read_commits(directory, salt),
+    }
+}
+
+/// Makes the writes of the log's unsettled records durable in the image, and returns those records.
 ///
-/// They may have been flushed. So this needs no other log, and an error must keep the copy from
+/// They may have been flushed. So this can do without the `index`, and an error must keep the copy from
 /// being opened.
-pub(crate) fn replay_commits(
+fn replay_log(
     directory: &dyn Directory,
     image: &Arc<Image>,
-    state: &StateFile,
-) -> io::Result<Vec<Entry>> {
-    let Some(salt) = state.get().commits else {
-        return Ok(Vec::new());
-    };
-    let batches = commit_log::read(directory, salt)?;
-    let intents = batches
-        .iter()
-        .map(|(sequence, writes)| Entry::batch(*sequence, writes));
-    let intents = intents.collect();
-    let writes: Vec<_> = batches.into_iter().flat_map(|(_, writes)| writes).collect();
-    if writes
+    state: &State,
+    index: Option<&Replay>,
+    files: FileEvidence,
+) -> io::Result<Vec<Record>> {
+    let (settled, reached) = index.map_or_else(Default::default, |it| (it.settled(), it.sequence));
+    let replayed = read_log(directory, state, settled, reached).and_then(|records| {
+        let writes = Vec::from_iter(
+            records
+                .iter()
+                .flatten()
+                .filter_map(Record::writes)
+                .flatten(),
+        );
+        check_within(image, &writes)?;
+        if let Some(salt) = state.commits.filter(|_| !writes.is_empty()) {
+            apply_committed(directory, image, salt, writes)?;
+        }
+        Ok(records)
+    });
+    match replayed {
+        Ok(Some(records)) => Ok(records),
+        // Files that were copied while in use are of different ages, and a roll call judges them.
+        Ok(None) if files == FileEvidence::Replaced => Err(Corruption::LogOutOfStep.into()),
+        Err(error) if !is_corrupt(&error) => Err(error),
+        Ok(None) | Err(_) => Err(VolumeError::LogDamaged.into()),
+    }
+}
+
+fn check_within(image: &Image, writes: &[WriteOp]) -> io::Result<()> {
+    match writes
         .iter()
         .any(|write| write.bytes().end > image.size_bytes())
     {
-        return Err(Corruption::StagedWriteOutsideDisk.into());
+        true => Err(Corruption::StagedWriteOutsideDisk.into()),
+        false => Ok(()),
     }
-    apply_committed(directory, image, salt, writes)?;
-    Ok(intents)
 }
 
-/// Replays the intent log that has this `salt`, applies what the staging log still holds, and syncs
-/// the image. `commits` is the result of [`replay_commits`].
-pub(crate) fn recover(
+/// Reads the change index that has this `salt` to its end.
+fn read_index(
     directory: &dyn Directory,
-    image: &Arc<Image>,
-    state: &StateFile,
     salt: u64,
-    mut commits: Vec<Entry>,
-) -> io::Result<Recovered> {
-    let sequence_min = state.get().sequence;
+    blocks: u64,
+) -> io::Result<(Replay, RecoveredIndex)> {
     let file = directory
         .open(&file_name(salt))?
-        .ok_or(Corruption::IntentLogMissing)?;
-    // The log's last entry may be only in the page cache, and recovery is about to rely on it.
+        .ok_or(Corruption::ChangeIndexMissing)?;
+    // The last entry may be only in the page cache, and recovery is about to rely on it.
     sync_and_evict(&*file)?;
     let mut reader = Reader::new(file, salt);
     let Some((
@@ -112,9 +150,9 @@ pub(crate) fn recover(
         _,
     )) = reader.read()?
     else {
-        return Err(Corruption::IntentLogWithoutBeginning.into());
+        return Err(Corruption::ChangeIndexWithoutBeginning.into());
     };
-    let mut replay = Replay::new(block_count(image.size_bytes()), staging_salt, sequence);
+    let mut replay = Replay::new(blocks, staging_salt, sequence);
     let mut snapshot_bytes = 0;
     while let Some((entry, _)) = reader.read()? {
         if matches!(entry, Entry::Unreplicated { .. }) {
@@ -122,56 +160,82 @@ pub(crate) fn recover(
         }
         replay.step(entry);
     }
-    let staging_salt = replay.staging_salt;
-    let mut log = reader.finish_and_erase(directory.reserve())?;
-    commits.retain(
-        |entry| matches!(entry, Entry::Batch { sequence, .. } if *sequence > replay.sequence),
-    );
-    if !commits.is_empty() {
-        extend(&mut log, &commits)?;
-        commits.into_iter().for_each(|entry| replay.step(entry));
-    }
-    // The commit log must be closed before any batch that it lacks reaches the image.
-    state.update(|state| state.commits = None)?;
-    if !(sequence_min..Sequence(COUNT_MAX)).contains(&replay.sequence) {
-        return Err(Corruption::IntentLogEnd {
-            sequence: replay.sequence,
-            sequence_min,
-        }
-        .into());
-    }
+    let writer = reader.finish_and_erase(directory.reserve())?;
+    replay.expect_to_reach(Sequence::ZERO)?;
+    Ok((
+        replay,
+        RecoveredIndex {
+            writer,
+            snapshot_bytes,
+        },
+    ))
+}
 
+/// Replays the change index that has this `salt`, applies what the log and the write buffer still hold, and
+/// syncs the image. If this reports damage, the image durably has every flushed write all the same.
+pub(crate) fn recover(
+    directory: &dyn Directory,
+    image: &Arc<Image>,
+    state: &StateFile,
+    salt: u64,
+    files: FileEvidence,
+) -> io::Result<Recovered> {
+    let index = match read_index(directory, salt, block_count(image.size_bytes())) {
+        Err(error) if !is_corrupt(&error) => return Err(error),
+        index => index,
+    };
+    let replay = index.as_ref().ok().map(|(replay, _)| replay);
+    let mut records = replay_log(directory, image, &state.get(), replay, files)?;
+    let (mut replay, mut index) = index?;
+    records.retain(|record| record.header.sequence > replay.sequence);
+    if let Some(first) = records.first().map(|record| record.header.sequence) {
+        replay.expect_to_reach(Sequence(first.0 - 1))?;
+        let runs = records
+            .iter()
+            .map(|record| record.header.blocks())
+            .collect();
+        extend(
+            &mut index.writer,
+            &mut replay,
+            Entry::Batches { first, runs },
+        )?;
+    }
+    // The log must be closed before any batch that it lacks reaches the image.
+    state.update(|state| state.commits = None)?;
+    replay.expect_to_reach(state.get().sequence)?;
+
+    let staging_salt = replay.staging_salt;
     let read_staged = |sequence| {
-        if matches!(state.get().cache, Cache::Held(_))
-            && Batch::is_damaged(directory, staging_salt, sequence)?
-        {
-            tracing::error!("the staging log is damaged, so unflushed writes may have been lost");
+        let remains = match old_logs::read_staged(directory, staging_salt, sequence)? {
+            Some(remains) => remains,
+            // The buffer's writes may be later than these files, and would hide that they were put back.
+            None if files == FileEvidence::Replaced => Remains::LOST,
+            None => write_buffer::recover(directory, staging_salt, sequence)?,
+        };
+        if remains.is_damaged && matches!(state.get().cache, Cache::Held(_)) {
+            tracing::error!(
+                "the write buffer is damaged or gone, so unflushed writes may have been lost"
+            );
             state.update(|state| state.cache = Cache::Lost)?;
         }
-        let mut batch = Batch::recover(directory, staging_salt, sequence)?;
-        let writes = std::mem::take(&mut batch.writes);
-        let is_outside = |write: &WriteOp| write.bytes().end > image.size_bytes();
-        match writes.iter().any(is_outside) {
-            true => Err(io::Error::from(Corruption::StagedWriteOutsideDisk)),
-            false => Ok(writes),
-        }
+        check_within(image, &remains.writes).map(|()| remains.writes)
     };
-    // The last two batches in the log may be missing from the image, or may have been flushed. Nothing
+    // The last two batches in the index may be missing from the image, or may have been flushed. Nothing
     // newer has reached the image, so applying all that followed some instant is harmless, but
-    // applying less could undo a later write. If any write of a batch is missing from the staging log,
+    // applying less could undo a later write. If any write of a batch is missing from the buffer,
     // that batch and the one before it were either applied or never flushed, so both are skipped.
     let mut logged_writes = Vec::new();
     for (sequence, logged) in &replay.last_batches {
         let writes = read_staged(*sequence)?;
         let runs: Runs = writes.iter().map(WriteOp::blocks).collect();
         if runs.starts_with(logged) {
-            // An extra write is one that was refused, though enough of it reached the file.
+            // An extra write is one that an old staging log has, although it was refused.
             logged_writes.extend(writes.into_iter().take(logged.len()));
         } else {
             logged_writes.clear();
         }
     }
-    // A second power cut may take the staging log away. So no write may be put over a later one, even
+    // A second power cut may take the buffer away. So no write may be put over a later one, even
     // for a moment.
     apply_unflushed(image, state, &logged_writes)?;
 
@@ -179,27 +243,29 @@ pub(crate) fn recover(
     for sequence in last.next().through(last.plus(2)) {
         let writes = read_staged(sequence)?;
         if !writes.is_empty() {
-            let entry = Entry::batch(sequence, &writes);
-            extend(&mut log, std::slice::from_ref(&entry))?;
-            replay.step(entry);
+            let (first, runs) = (sequence, vec![writes.iter().map(WriteOp::blocks).collect()]);
+            extend(
+                &mut index.writer,
+                &mut replay,
+                Entry::Batches { first, runs },
+            )?;
             apply_unflushed(image, state, &writes)?;
         }
     }
     image.sync()?;
-    Ok(replay.finish(RecoveredLog {
-        writer: log,
-        snapshot_bytes,
-    }))
+    Ok(replay.finish(index))
 }
 
-/// Makes `entries` durable in the recovered `log`. A bad sector at its end counts as damage, because every
-/// later recovery would meet it too. If the whole drive fails, giving the log up fails as well.
-fn extend(log: &mut Writer, entries: &[Entry]) -> io::Result<()> {
-    let offset = log.length() - log.length() % BLOCK_BYTES;
-    let appended = entries.iter().try_for_each(|entry| log.append(entry, &[]));
-    match appended.and_then(|()| log.sync()) {
+/// Makes `entry` durable in the recovered `index`, and replays it. A bad sector at its end counts as damage, because
+/// every later recovery would meet it too. If the whole drive fails, giving the index up fails as well.
+fn extend(index: &mut Writer, replay: &mut Replay, entry: Entry) -> io::Result<()> {
+    let offset = index.length() - index.length() % BLOCK_BYTES;
+    match index
+        .append(&entry, &[])
+        .and_then(|()| index.sync_and_prove_twice())
+    {
         Err(error) if is_media_error(&error) => Err(Corruption::BadSector { offset }.into()),
-        result => result,
+        result => result.map(|()| replay.step(entry)),
     }
 }
 
@@ -211,13 +277,15 @@ pub(crate) fn discard_logs(directory: &dyn Directory, state: &StateFile) -> io::
         && let Some(file) = directory.open(&file_name(salt))?
     {
         let mut reader = Reader::new(file, salt);
-        while let Some((entry, _)) = reader.read()? {
-            if let Entry::Begin { sequence, .. } | Entry::Batch { sequence, .. } = entry
-                && sequence.0 < COUNT_MAX
-            {
+        while let Some((entry, _)) = reader.read::<Entry>()? {
+            if let Some(sequence) = entry.last_batch().filter(|it| it.0 < COUNT_MAX) {
                 last = last.max(sequence);
             }
         }
+    }
+    if let Some(salt) = state.get().commits {
+        let found = log::read(directory, Path::new(LOG_FILE), salt, Sequence(COUNT_MAX))?;
+        last = found.map_or(last, |found| last.max(found.newest));
     }
     state.update(|state| {
         state.intents = None;
@@ -240,21 +308,46 @@ impl Replay {
         }
     }
 
+    /// Returns the batch up to which the image is known to be durable.
+    fn settled(&self) -> Sequence {
+        let before = |(first, _): &(Sequence, Runs)| Sequence(first.0.saturating_sub(1));
+        self.unsynced.front().map_or(self.sequence, before)
+    }
+
+    /// Fails if the index has been cut short before batch `sequence_min`, or ends on an impossible one.
+    fn expect_to_reach(&self, sequence_min: Sequence) -> io::Result<()> {
+        let sequence = self.sequence;
+        match (sequence_min..Sequence(COUNT_MAX)).contains(&sequence) {
+            true => Ok(()),
+            false => Err(Corruption::ChangeIndexEnd {
+                sequence,
+                sequence_min,
+            }
+            .into()),
+        }
+    }
+
+    fn add_batch(&mut self, sequence: Sequence, runs: Runs) {
+        self.peer_trackers
+            .values_mut()
+            .for_each(|recovered| recovered.mark(&runs));
+        self.sequence = sequence;
+        if self.last_batches.len() == 2 {
+            self.last_batches.pop_front();
+        }
+        self.last_batches.push_back((sequence, runs.clone()));
+        self.unsynced.push_back((sequence, runs));
+        self.interrupted.clear();
+    }
+
     fn step(&mut self, entry: Entry) {
         match entry {
             Entry::Begin { .. } | Entry::Samples(_) => {}
 
-            Entry::Batch { sequence, runs } => {
-                self.peer_trackers
-                    .values_mut()
-                    .for_each(|recovered| recovered.mark(&runs));
-                self.sequence = sequence;
-                if self.last_batches.len() == 2 {
-                    self.last_batches.pop_front();
-                }
-                self.last_batches.push_back((sequence, runs.clone()));
-                self.unsynced.push_back((sequence, runs));
-                self.interrupted.clear();
+            Entry::Batch { .. } | Entry::Batches { .. } => {
+                entry
+                    .into_batches()
+                    .for_each(|(sequence, runs)| self.add_batch(sequence, runs));
             }
             Entry::Synced { sequence } => {
                 self.unsynced.retain(|(batch, _)| *batch > sequence);
@@ -323,7 +416,7 @@ impl Replay {
         self.ever_synced = true;
     }
 
-    fn finish(mut self, log: RecoveredLog) -> Recovered {
+    fn finish(mut self, index: RecoveredIndex) -> Recovered {
         self.account_for_crash();
         let peer_trackers = self.peer_trackers.into_iter().map(|(peer, replayed)| {
             let recovered = RecoveredPeer {
@@ -336,7 +429,7 @@ impl Replay {
             sequence: self.sequence,
             peer_trackers: peer_trackers.collect(),
             interrupted: self.interrupted,
-            log: Some(log),
+            index: Some(index),
         }
     }
 }

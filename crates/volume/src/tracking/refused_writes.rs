@@ -1,6 +1,6 @@
 //! What recovery does with a write that the image refuses because of a bad sector.
 //!
-//! A write that was never flushed is given up, as after a failed sync. One in the commit log may have
+//! A write that was never flushed is given up, as after a failed sync. One in the log may have
 //! been flushed, so its block is moved to another place on the drive.
 
 use std::io;
@@ -15,13 +15,13 @@ use crate::storage::{Directory, Slot, is_media_error};
 use crate::units::{in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
-/// Holds the block that is being moved, because the commit log may have only a part of it.
+/// Holds the block that is being moved, because the log may have only a part of it.
 const RELOCATION_FILE: &str = "relocation";
-/// The salt of the commit log that was being replayed, the block's offset, and its contents.
+/// The salt of the log that was being replayed, the block's offset, and its contents.
 type Relocation = (u64, u64, Vec<u8>);
 
-/// Applies writes from the staging log, or else stores that some are lost. Any that were flushed are
-/// in the image already. The intent log lists their blocks, so replicas are sent what the image has.
+/// Applies writes from the write buffer, or else stores that some are lost. Any that were flushed are
+/// in the image already. The change index lists their blocks, so replicas are sent what the image has.
 pub(super) fn apply_unflushed(
     image: &Arc<Image>,
     state: &StateFile,
@@ -40,7 +40,7 @@ pub(super) fn apply_unflushed(
     state.update(|state| state.cache = Cache::Lost)
 }
 
-/// Makes the writes of the commit log that has this `salt` durable in the image.
+/// Makes the writes of the log that has this `salt` durable in the image.
 pub(super) fn apply_committed(
     directory: &dyn Directory,
     image: &Arc<Image>,

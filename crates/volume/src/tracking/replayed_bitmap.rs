@@ -1,6 +1,6 @@
 //! The bitmap that recovery rebuilds for one peer.
 //!
-//! The intent log's tail changes about a million scattered bits of each peer's bitmap. Made in the log's
+//! The change index's tail changes about a million scattered bits of each peer's bitmap. Made in the log's
 //! order, nearly every change misses the processor's caches. So they are collected, and made one region
 //! of the disk at a time. `journal/durable-bitmap.md` has the figures.
 

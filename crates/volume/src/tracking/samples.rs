@@ -10,13 +10,13 @@ use crc_fast::crc32_iscsi as crc;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::Sequence;
 
-use super::commit_log;
-use super::intent_log::{Entry, file_name};
-use super::staging_log::Batch;
+use super::change_index::{Entry, file_name};
+use super::recovery::read_log;
+use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::State;
 use crate::storage::{Directory, Reader};
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory};
 use crate::write_op::WriteOp;
 
 /// How many durable writes are sampled. One is too few, because the guest may be rewriting it, or may
@@ -31,7 +31,7 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
-    fn of(write: &WriteOp) -> Option<Self> {
+    pub(super) fn of(write: &WriteOp) -> Option<Self> {
         let data = write.data().filter(|data| !data.is_empty())?;
         let data = &data[..data.len().min(in_memory(BLOCK_BYTES))];
         let offset = write.bytes().start;
@@ -41,13 +41,13 @@ impl Sample {
         })
     }
 
-    fn touches(&self, blocks: BlockRange) -> bool {
+    fn touches(&self, runs: &Runs) -> bool {
         let own = BlockRange::covering(self.bytes.clone());
-        own.start < blocks.end && blocks.start < own.end
+        runs.iter().any(|run| own.overlap(*run).is_some())
     }
 }
 
-/// Chooses the samples while batches are logged. Both lists have the oldest first.
+/// Chooses the samples while batches are indexed. Both lists have the oldest first.
 #[derive(Debug, Default)]
 pub(super) struct Sampler {
     durable: Vec<Sample>,
@@ -55,16 +55,14 @@ pub(super) struct Sampler {
 }
 
 impl Sampler {
-    /// Call before `batch` is put into either log.
-    pub(super) fn note_batch(&mut self, batch: &Batch) {
-        for blocks in batch.writes.iter().map(WriteOp::blocks) {
-            self.durable.retain(|sample| !sample.touches(blocks));
-            self.unsynced.retain(|(_, sample)| !sample.touches(blocks));
-        }
-        if let Some(sample) = batch.writes.last().and_then(Sample::of) {
+    /// Call before a batch goes into the index, with the `sample` of its last write.
+    pub(super) fn note_batch(&mut self, sequence: Sequence, runs: &Runs, sample: Option<Sample>) {
+        self.durable.retain(|sample| !sample.touches(runs));
+        self.unsynced.retain(|(_, sample)| !sample.touches(runs));
+        if let Some(sample) = sample {
             // The oldest stay, or a busy guest would replace them all during each sync.
             self.unsynced.truncate(SAMPLES_MAX - 1);
-            self.unsynced.push((batch.sequence, sample));
+            self.unsynced.push((sequence, sample));
         }
     }
 
@@ -90,40 +88,41 @@ pub(crate) fn lacks_durable_write(
     state: &State,
     image: &Image,
 ) -> io::Result<bool> {
-    let mut samples = read(directory, state).unwrap_or_default();
+    let (mut samples, indexed) = read(directory, state).unwrap_or_default();
     samples.retain(|sample| {
         let ByteRange { start, end } = sample.bytes;
         let is_possible = start < end && end <= image.size_bytes() && end - start <= BLOCK_BYTES;
         is_possible && (image.read(start..end)).is_ok_and(|data| crc(&data) != sample.checksum)
     });
-    if let Some(salt) = state.commits.filter(|_| !samples.is_empty()) {
-        // Reading this log syncs it, and a failed sync must not be passed over.
-        let batches = commit_log::read(directory, salt)?;
-        for write in batches.iter().flat_map(|(_, writes)| writes) {
-            samples.retain(|sample| !sample.touches(write.blocks()));
+    if !samples.is_empty() {
+        // Reading the log syncs it, and a failed sync must not be passed over.
+        for record in
+            read_log(directory, state, indexed, indexed)?.ok_or(VolumeError::LogDamaged)?
+        {
+            samples.retain(|sample| !sample.touches(&record.header.blocks()));
         }
     }
     Ok(!samples.is_empty())
 }
 
-/// Returns the last samples in the intent log, but for those that a later batch in it may have overwritten.
-fn read(directory: &dyn Directory, state: &State) -> io::Result<Vec<Sample>> {
-    let mut samples = Vec::new();
+/// Returns the last samples in the change index, but for those that a later batch in it may have overwritten.
+/// It also returns the number of its last batch.
+fn read(directory: &dyn Directory, state: &State) -> io::Result<(Vec<Sample>, Sequence)> {
+    let (mut samples, mut indexed) = (Vec::<Sample>::new(), Sequence::ZERO);
     if let Some(salt) = state.intents
         && let Some(file) = directory.open(&file_name(salt))?
     {
         let mut reader = Reader::new(file, salt);
-        while let Some((entry, _)) = reader.read()? {
+        while let Some((entry, _)) = reader.read::<Entry>()? {
+            indexed = entry.last_batch().unwrap_or(indexed);
             match entry {
                 Entry::Samples(latest) => samples = latest,
-                Entry::Batch { runs, .. } => {
-                    samples.retain(|sample| !runs.iter().any(|run| sample.touches(*run)));
-                }
-                _ => {}
+                entry => (entry.into_batches())
+                    .for_each(|(_, runs)| samples.retain(|it| !it.touches(&runs))),
             }
         }
-        // A log that is damaged lacks the later batches.
+        // An index that is damaged lacks the later batches.
         reader.finish()?;
     }
-    Ok(samples)
+    Ok((samples, indexed))
 }

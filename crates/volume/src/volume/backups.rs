@@ -30,7 +30,7 @@ use crate::units::{BlockBitmap, BlockRange, ByteRange, PackedBlocks, block_count
 /// A change record is confirmed by completing this checkpoint, which covers no blocks.
 const CONFIRMED: u64 = 1;
 /// The largest record that a new owner takes over from its time as a standby. It is enough for any changes
-/// to 1 TiB, and fits in one entry of the intent log. The guest waits while that entry is written.
+/// to 1 TiB, and fits in one entry of the change index. The guest waits while that entry is written.
 const ADOPTED_BYTES_MAX: usize = 33 << 20;
 /// Bounds the size of one reply. The client asks again for the rest of its range.
 const CHANGED_RUNS_MAX: usize = 1024;

@@ -217,13 +217,13 @@ fn quarantine(state: &mut State) {
     }
 }
 
-/// Combines the identities of the page caches that hold the image and the staging log. They differ
+/// Combines the identities of the page caches that hold the image and the other files. They differ
 /// for an image that is in place on another file system.
 pub(super) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
-    let staging = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(staging).map_or(Cache::Lost, |(image, staging)| {
-        Cache::Held(image ^ staging.rotate_left(1))
+    let others = directory.cache_identity(Path::new(IDENTITY_FILE));
+    image.zip(others).map_or(Cache::Lost, |(image, others)| {
+        Cache::Held(image ^ others.rotate_left(1))
     })
 }
 

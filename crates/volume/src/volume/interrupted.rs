@@ -1,6 +1,6 @@
 //! Puts the writes that an owner may have lost with its cache back into its image.
 //!
-//! The intent log lists the blocks of the batches that had not been synced when the copy stopped. After a
+//! The change index lists the blocks of the batches that had not been synced when the copy stopped. After a
 //! power cut nobody was promised those. But a snapshot of the device looks just the same, and the guest may
 //! have flushed them after it was taken. A standby that has them must then not be overwritten.
 

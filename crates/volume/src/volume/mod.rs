@@ -2,6 +2,7 @@
 
 mod backups;
 mod closed_image;
+mod committing;
 mod image_file;
 pub(crate) mod in_place;
 mod interrupted;
@@ -14,10 +15,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
 
 pub use self::backups::ChangedBlocks;
+use self::committing::Commits;
 use self::image_file::Fit;
 pub use self::in_place::Migration;
 use self::last_write::LastWrite;
@@ -61,6 +63,8 @@ use crate::write_op::WriteOp;
 pub struct Volume {
     identity: Identity,
     directory: Arc<dyn Directory>,
+    /// The device that holds the directory.
+    drive: Option<(u32, u32)>,
     state: Arc<StateFile>,
     doubt: DoubtFile,
     notes: NotesFile,
@@ -100,7 +104,8 @@ pub struct Volume {
     /// How many of `writes` have been flushed, and then followed by a batch for the sync standby.
     writes_marked: AtomicU64,
     written_bytes: AtomicU64,
-    pub(crate) flushes: AtomicU64,
+    flushes: AtomicU64,
+    commits: Commits,
     pub(crate) io_wait: IoWaits,
     pub(crate) thread_shares: ThreadShares,
 }
@@ -211,6 +216,7 @@ impl Volume {
         }
         Ok(Some(Self {
             open_id: directory.salt()?,
+            drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
             unreadable: UnreadableBlocks::open(&directory)?,
             differences: DifferencesFile::open(&directory)?,
@@ -238,6 +244,7 @@ impl Volume {
             writes_marked: 0.into(),
             written_bytes: 0.into(),
             flushes: 0.into(),
+            commits: Commits::default(),
             io_wait: IoWaits::default(),
             thread_shares: ThreadShares::default(),
         }))
@@ -462,7 +469,11 @@ impl Volume {
     /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
     /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
-        let _switching = self.switching.lock();
+        let switching = self.switching.lock();
+        with(&self.start_tracking(&switching)?)
+    }
+
+    fn start_tracking(&self, _switching: &MutexGuard<()>) -> io::Result<Arc<Tracker>> {
         self.state.check_open()?;
         self.image.check()?;
         let tracker = match self.tracker() {
@@ -488,7 +499,7 @@ impl Volume {
         if self.starts_tasks.load(Ordering::SeqCst) {
             tracker.run_in_background()?;
         }
-        with(&tracker)
+        Ok(tracker)
     }
 
     /// Makes every tracker that is created from now on run in the background, whatever it is created
@@ -503,7 +514,7 @@ impl Volume {
         self.stop_tracking_unless(|tracker| Ok(tracker.retain_peer_trackers(kept)? > 0))
     }
 
-    /// Stops tracking writes, unless a peer or a snapshot needs that.
+    /// Stops tracking writes, unless a peer, a snapshot or a guest that commits needs that.
     pub fn stop_tracking_if_unused(&self) -> io::Result<()> {
         self.stop_tracking_unless(|tracker| Ok(!tracker.peer_trackers().is_empty()))
     }
@@ -516,12 +527,17 @@ impl Volume {
         let Some(tracker) = self.tracker() else {
             return Ok(());
         };
-        if !has_peers(&tracker)? && !tracker.has_snapshots() {
+        if !has_peers(&tracker)? && !tracker.has_snapshots() && !self.is_committing() {
+            // This leaves little to do while the guest waits.
             tracker.apply_staged()?;
+            tracker.sync_image()?;
             let no_writes = self.write_barrier.write();
             tracker.stop()?;
             *self.tracker.write() = None;
             drop(no_writes);
+            if let Err(error) = self.sample_last_write() {
+                tracing::warn!(%error, "cannot store a checksum of the last write");
+            }
             tracker.remove_files();
         }
         Ok(())
@@ -605,12 +621,14 @@ impl Volume {
             .reset_to_last_point()
             .and_then(|()| self.flush())
             .and_then(|()| self.image.raise_sync_counter());
+        // After an earlier close, the buffer may belong to the copy's next opening.
+        let was_tracked = self.is_tracked() && self.state.check_open().is_ok();
         let mut in_image = Ok(());
         if let Some(tracker) = self.tracker() {
-            // The flush may have left writes that only the commit log has.
+            // The flush may have left writes that only the log has.
             in_image = tracker.apply_staged().and_then(|()| tracker.sync_image());
-            if let Err(error) = tracker.record_sync() {
-                tracing::warn!(%error, "cannot log the last sync, so more blocks will be sent again");
+            if let Err(error) = tracker.close_log() {
+                tracing::warn!(%error, "cannot close the log, so more blocks will be sent again");
             }
             tracker.halt();
         }
@@ -624,7 +642,11 @@ impl Volume {
         } else if flushed.is_ok() {
             self.state.update(|state| state.cache = Cache::Empty)?;
         }
-        flushed.and(in_image)
+        flushed.and(in_image)?;
+        if was_tracked && let Err(error) = self.directory.memory().remove() {
+            tracing::warn!(%error, "cannot free the write buffer");
+        }
+        Ok(())
     }
 
     /// Returns what the state file should say while this copy has unsynced writes.
@@ -644,7 +666,7 @@ impl Volume {
             self.last_write.note(write);
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
-        self.written_bytes
-            .fetch_add(write.payload().len() as u64, Ordering::Relaxed);
+        let bytes = write.payload().len() as u64;
+        (self.commits).note_write(self.written_bytes.fetch_add(bytes, Ordering::Relaxed));
     }
 }

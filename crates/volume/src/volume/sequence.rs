@@ -62,11 +62,9 @@ impl Volume {
         };
         let newest = tracker.newest_sequence();
         tracker.apply_staged()?;
-        // Recovery from a snapshot can find one batch more than the newest: a write that reached
-        // the staging log's file, but was refused or not yet answered. A flush must get past that
-        // batch too.
+        // A snapshot from before the flush may have the newest batch's record, and yet lack data.
         if has_flushed {
-            if !block_on(self.add_batch_after(&tracker, newest.next()))? {
+            if !block_on(self.add_batch_after(&tracker, newest))? {
                 self.flushed_since_bump.store(true, Ordering::Relaxed);
             }
             tracker.apply_staged()?;
@@ -78,14 +76,20 @@ impl Volume {
 
     /// Follows a flush that began after `writes` writes.
     ///
-    /// With a sync standby, an empty batch follows the flush. A snapshot of the owner's device from
+    /// With a sync standby, an empty batch follows a flush that has needed a sync of the image. A snapshot of the owner's device from
     /// before the flush therefore has a lower position than the standby, which can then tell that
     /// the owner was rolled back. Without that batch, the snapshot would look like the result of
     /// an ordinary power cut, and the standby would give up the flushed writes.
-    pub(crate) async fn mark_flush(&self, tracker: &Arc<Tracker>, writes: u64) -> io::Result<()> {
+    pub(crate) async fn mark_flush(
+        &self,
+        tracker: &Arc<Tracker>,
+        flushed: Sequence,
+        writes: u64,
+    ) -> io::Result<()> {
         if self.sync_acks.standby().is_some()
+            && tracker.proven_sequence() < flushed
             && self.writes_marked.load(Ordering::Acquire) < writes
-            && (self.add_batch_after(tracker, tracker.highest_recoverable_sequence())).await?
+            && (self.add_batch_after(tracker, tracker.newest_sequence())).await?
         {
             self.writes_marked.fetch_max(writes, Ordering::AcqRel);
         }

@@ -171,7 +171,7 @@ fn is_cordoned(cluster: &Cluster, name: &str) -> Result<bool> {
 
 fn is_tracked(cluster: &Cluster) -> Result<bool> {
     let files = cluster.node(&owner(cluster)?).data_files()?;
-    Ok(files.iter().any(|path| path.ends_with("stage.0")))
+    Ok(files.iter().any(|path| path.ends_with("log")))
 }
 
 fn standby_host(cluster: &Cluster) -> Result<String> {

@@ -217,7 +217,7 @@ fn copies_of_a_busy_template_are_instants(cluster: &Cluster) -> Result<()> {
     })?;
     let directory = cluster.image("base", "ash")?.with_file_name("");
     wait_until("the template's writes to go untracked", TIMEOUT, || {
-        Ok(!directory.join("stage.0").exists())
+        Ok(!directory.join("log").exists())
     })
 }
 

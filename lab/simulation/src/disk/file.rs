@@ -108,7 +108,9 @@ async fn spin_until(mut condition: impl FnMut() -> bool) {
 impl File for Handle {
     fn submit(self: Arc<Self>, operation: Operation) -> Completion {
         let mut state = self.disk.0.lock();
-        let is_held = state.holds_writes && matches!(operation, Operation::Write { .. });
+        let is_held = state.holds_writes
+            && self.name == *IMAGE
+            && matches!(operation, Operation::Write { .. });
         state.held_writes += usize::from(is_held);
         state.drains += u64::from(matches!(operation, Operation::Drain));
         drop(state);

@@ -6,6 +6,7 @@
 
 mod file;
 mod inode;
+mod memory;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -60,6 +61,9 @@ pub struct Disk(Arc<Mutex<State>>);
 #[derive(Debug, Default)]
 struct State {
     files: Files,
+    /// The host's shared memory, which is no part of any snapshot of the device.
+    memory: Option<memory::Pages>,
+    is_memory_full: bool,
     limits: Limits,
     /// It takes the place of the one in `limits`. No time passes in a history, so by default it is zero.
     unreadable_time: Duration,
@@ -262,7 +266,7 @@ impl Disk {
         self.0.lock().fails_syncs = true;
     }
 
-    /// Keeps the writes that are queued from now on in flight, until this is called with `false`.
+    /// Keeps the image's writes that are queued from now on in flight, until this is called with `false`.
     pub fn hold_writes(&self, holds_writes: bool) {
         self.0.lock().holds_writes = holds_writes;
     }
@@ -345,6 +349,7 @@ impl Disk {
         let lost_power = state.crash.take() == Some(Fault::PowerCut);
         if lost_power {
             state.files.lose_power();
+            state.memory = None;
             state.boots += 1;
             state.has_met_fault = true;
         }
@@ -561,6 +566,10 @@ impl Directory for Disk {
             .room_bytes
             .filter(|_| fastrand::bool())
             .unwrap_or(1 << 50))
+    }
+
+    fn memory(&self) -> &dyn tidewater_volume::storage::Memory {
+        self
     }
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {

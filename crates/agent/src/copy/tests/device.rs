@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_volume::ByteRange;
 use tidewater_volume::storage::{Completion, Directory, File, LocalDirectory, Metadata, Operation};
+use tidewater_volume::{ByteRange, unblock};
 
-/// These files are never synced, so a fault that is aimed at them makes their writes wait.
-pub(super) const STAGING_LOG: &str = "stage";
+/// A fault that is aimed at this name makes every search for a file's data wait.
+pub(super) const SEEKS: &str = "seeks";
 
 /// The faults of one host's device.
 #[derive(Default)]
@@ -121,6 +121,10 @@ impl Directory for OnDevice {
         self.0.free_bytes()
     }
 
+    fn memory(&self) -> &dyn tidewater_volume::storage::Memory {
+        self.0.memory()
+    }
+
     fn cache_identity(&self, _name: &Path) -> Option<u64> {
         Some(self.1.state.lock().boots)
     }
@@ -132,12 +136,17 @@ impl Directory for OnDevice {
 
 impl File for FileOnDevice {
     fn submit(self: Arc<Self>, mut operation: Operation) -> Completion {
-        if let Operation::Write { durably, .. } = &mut operation
-            && std::mem::take(durably)
-        {
-            self.device.wait_while_hung(&self.name);
+        let is_sync = matches!(operation, Operation::Write { durably: true, .. });
+        if let Operation::Write { durably, .. } = &mut operation {
+            *durably = false;
         }
-        Arc::clone(&self.file).submit(operation)
+        let completion = Arc::clone(&self.file).submit(operation);
+        Box::pin(async move {
+            if is_sync {
+                unblock(move || self.device.wait_while_hung(&self.name)).await;
+            }
+            completion.await
+        })
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -145,9 +154,6 @@ impl File for FileOnDevice {
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        if self.device.state.lock().name_prefix == STAGING_LOG {
-            self.device.wait_while_hung(&self.name);
-        }
         self.file.write_at(parts, offset)
     }
 
@@ -174,6 +180,9 @@ impl File for FileOnDevice {
     }
 
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        if self.device.state.lock().name_prefix == SEEKS {
+            self.device.wait_while_hung(SEEKS.as_ref());
+        }
         self.file.seek_data(offset)
     }
 

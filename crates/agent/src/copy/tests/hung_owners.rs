@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, Node, until};
-use super::device::STAGING_LOG;
+use super::device::SEEKS;
 
 /// This is longer than the 10 s for which a standby may leave a guest's request unconfirmed.
 const LONG_HANG: Duration = Duration::from_secs(12);
@@ -56,7 +56,7 @@ async fn rescue(cluster: &Cluster, standby: &Node) {
 #[tokio::test]
 async fn a_standby_can_be_promoted_long_after_its_owner_has_stopped_applying_writes() {
     let cluster = Cluster::start().await;
-    let _write = hang_owner(&cluster, "intents").await;
+    let _write = hang_owner(&cluster, "log").await;
 
     sleep(LONG_HANG).await;
 
@@ -102,7 +102,7 @@ async fn a_promotion_ends_a_write_that_the_former_owners_file_system_has_blocked
     ash.execute(Request::Flush).await.unwrap();
     // The guest's own thread is spared, because the test could not even fail if that blocked.
     let guest = std::thread::current().id();
-    ash.device.hang_files(STAGING_LOG);
+    ash.device.hang_files(SEEKS);
     (ash.device).hang_when(move || std::thread::current().id() != guest);
 
     let (written, ()) = tokio::join!(ash.write(8), async {

@@ -107,7 +107,7 @@ pub struct SendAllowance {
 /// again whatever was not saved.
 ///
 /// The planner uses no socket and never sleeps, and its timeouts use the `now` that it is given.
-/// But it is not pure. Opening may sync the intent log and draws random numbers, planning looks up
+/// But it is not pure. Opening may sync the change index and draws random numbers, planning looks up
 /// the image's extents, and the age of a recovery point comes from the volume's clock.
 #[derive(Debug)]
 pub struct Outbound {

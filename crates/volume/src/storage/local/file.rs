@@ -112,10 +112,9 @@ impl LocalFile {
                 false => transfer.write = Some(self.unsynced.begin_write()),
             }
             // Without direct I/O no image has unsynced writes that a flush could cost it.
-            let mut result = if is_synced && self.records_writes && direct.is_direct {
-                let flusher = self.flusher;
-                (direct.helpers.run(move || transfer.run_through(flusher))).await
-            } else if self.is_huge_on_ext4() {
+            transfer.flusher =
+                (is_synced && self.records_writes && direct.is_direct).then_some(self.flusher);
+            let mut result = if transfer.flusher.is_none() && self.is_huge_on_ext4() {
                 Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
             } else {
                 queue::run(transfer, direct.helpers).await

@@ -19,20 +19,20 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
 use super::drives;
+use super::shared_memory::{DIRECTORY, name_for, open_own, remove_unused};
 use crate::storage::is_out_of_space;
 use crate::units::in_memory;
 
-const DIRECTORY: &str = "/dev/shm";
 const PREFIX: &str = "tidewater-flushes-";
 
 /// Where a slot's header is in its second page. It has eight bytes each for the kind and the device, and
@@ -60,7 +60,7 @@ static RECORD: OnceLock<Option<Record>> = OnceLock::new();
 /// the data directory `data`. Call this once that directory is locked, and before any copy is opened.
 pub fn record_flushes(data: &Path) {
     RECORD.get_or_init(|| {
-        let opened = name_for(data).and_then(|name| Record::open(Path::new(DIRECTORY), &name));
+        let opened = name_for(PREFIX, data).and_then(|name| Record::open(Path::new(DIRECTORY), &name));
         match opened {
             Ok((record, failed)) => {
                 if !failed.is_empty() {
@@ -85,20 +85,6 @@ pub fn forget_earlier_flushes() {
     {
         tracing::warn!(%error, "the next crash will count as a power cut");
     }
-}
-
-/// Returns a name that no other directory has in this boot.
-fn name_for(data: &Path) -> io::Result<String> {
-    let data = fs::metadata(data)?;
-    let created = (data.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let created = created.unwrap_or_default().as_nanos();
-    let (device, inode, user) = (data.dev(), data.ino(), user());
-    Ok(format!("{PREFIX}{user}-{device:x}-{inode:x}-{created:x}"))
-}
-
-fn user() -> u32 {
-    // SAFETY: the call takes no memory.
-    unsafe { libc::geteuid() }
 }
 
 fn page_bytes() -> usize {
@@ -162,18 +148,40 @@ impl Flusher {
         receipt: &mut Receipt,
         plainly: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let vectors = Vec::from_iter(parts.iter().map(|part| io::IoSlice::new(part)));
-        let request = Request {
-            opcode: OP_WRITEV,
-            descriptor: file.as_raw_fd(),
-            offset,
-            address: vectors.as_ptr().expose_provenance() as u64,
-            length: u32::try_from(vectors.len()).expect("a write has few parts"),
-            flags: libc::RWF_DSYNC.cast_unsigned(),
-            ..Request::default()
-        };
+        let vectors = Vec::from_iter(
+            parts
+                .iter()
+                .map(|part| [part.as_ptr().expose_provenance(), part.len()]),
+        );
         let bytes = parts.iter().map(|part| part.len()).sum();
-        self.run(request, bytes, receipt, plainly)
+        self.run(
+            Request::durable_write(file, &vectors, offset),
+            bytes,
+            receipt,
+            plainly,
+        )
+    }
+
+    /// Starts a durable write of the memory in `vectors`, without waiting for it. If the receipt has no
+    /// [`Receipt::descriptor`], the write has only been marked, and the caller must make it.
+    ///
+    /// # Safety
+    ///
+    /// `vectors` and that memory must stay as they are until [`Receipt::result`] has returned.
+    pub(crate) unsafe fn start_write(
+        self,
+        file: &fs::File,
+        vectors: &[[usize; 2]],
+        offset: u64,
+    ) -> Receipt {
+        let request = Request::durable_write(file, vectors, offset);
+        Receipt(
+            self.record
+                .map(|record| match record.start(self.device, request) {
+                    Some(ring) => Held::Ring(record, ring),
+                    None => Held::Mark(record.mark(self.device)),
+                }),
+        )
     }
 
     fn run(
@@ -186,9 +194,8 @@ impl Flusher {
         let Some(record) = self.record else {
             return plainly();
         };
-        if let Some(ring) = record.take_ring()
-            && let Some(result) = ring.run(self.device, request)
-        {
+        if let Some(ring) = record.start(self.device, request) {
+            let result = ring.result();
             receipt.0 = Some(Held::Ring(record, ring));
             if usize::try_from(result) == Ok(bytes) {
                 return Ok(());
@@ -204,6 +211,25 @@ impl Flusher {
 /// Whether a request with this `result` has ended before it came to the flush.
 fn was_called_off(result: i32) -> bool {
     matches!(-result, libc::ECANCELED | libc::EINTR | libc::EAGAIN)
+}
+
+impl Receipt {
+    /// Returns a descriptor that is readable once the kernel has recorded the result.
+    pub(crate) fn descriptor(&self) -> Option<RawFd> {
+        self.ring().map(|ring| ring.descriptor.as_raw_fd())
+    }
+
+    /// Waits for the result of the request, if that was made through the record.
+    pub(crate) fn result(&self) -> Option<i32> {
+        self.ring().map(Ring::result)
+    }
+
+    fn ring(&self) -> Option<&Ring> {
+        match &self.0 {
+            Some(Held::Ring(_, ring)) => Some(ring),
+            Some(Held::Mark(_)) | None => None,
+        }
+    }
 }
 
 impl Drop for Receipt {
@@ -258,7 +284,10 @@ impl Record {
         let earlier_bytes = file.metadata()?.len().next_multiple_of(slot_bytes);
         let (marks, header) = map_slot(&file, earlier_bytes)?.split_at(page_bytes() / 8);
         header[HEADER / 8].store(MARKS, SeqCst);
-        remove_unused(directory);
+        // A missing file says the same as that of a process which has ended without a failure.
+        remove_unused(directory, PREFIX, |_, file| {
+            Ok(Findings::in_file(file)?.failed.is_empty())
+        });
         let record = Self {
             file,
             earlier_bytes,
@@ -275,6 +304,11 @@ impl Record {
             0 => Ok(()),
             bytes => Ok(rustix::fs::fallocate(&self.file, flags, 0, bytes)?),
         }
+    }
+
+    /// Submits `request` to a ring of its own, unless the kernel offers none.
+    fn start(&self, device: u64, request: Request) -> Option<Ring> {
+        self.take_ring().filter(|ring| ring.submit(device, request))
     }
 
     fn take_ring(&self) -> Option<Ring> {
@@ -298,32 +332,6 @@ impl Record {
                 Some(mark) => return mark,
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
-        }
-    }
-}
-
-/// Opens a file in a directory to which every user may write, unless another user has made it.
-fn open_own(path: &Path, create: bool) -> io::Result<fs::File> {
-    let mut options = fs::File::options();
-    options.read(true).write(true).create(create).mode(0o600);
-    let file = options.custom_flags(libc::O_NOFOLLOW).open(path)?;
-    let metadata = file.metadata()?;
-    match metadata.is_file() && metadata.uid() == user() && metadata.nlink() <= 1 {
-        true => Ok(file),
-        false => Err(io::ErrorKind::PermissionDenied.into()),
-    }
-}
-
-/// Removes the files of processes that have ended without a failure. A missing file says the same.
-fn remove_unused(directory: &Path) {
-    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(PREFIX)
-            && let Ok(file) = open_own(&entry.path(), false)
-            && file.try_lock().is_ok()
-            && file.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
-            && Findings::in_file(&file).is_ok_and(|found| found.failed.is_empty())
-        {
-            fs::remove_file(entry.path()).ok();
         }
     }
 }
@@ -448,6 +456,21 @@ struct Request {
     reserved: [u64; 4],
 }
 
+impl Request {
+    /// The kernel reads `vectors` as `iovec`s.
+    fn durable_write(file: &fs::File, vectors: &[[usize; 2]], offset: u64) -> Self {
+        Self {
+            opcode: OP_WRITEV,
+            descriptor: file.as_raw_fd(),
+            offset,
+            address: vectors.as_ptr().expose_provenance() as u64,
+            length: u32::try_from(vectors.len()).expect("a write has few parts"),
+            flags: libc::RWF_DSYNC.cast_unsigned(),
+            ..Self::default()
+        }
+    }
+}
+
 impl Ring {
     fn new(slot: Slot) -> io::Result<Self> {
         let (first, second) = slot.split_at(page_bytes() / 8);
@@ -496,9 +519,8 @@ impl Ring {
         unsafe { &*self.slot.as_ptr().cast::<AtomicU32>().add(place / 4) }
     }
 
-    /// Makes `request`, and returns its result. Returns `None` if the kernel has not accepted it, and the
-    /// ring must then be dropped.
-    fn run(&self, device: u64, request: Request) -> Option<i32> {
+    /// Starts `request`. Returns `false` if the kernel has not accepted it, and the ring must then be dropped.
+    fn submit(&self, device: u64, request: Request) -> bool {
         let second = &self.slot[page_bytes() / 8..];
         second[HEADER / 8 + 1].store(device, SeqCst);
         // SAFETY: a request has 64 bytes, of which none is padding.
@@ -507,19 +529,25 @@ impl Ring {
             field.store(value, SeqCst);
         }
         let before = self.word(self.places.submitted).fetch_add(1, SeqCst);
+        self.enter(1, 0);
+        self.word(self.places.accepted).load(SeqCst) != before
+    }
+
+    /// Waits for the result of the request that was submitted last.
+    fn result(&self) -> i32 {
         let count = |place| self.word(place).load(SeqCst);
-        while count(self.places.completed) == before {
-            let unaccepted = usize::from(count(self.places.accepted) == before);
-            let ring = libc::c_long::from(self.descriptor.as_raw_fd());
-            let (flags, none) = (ENTER_GETEVENTS as usize, 0_usize);
-            let enter = libc::SYS_io_uring_enter;
-            // SAFETY: this returns only once the kernel has finished with what the request points to.
-            unsafe { libc::syscall(enter, ring, unaccepted, 1_usize, flags, none, none) };
-            if count(self.places.accepted) == before {
-                return None;
-            }
+        while count(self.places.completed) != count(self.places.accepted) {
+            self.enter(0, 1);
         }
-        Some(count(self.places.result).cast_signed())
+        count(self.places.result).cast_signed()
+    }
+
+    fn enter(&self, submissions: usize, completions: usize) {
+        let ring = libc::c_long::from(self.descriptor.as_raw_fd());
+        let (flags, none) = (ENTER_GETEVENTS as usize, 0_usize);
+        let enter = libc::SYS_io_uring_enter;
+        // SAFETY: whoever submits a request keeps what it points to until it has the result.
+        unsafe { libc::syscall(enter, ring, submissions, completions, flags, none, none) };
     }
 }
 

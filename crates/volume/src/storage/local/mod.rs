@@ -7,6 +7,7 @@ mod extent_map;
 mod file;
 mod flush_record;
 mod imported;
+mod shared_memory;
 mod spares;
 
 use std::fs;
@@ -23,6 +24,7 @@ use self::file::LocalFile;
 pub(super) use self::flush_record::{Flusher, Receipt};
 pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::imported::{ImportedFile, OtherUsers};
+pub use self::shared_memory::remove_orphaned_memory;
 pub(super) use self::spares::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Metadata};
 
@@ -96,6 +98,10 @@ impl Directory for LocalDirectory {
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.0)?;
         Ok(space.f_bavail * space.f_frsize)
+    }
+
+    fn memory(&self) -> &dyn super::Memory {
+        self
     }
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {

@@ -10,7 +10,7 @@ use rustix::fs::FallocateFlags;
 
 /// The name of the directory that holds the spare files.
 const SPARES_DIRECTORY: &str = "reserve.d";
-/// The blocks that a spare file has, if it has any. The longest write fits in a staging log of this size.
+/// The blocks that a spare file has, if it has any. A log or a change index can do with this much.
 pub(crate) const SPARE_BYTES: u64 = (1 << 20) + (64 << 10);
 
 /// Files that are named by the numbers from 0 up. The last is used first.

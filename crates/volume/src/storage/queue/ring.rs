@@ -13,6 +13,7 @@ use slab::Slab;
 use tokio::sync::oneshot;
 
 use super::transfer::{Direction, Transfer};
+use crate::storage::local::Receipt;
 
 /// The most transfers of one file that the kernel has at once. It is a guest's usual queue size. Files
 /// are counted apart, so that a busy or hung one keeps no other waiting.
@@ -59,6 +60,8 @@ struct Entry {
     attempt: Attempt,
     /// Where a write's parts are, if it has several. The kernel reads this list as `iovec`s.
     vectors: Vec<[usize; 2]>,
+    /// A recorded write runs on a ring in shared memory, and this ring only waits for that one.
+    receipt: Receipt,
     done: oneshot::Sender<Completed>,
 }
 
@@ -139,6 +142,7 @@ impl Ring {
             transfer,
             attempt,
             vectors: Vec::new(),
+            receipt: Receipt::default(),
             done,
         };
         let file = &mut self.files[index];
@@ -276,7 +280,7 @@ impl Entry {
                 if self.attempt == Attempt::WithoutWaiting {
                     flags |= libc::RWF_NOWAIT;
                 }
-                if let [part] = &parts[..] {
+                if let ([part], None) = (&parts[..], self.transfer.flusher) {
                     return opcode::Write::new(file, part.as_ptr(), count(part.len()))
                         .offset(self.transfer.offset)
                         .rw_flags(flags)
@@ -285,6 +289,14 @@ impl Entry {
                 let vectors = parts.iter();
                 let vectors = vectors.map(|part| [part.as_ptr().expose_provenance(), part.len()]);
                 self.vectors = vectors.collect();
+                if let Some(flusher) = self.transfer.flusher {
+                    let (file, offset) = (&self.transfer.file, self.transfer.offset);
+                    // SAFETY: this entry owns the list and the parts, and takes the result before it lets go of them.
+                    self.receipt = unsafe { flusher.start_write(file, &self.vectors, offset) };
+                }
+                if let Some(recorder) = self.receipt.descriptor() {
+                    return opcode::PollAdd::new(types::Fd(recorder), libc::POLLIN as u32).build();
+                }
                 opcode::Writev::new(file, self.vectors.as_ptr().cast(), count(parts.len()))
                     .offset(self.transfer.offset)
                     .rw_flags(flags)
@@ -294,6 +306,7 @@ impl Entry {
     }
 
     fn complete(mut self, result: i32) {
+        let result = self.receipt.result().unwrap_or(result);
         let result = match usize::try_from(result) {
             Ok(bytes) => (bytes == self.transfer.length()).then_some(Ok(())),
             // An old kernel answers `EINVAL` to a kind of request that it does not know.
@@ -307,6 +320,7 @@ impl Entry {
             self.transfer.end(result);
             self.transfer.guard = None;
         }
+        drop(self.receipt);
         // Nobody listens if the transfer's future was dropped.
         self.done.send((self.transfer, result)).ok();
     }

@@ -25,6 +25,8 @@ pub(crate) struct Transfer {
     pub write: Option<WriteInFlight>,
     /// Set for one that is. Its result counts even if nobody waits for it any more.
     pub flush: Option<Flush>,
+    /// Set if that result must also outlive the process.
+    pub flusher: Option<Flusher>,
 }
 
 /// Which way a transfer's data goes, and the memory that holds it.
@@ -48,6 +50,7 @@ impl Transfer {
             guard,
             write: None,
             flush: None,
+            flusher: None,
         }
     }
 
@@ -80,26 +83,18 @@ impl Transfer {
         }
     }
 
-    /// Makes a durable write on this thread, so that its result outlives the process.
-    pub(crate) fn run_through(mut self, flusher: Flusher) -> io::Result<Buffer> {
-        let Direction::Write { parts, .. } = &self.direction else {
-            return self.run_with_plain_calls();
-        };
-        let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
-        let plainly = || write_all(&self.file, &parts, self.offset, true);
-        let mut receipt = Receipt::default();
-        let result = flusher.write(&self.file, &parts, self.offset, &mut receipt, plainly);
-        self.end(&result);
-        result.map(|()| self.into_buffer())
-    }
-
     /// Makes the whole transfer on this thread. What lies past the end of the file reads as zeroes.
     pub(crate) fn run_with_plain_calls(mut self) -> io::Result<Buffer> {
+        let mut receipt = Receipt::default();
         let result = match &mut self.direction {
             Direction::Read(buffer) => read_all(&self.file, buffer, self.offset),
             Direction::Write { parts, durably } => {
                 let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
-                write_all(&self.file, &parts, self.offset, *durably)
+                let plainly = || write_all(&self.file, &parts, self.offset, *durably);
+                match self.flusher {
+                    Some(it) => it.write(&self.file, &parts, self.offset, &mut receipt, plainly),
+                    None => plainly(),
+                }
             }
         };
         self.end(&result);

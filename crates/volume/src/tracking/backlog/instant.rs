@@ -6,7 +6,7 @@
 //! every owed block has been taken, the stream so far equals the disk as it was when it was frozen.
 //!
 //! The snapshot saves only owed blocks that have yet to be read, so it never takes more space than the
-//! standby lacked. The intent log treats an owed block like a dirty one. A large trim of owed blocks gives
+//! standby lacked. The change index treats an owed block like a dirty one. A large trim of owed blocks gives
 //! the instant up, because the guest would have to wait until all of them had been saved.
 //!
 //! A protected VM's standby must also pass through a cut, which may lie among the writes that are still staged

@@ -21,7 +21,7 @@ use crate::storage::Limits;
 use crate::units::{BlockBitmap, BlockRange, BlockSet};
 use crate::write_op::WriteOp;
 
-/// What the intent log keeps of a backlog, apart from its blocks, so that a stream can resume.
+/// What the change index keeps of a backlog, apart from its blocks, so that a stream can resume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
     /// The copy that the stream goes to.

@@ -1,4 +1,4 @@
-//! Packs what a peer lacks into records of bounded size, for the intent log and for a handoff.
+//! Packs what a peer lacks into records of bounded size, for the change index and for a handoff.
 
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::Packer;
@@ -6,7 +6,7 @@ use tidewater_bitmap::Packer;
 use super::{Backlog, ResumeState};
 use crate::units::{BlockRange, PackedBlocks, in_memory};
 
-/// What one part of a completed checkpoint changes in the intent log. The blocks in `forget` stop
+/// What one part of a completed checkpoint changes in the change index. The blocks in `forget` stop
 /// being unreplicated, and then those in `keep` are marked as unreplicated again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointDelta {
@@ -22,20 +22,13 @@ impl Backlog {
     }
 
     /// Completes one part of the checkpoints up to `number`, which the peer has made durable, and
-    /// returns what must be added to the intent log. Returns `None` once no part is left.
+    /// returns what must be added to the change index. Returns `None` once no part is left.
     ///
     /// A checkpoint can concern millions of runs, so it is completed in parts of bounded size, in the
     /// order of its blocks. Anything may happen between two parts, even a power cut. Each part
     /// therefore moves the durable cursor only over the blocks that it and the earlier parts account
     /// for.
-    ///
-    /// `unrecorded` are the blocks of the batches that have been logged but not yet recorded here. The
-    /// log must not forget those with the rest.
-    pub(crate) fn complete_checkpoint(
-        &mut self,
-        number: u64,
-        unrecorded: impl Iterator<Item = BlockRange>,
-    ) -> Option<CheckpointDelta> {
+    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Option<CheckpointDelta> {
         let mut checkpoint = self
             .pending_checkpoints
             .pop_front_if(|checkpoint| checkpoint.number <= number)?;
@@ -51,10 +44,6 @@ impl Backlog {
         }
         let next_block = slices.next().map(|slice| slice.start);
         drop(slices);
-        let part = BlockRange::new(checkpoint.completed_until, next_block.unwrap_or(u64::MAX));
-        unrecorded
-            .filter_map(|run| run.overlap(part))
-            .for_each(|run| keep.push(run.numbers()));
 
         let resume_state = &mut self.resume_state;
         resume_state.durable_checkpoint = checkpoint.number;

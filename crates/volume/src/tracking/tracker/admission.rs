@@ -2,74 +2,95 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
-use tidewater_ownership::Sequence;
+use parking_lot::RwLock;
 use tokio::sync::futures::Notified;
 
 use super::Tracker;
 use crate::error::VolumeError;
+use crate::log::checksums;
 use crate::storage::{Reservation, on_blocking_thread};
-use crate::tracking::staging_log::{Patience, Staged, StagingFiles};
+use crate::tracking::batch::{Patience, Staged, is_memory_short};
 use crate::units::{BLOCK_BYTES, ByteRange};
 use crate::write_op::WriteOp;
 
-/// How long a thread with no patience waits for another to stage its write. Copying the largest
-/// write takes less.
+/// How long a guest's thread waits for a write that is being staged alone. A trim takes less.
 const TURN_TIMEOUT: Duration = Duration::from_millis(1);
 
-/// The state that only the thread which is staging a write may use.
-#[derive(Debug)]
+/// What the threads that stage writes share.
+#[derive(Debug, Default)]
 pub(super) struct Admission {
-    files: StagingFiles,
-    /// The last batch for which the free space was looked up, and whether there was plenty.
-    space: Option<(Sequence, bool)>,
-}
-
-impl Admission {
-    pub(super) fn new(files: StagingFiles) -> Self {
-        Self { files, space: None }
-    }
+    /// Ordinary writes share this lock. A write that may trim or allocate blocks has it alone.
+    pub turn: RwLock<()>,
+    /// Whether the file system had plenty of free space at a recent look.
+    has_plenty: AtomicBool,
+    /// The last batch that was open at such a look.
+    looked_at: AtomicU64,
 }
 
 impl Tracker {
-    /// Stages `write`. A write that needs new blocks on a full file system is refused. Without
-    /// `patience`, this fails with `WouldBlock` instead of waiting for a lock.
-    pub(crate) fn stage(&self, write: &WriteOp, patience: Patience) -> io::Result<Staged> {
+    /// Stages `write`. A write that needs new blocks on a full file system is refused. This fails with
+    /// `WouldBlock` if it needs more `patience`, as a trim always does.
+    pub(crate) fn stage(
+        self: &Arc<Self>,
+        write: &WriteOp,
+        patience: Patience,
+    ) -> io::Result<Staged> {
         self.image.check()?;
         let would_block = io::ErrorKind::WouldBlock;
-        let mut admission = match patience {
-            Patience::None => self
-                .admission
-                .try_lock_for(TURN_TIMEOUT)
-                .ok_or(would_block)?,
-            Patience::Any => self.admission.lock(),
+        let turn = &self.admission.turn;
+        let _turn = match patience {
+            Patience::Any => (Some(turn.write()), None),
+            _ if write.data().is_none() => return Err(would_block.into()),
+            _ => (
+                None,
+                Some(turn.try_read_for(TURN_TIMEOUT).ok_or(would_block)?),
+            ),
         };
+        let Some(reservation) = self.secure_room(write, patience)? else {
+            return Ok(Staged::Full);
+        };
+
         let mut pipeline = self.pipeline.lock();
         if let Some(fault) = pipeline.fault().cloned() {
             let (kind, message) = (fault.kind, fault.message);
             return Err(VolumeError::TrackerFault { kind, message }.into());
         }
-        let Some(sequence) = pipeline.begin_write() else {
+        let Some(batch) = pipeline.begin_write() else {
             return Ok(Staged::Full);
         };
+        let claim = self.buffer.claim(batch.sequence, &mut batch.cursor, write);
+        // A write that finds no memory is applied before it is answered. Recovery skips a batch that the
+        // buffer lacks and those before it, so no other write may be staged then.
+        let may_bypass = pipeline.applied() == pipeline.newest();
         drop(pipeline);
 
-        let appended = self.append(&mut admission, sequence, write, patience);
-        let (staged, has_sealed) = self.update(|pipeline| {
-            let staged = appended.map(|appended| {
-                appended.map_or(Staged::Full, |reservation| {
-                    pipeline.push(write.clone(), reservation, Instant::now());
+        let checksums = checksums(write);
+        let is_buffered = self.buffer.fill(&claim, write);
+        let is_staged = is_buffered || (may_bypass && patience == Patience::Any);
+        let has_sealed = self.update(|pipeline| {
+            pipeline.end_write(|batch| {
+                if is_buffered {
+                    self.buffer
+                        .publish(&claim, &mut batch.cursor, write, &checksums);
+                }
+                if is_staged {
+                    batch.push(write.clone(), &checksums, reservation);
                     self.backpressure.count(write.cost_bytes());
-                    Staged::Yes
-                })
-            });
-            (staged, pipeline.end_write())
+                }
+            })
         });
         if has_sealed {
             self.progress.notify_waiters();
         }
-        staged
+        match (is_buffered, is_staged) {
+            (true, _) => Ok(Staged::Yes),
+            (false, true) => self.apply_staged().map(|()| Staged::Yes),
+            (false, false) if may_bypass => Err(would_block.into()),
+            (false, false) => Ok(Staged::Full),
+        }
     }
 
     /// Returns a future for [`Tracker::make_room`]. Call this before the write is tried.
@@ -77,13 +98,13 @@ impl Tracker {
         self.progress.notified()
     }
 
-    /// Waits until a write that has found the staging log full should be tried again.
+    /// Waits until a write for which there was no room should be tried again.
     pub(crate) async fn make_room(self: &Arc<Self>, progress: Notified<'_>) -> io::Result<()> {
-        let has_task = self.update(|pipeline| {
+        let will_progress = self.update(|pipeline| {
             pipeline.want_room();
-            pipeline.has_task()
+            pipeline.has_task() && pipeline.fault().is_none()
         });
-        if !has_task {
+        if !will_progress {
             return self.make_all_room().await;
         }
         progress.await;
@@ -96,32 +117,46 @@ impl Tracker {
         on_blocking_thread(async move { this.log_and_apply(this.newest_sequence()).await }).await
     }
 
-    /// Secures room in the image for `write`, and appends it to the file of batch `sequence`. Returns
-    /// the write's reservation, if it has one, or `None` if earlier writes must be applied first.
-    fn append(
+    /// Gives back the memory that the write buffer is not using, if the guest is idle or memory is short. It blocks.
+    pub(super) fn shrink_buffer(&self) {
+        let is_idle = !self.has_unapplied_writes() && !self.pipeline.lock().is_sync_due();
+        if is_idle {
+            self.admission.has_plenty.store(false, Ordering::Relaxed);
+            self.admission.looked_at.store(0, Ordering::Relaxed);
+        }
+        if (is_idle || is_memory_short())
+            && let Some(_no_writes) = self.admission.turn.try_write_for(TURN_TIMEOUT)
+        {
+            for (sequence, cursor) in self.update(|pipeline| pipeline.slots()) {
+                self.buffer.shrink(sequence, &cursor);
+            }
+        }
+    }
+
+    /// Secures room in the image for `write`. Returns the write's reservation, if it has one, or `None`
+    /// if earlier writes must be applied first.
+    fn secure_room(
         &self,
-        admission: &mut Admission,
-        sequence: Sequence,
         write: &WriteOp,
         patience: Patience,
     ) -> io::Result<Option<Option<Reservation>>> {
-        let mut reservation = None;
-        if matches!(write, WriteOp::Data { .. }) {
-            if self.has_plenty_of_space(admission, sequence)? {
-                reservation = self.image.reserve_for(write.bytes());
+        let parts = match write {
+            WriteOp::Zero { .. } => self.image.admit_zeroing(&write.bytes())?,
+            WriteOp::Data { .. } => {
+                if self.has_plenty_of_space(patience)?
+                    && let Some(reservation) = self.image.reserve_for(write.bytes())
+                {
+                    return Ok(Some(Some(reservation)));
+                }
+                vec![write.bytes()]
             }
-            if reservation.is_none() && !self.secure_blocks(write.bytes(), patience)? {
+        };
+        for part in parts {
+            if !self.secure_blocks(part, patience)? {
                 return Ok(None);
             }
-        } else {
-            for part in self.image.admit_zeroing(&write.bytes())? {
-                if !self.secure_blocks(part, patience)? {
-                    return Ok(None);
-                }
-            }
         }
-        let staged = admission.files.append(sequence, write, patience)?;
-        Ok((staged == Staged::Yes).then_some(reservation))
+        Ok(Some(None))
     }
 
     /// Gives `bytes` their blocks in the image. Returns `false` if earlier writes must be applied first.
@@ -130,8 +165,8 @@ impl Tracker {
         if self.pipeline.lock().has_trim_in(&bytes) {
             return Ok(false);
         }
-        if patience == Patience::None {
-            return match self.image.has_blocks(bytes)? {
+        if patience != Patience::Any {
+            return match patience == Patience::Brief && self.image.has_blocks(bytes)? {
                 true => Ok(true),
                 false => Err(io::ErrorKind::WouldBlock.into()),
             };
@@ -146,26 +181,36 @@ impl Tracker {
         Ok(true)
     }
 
-    /// Whether batch `sequence` and the ones before it are likely to fit into the free space. This
-    /// is looked up once for each batch. If the space is gone when they are applied, they use the
-    /// reserve.
-    fn has_plenty_of_space(
-        &self,
-        admission: &mut Admission,
-        sequence: Sequence,
-    ) -> io::Result<bool> {
-        match admission.space {
-            Some((batch, is_plenty)) if batch == sequence => Ok(is_plenty),
-            _ => {
-                let batches_bytes = 8 * self.directory.limits().batch_bytes;
-                // Small writes may each take a whole unit, but never more than is reserved for them.
-                let units_bytes = batches_bytes / BLOCK_BYTES * self.image.allocation_unit_bytes();
-                let needed_bytes =
-                    units_bytes.min(batches_bytes + self.directory.reserve().held_bytes() / 2);
-                let is_plenty = self.directory.free_bytes()? >= needed_bytes;
-                admission.space = Some((sequence, is_plenty));
-                Ok(is_plenty)
+    /// Whether the staged writes are likely to fit into the free space. If the space is gone when they are
+    /// applied, they use the reserve. While it is scarce, it is looked up once for each batch.
+    fn has_plenty_of_space(&self, patience: Patience) -> io::Result<bool> {
+        let Admission {
+            has_plenty,
+            looked_at,
+            ..
+        } = &self.admission;
+        if !has_plenty.load(Ordering::Relaxed) {
+            let open = self.pipeline.lock().sealed().next();
+            if patience == Patience::None {
+                return Err(io::ErrorKind::WouldBlock.into());
+            } else if looked_at.swap(open.0, Ordering::Relaxed) != open.0 {
+                self.look_at_space()?;
             }
         }
+        Ok(has_plenty.load(Ordering::Relaxed))
+    }
+
+    /// Looks up the free space. Whoever applies batches does that, so that the guest's thread need not.
+    pub(super) fn look_at_space(&self) -> io::Result<()> {
+        let batches_bytes = self.directory.limits().plenty_bytes();
+        // Small writes may each take a whole unit, but never more than is reserved for them.
+        let units_bytes = batches_bytes / BLOCK_BYTES * self.image.allocation_unit_bytes();
+        let needed_bytes =
+            units_bytes.min(batches_bytes + self.directory.reserve().held_bytes() / 2);
+        let has_plenty = self.directory.free_bytes()? >= needed_bytes;
+        self.admission
+            .has_plenty
+            .store(has_plenty, Ordering::Relaxed);
+        Ok(())
     }
 }

@@ -1,20 +1,21 @@
-//! Carries staged writes through the intent log into the image and the peers' backlogs.
+//! Carries staged writes through the log into the image and the peers' backlogs.
 //!
-//! [`pipeline`] holds the batches and makes the decisions, [`stages`] does their I/O, and [`task`]
-//! joins the two.
+//! [`pipeline`] holds the batches and makes the decisions. [`logging`], [`applying`] and [`settling`] do the
+//! I/O of its three stages, and [`task`] starts each when it is due. A caller that needs a stage's result runs
+//! the same function itself, which saves it two changes of thread.
 
 mod admission;
-mod commits;
+mod applying;
 mod compaction;
+mod logging;
 mod peers;
 mod pipeline;
+mod settling;
 mod snapshots;
-mod stages;
 mod start;
 mod task;
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -23,17 +24,17 @@ use tidewater_ownership::{CopyId, Position, Sequence};
 use tokio::sync::{Notify, OwnedMutexGuard};
 
 use self::admission::Admission;
-use self::commits::Commits;
 use self::pipeline::Pipeline;
 pub use self::task::TrackerTask;
+use super::LOG_FILE;
 use super::backlog::{Backlog, Front};
 use super::backpressure::Backpressure;
-use super::commit_log::COMMIT_LOG_FILE;
-use super::intent_log::{IntentLog, file_name};
+use super::change_index::{ChangeIndex, file_name};
 use super::peer_tracker::PeerTracker;
-use super::staging_log::STAGING_FILES;
+use super::write_buffer::WriteBuffer;
 use crate::error::VolumeError;
 use crate::image::Image;
+use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::StateFile;
 use crate::storage::{Directory, block_on, unblock};
@@ -42,16 +43,16 @@ use crate::write_op::WriteOp;
 
 /// Stages a guest's writes, and applies them in batches to the image and to every peer's backlog.
 ///
-/// A volume has a tracker while any peer needs its writes. Guests' requests stage the writes. The
+/// A volume has a tracker while any peer needs its writes, or its guest commits. Guests' requests stage the writes. The
 /// task that [`Tracker::run_in_background`] starts logs and applies them, and so does any caller that
 /// cannot wait for it. Streams add their peers with [`Tracker::reset_peer_tracker`], and report
 /// progress with [`Tracker::complete_checkpoint`].
 ///
-/// No write reaches the image before a log durably lists its blocks. Nor does it reach a backlog,
+/// No write reaches the image before the log durably lists its blocks. Nor does it reach a backlog,
 /// except through [`Tracker::queue_early`].
 ///
-/// `logs` and `applying` are each held for the length of a stage, and are taken in that order. They
-/// are awaited, and never from inside a stage's blocking call. No stage takes `admission`.
+/// `log`, `index` and `applying` are each held for the length of a stage, and are taken in that order.
+/// They are awaited, and never from inside a stage's blocking call.
 #[derive(Debug)]
 pub struct Tracker {
     directory: Arc<dyn Directory>,
@@ -64,9 +65,11 @@ pub struct Tracker {
     peer_trackers: Mutex<Vec<Arc<PeerTracker>>>,
     /// The batches that recovery has found not to have been synced, until they have been dealt with.
     pub(crate) interrupted: Mutex<super::recovery::Batches>,
-    /// Held while a write is staged.
-    admission: Mutex<Admission>,
-    logs: Arc<tokio::sync::Mutex<Logs>>,
+    admission: Admission,
+    buffer: WriteBuffer,
+    /// It is `None` while the state file names no log.
+    log: Arc<tokio::sync::Mutex<Option<Log>>>,
+    index: Arc<tokio::sync::Mutex<Index>>,
     /// Held while batches are written to the image, so that overlapping writes are never in flight
     /// together. It has the snapshots for which each batch must save what it overwrites.
     applying: tokio::sync::Mutex<CopyOnWriteImage>,
@@ -76,20 +79,18 @@ pub struct Tracker {
     flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.
     due: Notify,
-    /// Wakes whoever waits for room in the staging log, or for a batch to be sealed.
+    /// Wakes the writes that wait for room, and whoever waits for a batch to be sealed.
     progress: Notify,
+    /// Wakes the flushes that wait for another to log their batch.
+    logged: Notify,
 }
 
-/// The two durable logs.
 #[derive(Debug)]
-struct Logs {
-    intents: IntentLog,
-    commits: Commits,
-    /// The sequence number in the intent log's last `Entry::Synced`.
+struct Index {
+    file: ChangeIndex,
+    /// The sequence number in the file's last `Entry::Synced`.
     synced: Option<Sequence>,
 }
-
-type LogsGuard = OwnedMutexGuard<Logs>;
 
 impl Tracker {
     /// Returns the trackers of all peers.
@@ -168,9 +169,10 @@ impl Tracker {
         self.pipeline.lock().has_unapplied_writes()
     }
 
-    /// The highest sequence that recovery could find in any snapshot that has been taken so far.
-    pub(crate) fn highest_recoverable_sequence(&self) -> Sequence {
-        self.pipeline.lock().highest_recoverable()
+    /// Returns the newest batch whose record proves its data: a snapshot of the drive that has the record
+    /// also has every write up to it.
+    pub(crate) fn proven_sequence(&self) -> Sequence {
+        self.pipeline.lock().proven()
     }
 
     /// Returns the staged writes that touch `bytes`, oldest first.
@@ -193,28 +195,31 @@ impl Tracker {
     /// Ends tracking for good. No write may be staged or made meanwhile.
     pub(crate) fn stop(self: &Arc<Self>) -> io::Result<()> {
         self.apply_staged()?;
-        let mut logs = block_on(self.lock_logs_between_batches())?;
-        self.close_commit_log(&mut logs)?;
-        // This must be durable before any write bypasses the staging log. Otherwise recovery could
-        // put an old staged write over it.
+        let _log = block_on(self.log.lock());
+        self.sync_image()?;
+        let mut index = block_on(self.index.lock());
+        // This must be durable before any write bypasses the log. Otherwise recovery could put an
+        // older one over it.
         let sequence = self.applied_sequence();
         self.state.update(|state| {
             state.intents = None;
+            state.commits = None;
             state.sequence = sequence;
         })?;
-        self.halt_with(&mut logs);
+        self.halt_with(&mut index);
         Ok(())
     }
 
     /// Ends the task. Once this returns, the tracker writes nothing more.
     pub(crate) fn halt(&self) {
-        self.halt_with(&mut block_on(self.logs.lock()));
+        let _log = block_on(self.log.lock());
+        self.halt_with(&mut block_on(self.index.lock()));
     }
 
-    fn halt_with(&self, logs: &mut Logs) {
+    fn halt_with(&self, index: &mut Index) {
         let mut image = block_on(self.applying.lock());
         image.disconnect_all("the copy has been closed");
-        logs.intents.abandon_successor();
+        index.file.abandon_successor();
         self.advance(Pipeline::halt);
         self.due.notify_one();
     }
@@ -248,47 +253,29 @@ impl Tracker {
         self.progress.notify_waiters();
     }
 
-    async fn lock_logs(&self) -> LogsGuard {
-        Arc::clone(&self.logs).lock_owned().await
+    async fn lock_index(&self) -> OwnedMutexGuard<Index> {
+        Arc::clone(&self.index).lock_owned().await
     }
 
-    /// Takes the logs once every batch in them is in the image and in the backlogs.
-    async fn lock_logs_between_batches(&self) -> io::Result<LogsGuard> {
-        let logs = self.lock_logs().await;
-        self.apply_logged(&logs).await?;
-        Ok(logs)
-    }
-
-    fn assert_between_batches(&self) {
-        let pipeline = self.pipeline.lock();
-        assert_eq!(
-            pipeline.applied(),
-            pipeline.logged(),
-            "a batch is under way"
-        );
-    }
-
-    /// Runs `work` on a thread that may block, and then releases the logs.
-    async fn with_logs<T: Send + 'static>(
+    /// Runs `work` on a thread that may block, and then releases the index.
+    async fn with_index<T: Send + 'static>(
         self: &Arc<Self>,
-        mut logs: LogsGuard,
-        work: impl FnOnce(&Self, &mut Logs) -> T + Send + 'static,
+        mut index: OwnedMutexGuard<Index>,
+        work: impl FnOnce(&Self, &mut Index) -> T + Send + 'static,
     ) -> T {
         let this = Arc::clone(self);
-        unblock(move || work(&this, &mut logs)).await
+        unblock(move || work(&this, &mut index)).await
     }
 }
 
+/// What is left behind is ignored, and is started over when tracking next starts.
 fn remove_files(directory: &dyn Directory) {
-    for name in STAGING_FILES
-        .map(Into::into)
-        .into_iter()
-        .chain([0, 1].map(file_name))
-        .chain([COMMIT_LOG_FILE.into()])
+    let names = [file_name(0), file_name(1), LOG_FILE.into()];
+    let removals = names.iter().map(|name| directory.remove(name));
+    for error in removals
+        .chain([directory.memory().remove()])
+        .filter_map(Result::err)
     {
-        // A file that is left behind is ignored, and is started over when tracking next starts.
-        if let Err(error) = directory.remove(Path::new(&name)) {
-            tracing::warn!(%error, file = %name.display(), "cannot remove a log");
-        }
+        tracing::warn!(%error, "cannot remove a log");
     }
 }

@@ -10,10 +10,9 @@ use super::Tracker;
 use crate::crash;
 use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
-use crate::tracking::intent_log::Entry;
+use crate::tracking::change_index::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
 use crate::units::{BlockBitmap, BlockRange, PackedBlocks, block_count};
-use crate::write_op::WriteOp;
 
 impl Tracker {
     /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
@@ -26,12 +25,13 @@ impl Tracker {
         let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
         let unreplicated = unreplicated.into();
         dirty.set_packed(&unreplicated, resume_state.durable_cursor);
-        let mut logs = block_on(self.lock_logs_between_batches())?;
+        let mut index = block_on(self.lock_index());
+        let _image = block_on(self.lock_between_batches())?;
         let entry = Entry::PeerTracker {
             resume_state,
             unreplicated,
         };
-        self.record(&mut logs, [entry])?;
+        self.record(&mut index, || [entry])?;
         let applied = self.update(|pipeline| AppliedBatch {
             sequence: pipeline.applied(),
             cost_bytes: pipeline.applied_cost_bytes(),
@@ -46,7 +46,8 @@ impl Tracker {
 
     /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.
     pub(crate) fn record_change(&self, blocks: BlockRange) -> io::Result<()> {
-        let mut logs = block_on(self.lock_logs_between_batches())?;
+        let mut index = block_on(self.lock_index());
+        let _image = block_on(self.lock_between_batches())?;
         let peer_trackers = self.peer_trackers();
         let entries = peer_trackers
             .iter()
@@ -54,7 +55,7 @@ impl Tracker {
                 peer: peer_tracker.peer(),
                 blocks: vec![blocks].into(),
             });
-        self.record(&mut logs, entries)?;
+        self.record(&mut index, || entries)?;
         for peer_tracker in &peer_trackers {
             peer_tracker.backlog().mark_changed(blocks);
         }
@@ -69,8 +70,8 @@ impl Tracker {
             .map(|peer_tracker| peer_tracker.peer())
             .filter(|peer| !kept.contains(peer))
         {
-            let mut logs = block_on(self.lock_logs());
-            self.record(&mut logs, [Entry::Dropped { peer }])?;
+            let mut index = block_on(self.lock_index());
+            self.record(&mut index, || [Entry::Dropped { peer }])?;
             self.peer_trackers
                 .lock()
                 .retain(|peer_tracker| peer_tracker.peer() != peer);
@@ -103,31 +104,22 @@ impl Tracker {
         peer_tracker: &Arc<PeerTracker>,
         number: u64,
     ) -> io::Result<()> {
-        // The logs are released after each part, so that batches can go on.
+        // The index is released after each part, so that batches can be settled.
         while peer_tracker.backlog().has_checkpoint_up_to(number) {
-            let mut logs = block_on(self.lock_logs());
-            if logs.intents.is_broken() {
-                block_on(self.apply_logged(&logs))?;
+            let mut index = block_on(self.lock_index());
+            let complete = || peer_tracker.backlog().complete_checkpoint(number);
+            let live = self.peer_tracker(peer_tracker.peer());
+            if !live.is_some_and(|live| Arc::ptr_eq(&live, peer_tracker)) {
+                complete();
+                continue;
             }
-            let is_live = self
-                .peer_tracker(peer_tracker.peer())
-                .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
-            let batches = self.pipeline.lock().logged_batches();
-            let mut backlog = peer_tracker.backlog();
-            let recorded = backlog.sequence();
-            let unrecorded = batches.iter().filter(|batch| batch.sequence > recorded);
-            let unrecorded = unrecorded.flat_map(|batch| &batch.writes);
-            let delta = backlog.complete_checkpoint(number, unrecorded.map(WriteOp::blocks));
-            drop(backlog);
-            if let Some(delta) = delta.filter(|_| is_live) {
-                crash::point("checkpoint-before-settle");
-                self.record(&mut logs, [Entry::CheckpointCompleted(delta)])?;
-                crash::point("checkpoint-after-settle");
-            }
-            if logs.intents.needs_compaction() {
+            crash::point("checkpoint-before-settle");
+            self.record(&mut index, || complete().map(Entry::CheckpointCompleted))?;
+            crash::point("checkpoint-after-settle");
+            if index.file.needs_compaction() {
                 self.update(|pipeline| pipeline.want_sync(Instant::now()));
             }
-            drop(logs);
+            drop(index);
             block_on(self.compact_if_urgent());
         }
         Ok(())

@@ -21,10 +21,8 @@ impl Tracker {
         pinned_bytes_max: u64,
     ) -> io::Result<Arc<SnapshotReader>> {
         self.apply_staged()?;
-        let _logs = block_on(self.lock_logs_between_batches())?;
-        let mut image = block_on(self.applying.lock());
+        let mut image = block_on(self.lock_between_batches())?;
         self.check_running()?;
-        self.assert_between_batches();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let point = RecoveryPoint {
             position: self.position(self.applied_sequence()),
@@ -63,7 +61,7 @@ impl Tracker {
         trackers.iter().try_for_each(Self::apply_staged)?;
         let mut in_lock_order = Vec::from_iter(trackers);
         in_lock_order.sort_by_key(|tracker| Arc::as_ptr(tracker));
-        let _no_writes = Vec::from_iter(in_lock_order.iter().map(|it| it.admission.lock()));
+        let _no_writes = Vec::from_iter(in_lock_order.iter().map(|it| it.admission.turn.write()));
         (trackers.iter())
             .map(|tracker| tracker.open_snapshot(pinned_bytes_max))
             .collect()

@@ -1,28 +1,30 @@
 //! Creates a tracker, either afresh or from the logs that an earlier run left.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::Notify;
 
 use super::admission::Admission;
-use super::commits::Commits;
 use super::pipeline::Pipeline;
-use super::{Logs, Tracker, remove_files};
+use super::{Index, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
+use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
 use crate::tracking::backlog::{AppliedBatch, Backlog};
 use crate::tracking::backpressure::Backpressure;
-use crate::tracking::intent_log::IntentLog;
+use crate::tracking::change_index::ChangeIndex;
 use crate::tracking::peer_tracker::PeerTracker;
-use crate::tracking::recovery::{Recovered, recover, replay_commits};
-use crate::tracking::staging_log::StagingFiles;
+use crate::tracking::recovery::{Recovered, recover};
+use crate::tracking::write_buffer::WriteBuffer;
+use crate::tracking::{LOG_FILE, old_logs};
 
-/// A copy whose intent log is damaged cannot know its sequence number. It adds this to the stored
+/// A copy whose change index is damaged cannot know its sequence number. It adds this to the stored
 /// one, which takes it well past any number that it can have reached.
 const SEQUENCE_JUMP: u64 = 1 << 32;
 
@@ -38,7 +40,7 @@ impl Tracker {
             sequence: state.get().sequence,
             peer_trackers: Default::default(),
             interrupted: Default::default(),
-            log: None,
+            index: None,
         };
         Self::start(directory, state, image, backpressure, fresh)
     }
@@ -52,18 +54,17 @@ impl Tracker {
         backpressure: &Arc<Backpressure>,
         files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
-        let commits = replay_commits(&**directory, image, state)?;
         let Some(salt) = state.get().intents else {
             return Ok(None);
         };
-        match recover(&**directory, image, state, salt, commits) {
+        match recover(&**directory, image, state, salt, files) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
                 match Self::start(directory, state, image, backpressure, recovered) {
                     // The image is durable and has every write, so the copy can serve untracked.
                     Err(error) if is_out_of_space(&error) => {
                         tracing::error!(%error, "no room to track changes; peers will be compared by hash");
-                        state.update(|state| state.intents = None)?;
+                        state.update(|state| (state.intents, state.commits) = (None, None))?;
                         remove_files(&**directory);
                         Ok(None)
                     }
@@ -102,7 +103,7 @@ impl Tracker {
             sequence,
             peer_trackers,
             interrupted,
-            log,
+            index,
         }: Recovered,
     ) -> io::Result<Arc<Self>> {
         let cost_bytes = backpressure.written();
@@ -121,25 +122,34 @@ impl Tracker {
             .map(|backlog| PeerTracker::new(backlog, image))
             .collect();
         let staging_salt = directory.salt()?;
-        let staging_files = StagingFiles::create(&**directory, staging_salt, sequence)?;
-        let mut intents = IntentLog::new(directory, state, staging_salt);
+        let buffer = WriteBuffer::create(&**directory, staging_salt);
+        old_logs::remove(&**directory)?;
+        let bytes = directory.limits().log_bytes_min;
+        let (salt, log) = directory.reserve().spend(bytes, || {
+            let salt = directory.salt()?;
+            Log::create(&**directory, Path::new(LOG_FILE), salt, sequence, bytes)
+                .map(|log| (salt, log))
+        })?;
+        let mut file = ChangeIndex::new(directory, state, staging_salt, sequence);
         // Recovery has synced the image.
-        let is_synced = log.is_some();
-        match log.map(|log| intents.reopen(log)) {
+        let is_synced = index.is_some();
+        match index.map(|index| file.reopen(index)) {
             Some(Err(error)) if is_media_error(&error) => {
-                tracing::warn!(%error, "moving the intent log off a bad sector");
-                intents.rewrite(&peer_trackers, sequence, true)?;
+                tracing::warn!(%error, "moving the change index off a bad sector");
+                file.rewrite(&peer_trackers, true)?;
             }
             Some(result) => result?,
-            None => intents.rewrite(&peer_trackers, sequence, false)?,
+            None => file.rewrite(&peer_trackers, false)?,
         }
-        let batch_bytes = directory.limits().batch_bytes;
-        let pipeline = Pipeline::new(sequence, cost_bytes, is_synced, batch_bytes, Instant::now());
-        let logs = Logs {
-            intents,
-            commits: Commits::default(),
-            synced: pipeline.synced(),
-        };
+        state.update(|state| state.commits = Some(salt))?;
+        let pipeline = Pipeline::new(
+            sequence,
+            cost_bytes,
+            is_synced,
+            directory.limits(),
+            Instant::now(),
+        );
+        let synced = pipeline.synced();
         Ok(Arc::new(Self {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
@@ -148,13 +158,16 @@ impl Tracker {
             pipeline: pipeline.into(),
             peer_trackers: peer_trackers.into(),
             interrupted: interrupted.into(),
-            admission: Admission::new(staging_files).into(),
-            logs: Arc::new(logs.into()),
+            admission: Admission::default(),
+            buffer,
+            log: Arc::new(Some(log).into()),
+            index: Arc::new(Index { file, synced }.into()),
             applying: CopyOnWriteImage::new(image).into(),
             may_have_readers: false.into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),
             progress: Notify::new(),
+            logged: Notify::new(),
         }))
     }
 }

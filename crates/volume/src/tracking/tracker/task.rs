@@ -13,7 +13,7 @@ use tidewater_ownership::Sequence;
 use super::Tracker;
 use super::pipeline::{Pipeline, Stage};
 use crate::state::STATE_FILE;
-use crate::storage::Worker;
+use crate::storage::{Worker, unblock};
 
 /// The stages that are running for one tracker.
 ///
@@ -49,14 +49,17 @@ impl Tracker {
 
     async fn run_stage(self: &Arc<Self>, stage: Stage, sequence: Sequence) -> io::Result<()> {
         match stage {
-            Stage::Log => self.log_through(sequence).await,
+            Stage::Log => self.log_through(sequence, |_| ()).await,
             Stage::Apply => self.log_and_apply(sequence).await,
             Stage::Sync => {
-                // A shorter intent log can take over only after a sync that follows its beginning.
+                let wants_room = self.pipeline.lock().wants_room_in_log();
+                self.settle().await?;
+                if wants_room {
+                    self.grow_log().await?;
+                }
                 self.compact().await;
-                self.sync().await?;
-                self.log_sync().await?;
-                self.compact().await;
+                let this = Arc::clone(self);
+                unblock(move || this.shrink_buffer()).await;
                 Ok(())
             }
         }

@@ -176,7 +176,7 @@ fn ending_closes_the_export_for_good_and_abandoning_ends_the_tracking() -> Resul
         assert_eq!(cluster.operate("backup list db")?, json!([]));
         wait_until("tracking to end", TIMEOUT, || {
             let files = cluster.node("ash").data_files()?;
-            Ok(!files.iter().any(|path| path.ends_with("stage.0")))
+            Ok(!files.iter().any(|path| path.ends_with("log")))
         })
     })
 }

@@ -1,7 +1,7 @@
 //! Knows how far each batch has got, and decides which stage is due. Nothing here does I/O.
 //!
 //! ```text
-//! open ──seal──▶ sealed ──Log──▶ logged ──Apply──▶ applied ──Sync──▶ synced
+//! open ──seal──▶ sealed ──Log──▶ logged ──Apply──▶ applied ──Sync──▶ synced, and then settled
 //! ```
 //!
 //! Batches take each step in order, but the three stages overlap. One batch takes new writes while
@@ -14,14 +14,16 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::Sequence;
 
-use crate::storage::Reservation;
+use crate::storage::Limits;
 use crate::tracking::backlog::Front;
-use crate::tracking::staging_log::{Batch, STAGING_FILES, is_memory_short};
+use crate::tracking::batch::{Batch, is_memory_short};
+use crate::tracking::change_index::Change;
+use crate::tracking::write_buffer::{Cursor, SLOTS};
 use crate::units::{ByteRange, overlap};
 use crate::write_op::WriteOp;
 
-/// How long a write that nobody waits for stays staged, so that later writes can share its sync of
-/// the intent log. The value is a judgement, and was not measured.
+/// How long a write that nobody waits for stays staged, so that later writes can share its record in
+/// the log. The value is a judgement, and was not measured.
 const BATCH_DELAY: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes, which are sent again after a crash.
 /// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
@@ -36,11 +38,11 @@ const REFUSALS_MAX: u32 = 125;
 /// One of the steps of a batch that need I/O.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// Seals a batch, and makes it durable in the commit log or its blocks in the intent log.
+    /// Seals a batch, and appends it to the log.
     Log,
     /// Writes the logged batches to the image, and records them in the backlogs.
     Apply,
-    /// Syncs the image, and shortens the logs.
+    /// Syncs the image, and settles the batches that it has.
     Sync,
 }
 
@@ -58,10 +60,21 @@ enum Due {
 #[derive(Debug)]
 pub(super) enum Sealing {
     Sealed(Arc<Batch>),
-    /// A write is being staged. The batch will be sealed when that has ended.
-    AfterWrite,
-    /// The next batch needs the staging file of this one, which must be applied first.
+    /// Writes are being staged. The batch will be sealed when those have ended.
+    AfterWrites,
+    /// The next batch needs this one's slot in the write buffer, so this one must be applied first.
     AfterApplying(Sequence),
+}
+
+/// What the record of a batch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Contents {
+    /// It has no data, so the batch is durable only once the image has been synced.
+    Bare,
+    /// It has the batch's data.
+    Data,
+    /// It has the batch's data, and all earlier batches were durable before it was written.
+    Proof,
 }
 
 /// Why a stage has failed.
@@ -84,13 +97,12 @@ struct Schedule {
 #[derive(Debug)]
 pub(super) struct Pipeline {
     batch_bytes_max: u64,
+    commit_bytes_max: u64,
     open: Batch,
-    /// Whether a write is between [`Pipeline::begin_write`] and [`Pipeline::end_write`].
-    is_writing: bool,
-    /// Whether the open batch is to be sealed as soon as that write has ended.
+    /// How many writes are between [`Pipeline::begin_write`] and [`Pipeline::end_write`].
+    writers: u32,
+    /// Whether the open batch is to be sealed as soon as there is none.
     is_seal_due: bool,
-    /// The newest batch whose staging file may hold a write, even one that was refused.
-    touched: Sequence,
     /// The batches that take no more writes, oldest first.
     sealed: VecDeque<Arc<Batch>>,
     /// The sum of their [`Batch::work_bytes`].
@@ -104,11 +116,23 @@ pub(super) struct Pipeline {
     applied_cost_bytes: u64,
     /// The newest batch that is durable in the image. It is `None` until the first sync.
     synced: Option<Sequence>,
-    /// The newest batch that is durable, in the image or in the commit log.
+    /// The newest batch that is durable, in the image or in the log, together with all earlier ones.
     durable: Option<Sequence>,
+    /// The newest batch whose data the log lacks.
+    bare: Sequence,
+    /// The newest batch whose record is a [`Contents::Proof`].
+    proven: Sequence,
+    /// The newest batch whose record recovery no longer needs.
+    settled: Sequence,
+    /// The applied batches that the change index has yet to be told of.
+    changes: Vec<Change>,
+    /// Whether the log is so full that [`Stage::Sync`] must not wait.
+    wants_room_in_log: bool,
 
     /// The newest batch that a flush has waited for.
     flush_wanted: Sequence,
+    /// The cost of the writes that came before the last flush, if there has been one.
+    flushed_cost_bytes: Option<u64>,
     /// The newest batch that somebody has waited to see in the image.
     apply_wanted: Sequence,
     /// Since when there has been work for [`Stage::Sync`].
@@ -129,16 +153,16 @@ impl Pipeline {
         applied: Sequence,
         applied_cost_bytes: u64,
         is_synced: bool,
-        batch_bytes_max: u64,
+        limits: Limits,
         now: Instant,
     ) -> Self {
         let synced = is_synced.then_some(applied);
         Self {
-            batch_bytes_max,
+            batch_bytes_max: limits.batch_bytes,
+            commit_bytes_max: limits.commit_bytes,
             open: Batch::new(applied.next()),
-            is_writing: false,
+            writers: 0,
             is_seal_due: false,
-            touched: applied,
             sealed: VecDeque::new(),
             sealed_bytes: 0,
             landed_bytes: 0,
@@ -147,7 +171,13 @@ impl Pipeline {
             applied_cost_bytes,
             synced,
             durable: synced,
+            bare: applied,
+            proven: Sequence::ZERO,
+            settled: applied,
+            changes: Vec::new(),
+            wants_room_in_log: false,
             flush_wanted: Sequence::ZERO,
+            flushed_cost_bytes: None,
             apply_wanted: Sequence::ZERO,
             unsynced_since: Some(now),
             faults: [None, None],
@@ -162,9 +192,17 @@ impl Pipeline {
         Sequence(self.open.sequence.0 - u64::from(self.open.since.is_none()))
     }
 
-    /// Returns the highest number that recovery could find in any snapshot of the files so far.
-    pub(super) fn highest_recoverable(&self) -> Sequence {
-        self.newest().max(self.touched)
+    /// Returns the number of the newest batch that takes no more writes.
+    pub(super) fn sealed(&self) -> Sequence {
+        Sequence(self.open.sequence.0 - 1)
+    }
+
+    pub(super) fn proven(&self) -> Sequence {
+        self.proven
+    }
+
+    pub(super) fn settled(&self) -> Sequence {
+        self.settled
     }
 
     pub(super) fn logged(&self) -> Sequence {
@@ -187,8 +225,24 @@ impl Pipeline {
         self.durable >= Some(sequence)
     }
 
-    pub(super) fn is_flush_waiting_for(&self, sequence: Sequence) -> bool {
-        self.flush_wanted >= sequence
+    /// Returns the newest batch that only a sync of the image can make durable, if that has yet to come.
+    pub(super) fn unsynced_bare(&self) -> Option<Sequence> {
+        Some(self.bare).filter(|bare| self.synced < Some(*bare))
+    }
+
+    /// Returns what the record of `batch`, which is the next to be logged, should hold. Its data is worth
+    /// writing twice if there is little of it, and a flush is waiting or is likely to follow.
+    pub(super) fn contents_for(&self, batch: &Batch) -> Contents {
+        let is_recent = |flushed| self.front().cost_bytes - flushed <= self.commit_bytes_max;
+        let is_flushed =
+            self.flush_wanted >= batch.sequence || self.flushed_cost_bytes.is_some_and(is_recent);
+        let has_data =
+            batch.writes.is_empty() || (is_flushed && batch.work_bytes() <= self.commit_bytes_max);
+        match (has_data, self.is_durable(self.logged)) {
+            (false, _) => Contents::Bare,
+            (true, false) => Contents::Data,
+            (true, true) => Contents::Proof,
+        }
     }
 
     pub(super) fn is_halted(&self) -> bool {
@@ -207,7 +261,7 @@ impl Pipeline {
 
     /// Whether a write is being staged, or is staged and has yet to reach the image.
     pub(super) fn has_unapplied_writes(&self) -> bool {
-        self.is_writing || self.applied < self.newest()
+        self.writers > 0 || self.applied < self.newest()
     }
 
     /// Returns when the oldest write that is not in the image arrived.
@@ -257,18 +311,17 @@ impl Pipeline {
     }
 
     /// Whether `work_bytes` are worth a stage of their own. By default that is 1.5 MiB, which takes a
-    /// drive longer to write than the next batch's intent does.
+    /// drive longer to write than the next batch's record does.
     fn is_large(&self, work_bytes: u64) -> bool {
         work_bytes >= self.batch_bytes_max * 3 / 8
     }
 
-    /// Returns the number of the batch that the next write will join, or `None` if some staged writes
-    /// must reach the image first. After a number, the caller must call [`Pipeline::end_write`].
+    /// Returns the batch that the next write will join, or `None` if some staged writes
+    /// must reach the image first. After a batch, the caller must call [`Pipeline::end_write`].
     ///
     /// Room is made as each write lands, and not a batch at a time. A guest that is faster than the
     /// device is therefore slowed evenly, and a flush never has much to wait for.
-    pub(super) fn begin_write(&mut self) -> Option<Sequence> {
-        assert!(!self.is_writing, "writes are staged one at a time");
+    pub(super) fn begin_write(&mut self) -> Option<&mut Batch> {
         let unwritten_bytes = self.sealed_bytes.saturating_sub(self.landed_bytes);
         let is_full = self.open.work_bytes() >= self.batch_bytes_max
             || unwritten_bytes + self.open.work_bytes() >= 2 * self.batch_bytes_max
@@ -276,22 +329,15 @@ impl Pipeline {
         if is_full {
             return None;
         }
-        self.is_writing = true;
-        self.touched = self.open.sequence;
-        Some(self.open.sequence)
+        self.writers += 1;
+        Some(&mut self.open)
     }
 
-    /// Adds the write that has been begun to the open batch.
-    pub(super) fn push(&mut self, write: WriteOp, reservation: Option<Reservation>, now: Instant) {
-        assert!(self.is_writing, "a write joins the batch that it began in");
-        self.open.since.get_or_insert(now);
-        self.open.push(write, reservation);
-    }
-
-    /// Ends a write, whether or not it was staged. Returns whether that has sealed a batch.
-    pub(super) fn end_write(&mut self) -> bool {
-        self.is_writing = false;
-        let is_seal_due = std::mem::take(&mut self.is_seal_due);
+    /// Ends a write, which `join` may add to the batch that it began in. Returns whether that has sealed the batch.
+    pub(super) fn end_write(&mut self, join: impl FnOnce(&mut Batch)) -> bool {
+        join(&mut self.open);
+        self.writers -= 1;
+        let is_seal_due = self.writers == 0 && std::mem::take(&mut self.is_seal_due);
         if is_seal_due {
             self.seal_open_batch();
         }
@@ -310,6 +356,7 @@ impl Pipeline {
     /// Records that a flush waits for the newest batch, and returns that batch's number.
     pub(super) fn want_flush(&mut self) -> Sequence {
         self.flush_wanted = self.newest();
+        self.flushed_cost_bytes = Some(self.front().cost_bytes);
         self.flush_wanted
     }
 
@@ -329,17 +376,39 @@ impl Pipeline {
         self.unsynced_since.get_or_insert(now);
     }
 
+    /// Records that the log is short of room, so that its records must be settled at once.
+    pub(super) fn want_room_in_log(&mut self) {
+        self.wants_room_in_log = true;
+    }
+
+    pub(super) fn wants_room_in_log(&self) -> bool {
+        self.wants_room_in_log
+    }
+
+    /// Whether a batch has been applied since the last [`Stage::Sync`] began.
+    pub(super) fn is_sync_due(&self) -> bool {
+        self.unsynced_since.is_some()
+    }
+
+    /// Returns the last batch of each slot of the write buffer, and how much of the slot that still needs.
+    pub(super) fn slots(&self) -> Vec<(Sequence, Cursor)> {
+        let last = (0..SLOTS).filter_map(|age| self.open.sequence.0.checked_sub(age));
+        Vec::from_iter(last.map(Sequence).map(|sequence| {
+            let batch = self.batches().rfind(|batch| batch.sequence == sequence);
+            (sequence, batch.map_or_else(Cursor::default, |it| it.cursor))
+        }))
+    }
+
     fn first_unlogged(&self) -> Option<&Arc<Batch>> {
         let logged_count = usize::try_from(self.logged.0 - self.applied.0).ok()?;
         self.sealed.get(logged_count)
     }
 
-    /// Returns the batch that still needs the staging file which the next open batch would take.
-    /// Recovery relies on this: only the last two batches in the intent log can be missing from the
-    /// image.
-    fn holder_of_next_file(&self) -> Option<Sequence> {
+    /// Returns the batch that still needs the slot of the write buffer which the next open batch would take.
+    /// Recovery relies on this: only the last two logged batches can be missing from both the image and the log.
+    fn holder_of_next_slot(&self) -> Option<Sequence> {
         let next = self.open.sequence.next();
-        let holder = Sequence(next.0.checked_sub(STAGING_FILES.len() as u64)?);
+        let holder = Sequence(next.0.checked_sub(SLOTS)?);
         (holder > self.applied && !self.is_durable(holder)).then_some(holder)
     }
 
@@ -348,11 +417,11 @@ impl Pipeline {
         assert!(self.logged < self.newest(), "there is a batch to log");
         if let Some(batch) = self.first_unlogged() {
             Sealing::Sealed(Arc::clone(batch))
-        } else if let Some(holder) = self.holder_of_next_file() {
+        } else if let Some(holder) = self.holder_of_next_slot() {
             Sealing::AfterApplying(holder)
-        } else if self.is_writing {
+        } else if self.writers > 0 {
             self.is_seal_due = true;
-            Sealing::AfterWrite
+            Sealing::AfterWrites
         } else {
             Sealing::Sealed(self.seal_open_batch())
         }
@@ -366,17 +435,25 @@ impl Pipeline {
         batch
     }
 
-    /// Records that a log durably has batch `sequence`. If it `is_committed`, the log has its data too.
-    pub(super) fn note_logged(&mut self, sequence: Sequence, is_committed: bool) {
+    fn update_durable(&mut self) {
+        let through_log = self.unsynced_bare().is_none().then_some(self.logged);
+        self.durable = self.durable.max(self.synced).max(through_log);
+    }
+
+    /// Records that the log durably has batch `sequence`.
+    pub(super) fn note_logged(&mut self, sequence: Sequence, contents: Contents) {
         assert_eq!(sequence, self.logged.next(), "batches are logged in order");
         self.logged = sequence;
-        if is_committed {
-            self.durable = Some(sequence);
+        match contents {
+            Contents::Bare => self.bare = sequence,
+            Contents::Data => {}
+            Contents::Proof => self.proven = sequence,
         }
+        self.update_durable();
         self.faults[Stage::Log as usize] = None;
     }
 
-    /// Returns the batches that may be written to the image. No write may precede its intent, so those
+    /// Returns the batches that may be written to the image. No write may precede its record, so those
     /// are the logged ones.
     pub(super) fn logged_batches(&self) -> Vec<Arc<Batch>> {
         let is_logged = |batch: &&Arc<Batch>| batch.sequence <= self.logged;
@@ -389,8 +466,9 @@ impl Pipeline {
     }
 
     /// Drops the batches up to `sequence`, which are in the image and in the backlogs.
-    pub(super) fn note_applied(&mut self, sequence: Sequence, now: Instant) {
-        assert!(sequence <= self.logged, "no write precedes its intent");
+    pub(super) fn note_applied(&mut self, sequence: Sequence, changes: Vec<Change>, now: Instant) {
+        assert!(sequence <= self.logged, "no write precedes its record");
+        self.changes.extend(changes);
         while let Some(batch) = self.sealed.pop_front_if(|batch| batch.sequence <= sequence) {
             self.sealed_bytes -= batch.work_bytes();
             self.applied_cost_bytes += batch.cost_bytes();
@@ -409,7 +487,17 @@ impl Pipeline {
             "a sync covers only applied batches"
         );
         self.synced = self.synced.max(Some(sequence));
-        self.durable = self.durable.max(self.synced);
+        self.update_durable();
+    }
+
+    /// Returns the batches that have been applied since the last call.
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Records that the change index has the synced batches up to `sequence`.
+    pub(super) fn note_settled(&mut self, sequence: Sequence) {
+        self.settled = self.settled.max(sequence);
     }
 
     /// Records that batch `sequence` could not be logged, unless another attempt has succeeded since.
@@ -470,6 +558,7 @@ impl Pipeline {
 
     /// Records the end of a stage that the task has started.
     pub(super) fn end_stage(&mut self, stage: Stage, has_succeeded: bool, now: Instant) {
+        self.wants_room_in_log &= stage != Stage::Sync;
         self.refusals += u32::from(stage == Stage::Apply && !has_succeeded);
         let not_before = match stage {
             _ if has_succeeded => Due::Now,
@@ -516,7 +605,7 @@ impl Pipeline {
         let due = match stage {
             Stage::Log => match self.first_unlogged() {
                 Some(batch) => self.due_for(batch, batch.work_bytes()),
-                None if self.holder_of_next_file().is_some() => Due::Never,
+                None if self.holder_of_next_slot().is_some() => Due::Never,
                 None => self.due_for(&self.open, self.open.work_bytes()),
             },
             // Committed batches are in no hurry, so they gather here and are written together.
@@ -526,6 +615,7 @@ impl Pipeline {
                 }
                 _ => Due::Never,
             },
+            Stage::Sync if self.wants_room_in_log => Due::Now,
             Stage::Sync => {
                 // A crash before the first sync voids every checkpoint, so that sync does not wait.
                 let delay = self.synced.map_or(Duration::ZERO, |_| SYNC_INTERVAL);

@@ -1,10 +1,8 @@
 use super::*;
 
-const MIB: u64 = 1 << 20;
-
 /// Returns an empty pipeline with a task, whose batches hold up to 4 MiB.
 fn with_task(now: Instant) -> Pipeline {
-    let mut pipeline = Pipeline::new(Sequence::ZERO, 0, true, 4 * MIB, now);
+    let mut pipeline = Pipeline::new(Sequence::ZERO, 0, true, Limits::default(), now);
     pipeline.attach_task();
     pipeline
 }
@@ -13,16 +11,22 @@ fn with_task(now: Instant) -> Pipeline {
 fn write(pipeline: &mut Pipeline, count: u64, now: Instant) {
     for _ in 0..count {
         pipeline.begin_write().unwrap();
-        pipeline.push(WriteOp::zero(0..4096), None, now);
-        pipeline.end_write();
+        end_write(pipeline, now);
     }
 }
 
-fn log(pipeline: &mut Pipeline, is_committed: bool) {
+fn end_write(pipeline: &mut Pipeline, now: Instant) -> bool {
+    pipeline.end_write(|batch| {
+        batch.since.get_or_insert(now);
+        batch.push(WriteOp::zero(0..4096), &[], None);
+    })
+}
+
+fn log(pipeline: &mut Pipeline, contents: Contents) {
     let Sealing::Sealed(batch) = pipeline.seal() else {
         panic!("the batch cannot be sealed")
     };
-    pipeline.note_logged(batch.sequence, is_committed);
+    pipeline.note_logged(batch.sequence, contents);
 }
 
 #[test]
@@ -30,16 +34,16 @@ fn the_next_batch_is_logged_while_the_last_is_applied_but_no_third() {
     let now = Instant::now();
     let mut pipeline = with_task(now);
     write(&mut pipeline, 400, now);
-    log(&mut pipeline, false);
+    log(&mut pipeline, Contents::Bare);
     write(&mut pipeline, 400, now);
     assert_eq!(pipeline.start_stage(now), Some((Stage::Apply, Sequence(1))));
     assert_eq!(pipeline.start_stage(now), Some((Stage::Log, Sequence(2))));
 
-    log(&mut pipeline, false);
+    log(&mut pipeline, Contents::Bare);
     pipeline.end_stage(Stage::Log, true, now);
     write(&mut pipeline, 400, now);
     assert_eq!(pipeline.start_stage(now), None);
-    pipeline.note_applied(Sequence(1), now);
+    pipeline.note_applied(Sequence(1), Vec::new(), now);
     assert_eq!(pipeline.start_stage(now), Some((Stage::Log, Sequence(3))));
 }
 
@@ -53,7 +57,7 @@ fn a_guest_that_commits_wakes_the_task_once_for_many_batches() {
     assert_eq!(pipeline.sleep(), Some(now + BATCH_DELAY));
     for _ in 0..20 {
         pipeline.want_flush();
-        log(&mut pipeline, true);
+        log(&mut pipeline, Contents::Proof);
         write(&mut pipeline, 1, now);
         assert!(!pipeline.must_wake_task());
     }
@@ -67,10 +71,24 @@ fn a_batch_is_not_sealed_in_the_middle_of_a_write() {
     let mut pipeline = with_task(now);
     write(&mut pipeline, 1, now);
     pipeline.begin_write().unwrap();
-    assert!(matches!(pipeline.seal(), Sealing::AfterWrite));
-    pipeline.push(WriteOp::zero(0..512), None, now);
-    assert!(pipeline.end_write());
-    assert!(matches!(pipeline.seal(), Sealing::Sealed(batch) if batch.writes.len() == 2));
+    pipeline.begin_write().unwrap();
+    assert!(matches!(pipeline.seal(), Sealing::AfterWrites));
+    assert!(!end_write(&mut pipeline, now) && end_write(&mut pipeline, now));
+    assert!(matches!(pipeline.seal(), Sealing::Sealed(batch) if batch.writes.len() == 3));
+}
+
+#[test]
+fn a_record_with_data_is_durable_only_once_the_bare_ones_before_it_are_synced() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    for contents in [Contents::Bare, Contents::Data] {
+        write(&mut pipeline, 1, now);
+        log(&mut pipeline, contents);
+    }
+    assert!(!pipeline.is_durable(Sequence(1)));
+    pipeline.note_applied(Sequence(1), Vec::new(), now);
+    pipeline.note_synced(Sequence(1));
+    assert!(pipeline.is_durable(Sequence(2)));
 }
 
 #[test]
@@ -78,19 +96,19 @@ fn logging_a_batch_does_not_clear_the_fault_of_the_image() {
     let now = Instant::now();
     let mut pipeline = with_task(now);
     write(&mut pipeline, 1, now);
-    log(&mut pipeline, false);
+    log(&mut pipeline, Contents::Bare);
     write(&mut pipeline, 1, now);
     pipeline.fail_apply(&io::ErrorKind::Other.into());
-    log(&mut pipeline, false);
+    log(&mut pipeline, Contents::Bare);
     assert!(pipeline.fault().is_some());
-    pipeline.note_applied(Sequence(2), now);
+    pipeline.note_applied(Sequence(2), Vec::new(), now);
     assert!(pipeline.fault().is_none());
 }
 
 #[test]
 fn an_image_that_was_never_synced_is_synced_at_once() {
     let now = Instant::now();
-    let mut fresh = Pipeline::new(Sequence::ZERO, 0, false, 4 * MIB, now);
+    let mut fresh = Pipeline::new(Sequence::ZERO, 0, false, Limits::default(), now);
     fresh.attach_task();
     assert_eq!(fresh.start_stage(now), Some((Stage::Sync, Sequence::ZERO)));
     assert_eq!(with_task(now).start_stage(now), None);

@@ -1,8 +1,11 @@
-//! The intent log: the durable record of the blocks that each peer may lack.
+//! The change index: the durable record of the blocks that each peer may lack.
 //!
-//! The log starts with a *snapshot* of the backlogs, which is at most a bitmap for each peer. The *tail*
+//! No guest waits for it. The log knows the blocks of the latest batches, and they are listed here, by batch,
+//! before their records are overwritten. Nothing in it depends on the copy being the owner.
+//!
+//! The index starts with a *snapshot* of the backlogs, which is at most a bitmap for each peer. The *tail*
 //! that follows has the changes since then. When the tail has grown long, a *successor* is written
-//! beside the log, and then takes its place. That is a *compaction*.
+//! beside the index, and then takes its place. That is a *compaction*.
 //!
 //! A successor's snapshot is written while batches and checkpoints go on, so its parts are of different
 //! ages. Its tail makes up for that, because it has every entry since the compaction began. An entry
@@ -32,15 +35,15 @@ use crate::write_op::WriteOp;
 /// snapshot does.
 const SNAPSHOT_BYTES_PER_TAIL_BYTE: u64 = 16;
 
-/// One record of the intent log. The order of the variants is part of the stored format.
+/// One record of the change index. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// The first record of every log. The batches up to `sequence` have been applied.
+    /// The first record of every index. The batches up to `sequence` have been applied.
     Begin {
         staging_salt: u64,
         sequence: Sequence,
     },
-    /// A batch that is about to be applied. It has one run for each write.
+    /// One batch, with a run for each write. Only earlier versions wrote this.
     Batch { sequence: Sequence, runs: Runs },
     /// The image is durable up to this batch, including all that was written before tracking began.
     Synced { sequence: Sequence },
@@ -49,13 +52,13 @@ pub(crate) enum Entry {
         resume_state: ResumeState,
         unreplicated: PackedBlocks,
     },
-    /// Adds blocks to a peer's backlog. The snapshot at the start of a log consists of these.
+    /// Adds blocks to a peer's backlog. The snapshot at the start of an index consists of these.
     Unreplicated { peer: CopyId, blocks: PackedBlocks },
     /// A peer has made a checkpoint durable. A large one takes several entries.
     CheckpointCompleted(CheckpointDelta),
     /// A peer is no longer tracked.
     Dropped { peer: CopyId },
-    /// The copy has been recovered, and goes on with this log. The batches since the last sync may have
+    /// The copy has been recovered, and goes on with this index. The batches since the last sync may have
     /// been lost, and the image is now durable.
     Reopened { staging_salt: u64 },
     /// The copy `to` has taken over the image of the peer `from`, and now has its backlog. Only earlier
@@ -63,50 +66,86 @@ pub(crate) enum Entry {
     Transferred { from: CopyId, to: CopyId },
     /// The image durably holds these writes, until a later batch lists their blocks.
     Samples(Vec<Sample>),
+    /// Consecutive batches, from number `first` on. Each has one run for each write.
+    Batches { first: Sequence, runs: Vec<Runs> },
 }
 
 impl Entry {
-    /// Returns the intent of the batch that has these `writes`.
-    pub(crate) fn batch(sequence: Sequence, writes: &[WriteOp]) -> Self {
-        let runs = writes.iter().map(WriteOp::blocks).collect();
-        Self::Batch { sequence, runs }
+    /// Returns the batch that the index has reached with this entry, if it names one.
+    pub(super) fn last_batch(&self) -> Option<Sequence> {
+        match self {
+            Self::Begin { sequence, .. } | Self::Batch { sequence, .. } => Some(*sequence),
+            Self::Batches { first, runs } => Some(Sequence(
+                first.0.saturating_add((runs.len() as u64).checked_sub(1)?),
+            )),
+            _ => None,
+        }
+    }
+
+    /// Returns the numbers and the blocks of the batches that this entry lists.
+    pub(super) fn into_batches(self) -> impl Iterator<Item = (Sequence, Runs)> {
+        let (first, runs) = match self {
+            Self::Batch { sequence, runs } => (sequence, vec![runs]),
+            Self::Batches { first, runs } => (first, runs),
+            _ => (Sequence::ZERO, Vec::new()),
+        };
+        first.through(Sequence(u64::MAX)).zip(runs)
     }
 }
 
-/// Returns the name of the log with this salt. Logs alternate between two names, and the state file
-/// holds the current log's salt, so switching logs is one atomic step.
+/// What the index must be told of a batch.
+#[derive(Debug)]
+pub(super) struct Change {
+    runs: Runs,
+    sample: Option<Sample>,
+}
+
+impl Change {
+    pub(super) fn of(writes: &[WriteOp]) -> Self {
+        Self {
+            runs: writes.iter().map(WriteOp::blocks).collect(),
+            sample: writes.last().and_then(Sample::of),
+        }
+    }
+}
+
+/// Returns the name of the index with this salt. Indexes alternate between two names, and the state file
+/// holds the current index's salt, so switching indexes is one atomic step.
 pub(crate) fn file_name(salt: u64) -> PathBuf {
     format!("intents.{}", salt % 2).into()
 }
 
-/// Appends to the current intent log, and replaces it with a shorter one from time to time.
+/// Appends to the current change index, and replaces it with a shorter one from time to time.
 #[derive(Debug)]
-pub(crate) struct IntentLog {
+pub(crate) struct ChangeIndex {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     staging_salt: u64,
+    /// The last batch that the index has been told of.
+    sequence: Sequence,
     /// `None` after an error, because nothing may be appended to what a failed sync leaves behind.
     current: Option<Writer>,
-    /// Where the current log's tail starts.
+    /// Where the current index's tail starts.
     snapshot_bytes: u64,
     successor: Option<Arc<Successor>>,
     pub(super) sampler: Sampler,
 }
 
-/// A shorter log that is being written. It is shared, so that it can be written without the lock that
-/// guards the [`IntentLog`].
+/// A shorter index that is being written. It is shared, so that it can be written without the lock that
+/// guards the [`ChangeIndex`].
 #[derive(Debug)]
 pub(crate) struct Successor {
     directory: Arc<dyn Directory>,
     salt: u64,
+    step_bytes: u64,
     /// The successor lacks the batches up to this one, so it can take over only once they are
     /// durable in the image.
     pub sequence: Sequence,
-    /// The entries that the current log has had since the successor began, and that are not yet in its
+    /// The entries that the current index has had since the successor began, and that are not yet in its
     /// file. This lock is never held over I/O.
     tail: Mutex<Vec<Entry>>,
     /// Held while the file is written. It is `None` once the successor has taken over, has failed or
-    /// has been abandoned, so that it never touches a file which another log may be using.
+    /// has been abandoned, so that it never touches a file which another index may be using.
     draft: Mutex<Option<Draft>>,
 }
 
@@ -122,26 +161,27 @@ struct Draft {
     snapshot_bytes: u64,
 }
 
-/// A log that recovery has read to its end.
+/// An index that recovery has read to its end.
 #[derive(Debug)]
-pub(crate) struct RecoveredLog {
+pub(crate) struct RecoveredIndex {
     pub writer: Writer,
-    /// Where the log's tail starts.
+    /// Where the index's tail starts.
     pub snapshot_bytes: u64,
 }
 
-/// A log that has been replaced. Dropping it frees its file, which can take milliseconds.
+/// An index that has been replaced. Dropping it frees its file, which can take milliseconds.
 #[derive(Debug)]
 pub(crate) struct Predecessor {
     _writer: Option<Writer>,
 }
 
-impl IntentLog {
-    /// There is no file until [`IntentLog::rewrite`] or [`IntentLog::reopen`].
+impl ChangeIndex {
+    /// There is no file until [`ChangeIndex::rewrite`] or [`ChangeIndex::reopen`].
     pub(crate) fn new(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         staging_salt: u64,
+        sequence: Sequence,
     ) -> Self {
         let directory = Arc::clone(directory);
         let state = Arc::clone(state);
@@ -149,6 +189,7 @@ impl IntentLog {
             directory,
             state,
             staging_salt,
+            sequence,
             current: None,
             snapshot_bytes: 0,
             successor: None,
@@ -156,26 +197,40 @@ impl IntentLog {
         }
     }
 
-    /// Goes on with a recovered log, so that guests need not wait for a new snapshot. The image must be
+    /// Goes on with a recovered index, so that guests need not wait for a new snapshot. The image must be
     /// durable.
-    pub(crate) fn reopen(&mut self, log: RecoveredLog) -> io::Result<()> {
-        self.snapshot_bytes = log.snapshot_bytes;
-        self.current = Some(log.writer);
+    pub(crate) fn reopen(&mut self, recovered: RecoveredIndex) -> io::Result<()> {
+        self.snapshot_bytes = recovered.snapshot_bytes;
+        self.current = Some(recovered.writer);
         self.record(&[Entry::Reopened {
             staging_salt: self.staging_salt,
         }])
     }
 
-    /// Whether the log must be rewritten before it can take another entry.
+    /// Whether the index must be rewritten before it can take another entry.
     pub(crate) fn is_broken(&self) -> bool {
         self.current.is_none()
     }
 
+    /// Takes the `changes` of the next batches, and returns the entry that must be recorded for them.
+    pub(super) fn note_changes(&mut self, changes: Vec<Change>) -> Option<Entry> {
+        let first = self.sequence.next();
+        let runs = Vec::from_iter(changes.into_iter().map(|Change { runs, sample }| {
+            self.sequence = self.sequence.next();
+            self.sampler.note_batch(self.sequence, &runs, sample);
+            runs
+        }));
+        (!runs.is_empty()).then_some(Entry::Batches { first, runs })
+    }
+
     /// Makes `entries` durable.
     pub(crate) fn record(&mut self, entries: &[Entry]) -> io::Result<()> {
-        let mut writer = self.current.take().ok_or(VolumeError::IntentLogBroken)?;
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let mut writer = self.current.take().ok_or(VolumeError::ChangeIndexBroken)?;
         append(&mut writer, entries)?;
-        prepare(&mut writer, &*self.directory)?;
+        prepare(&mut writer, &*self.directory, self.step_bytes())?;
         writer.sync_and_prove_twice()?;
         self.current = Some(writer);
         if let Some(successor) = &self.successor {
@@ -184,25 +239,24 @@ impl IntentLog {
         Ok(())
     }
 
-    /// Replaces the log in one go. Call this between batches. `synced` says whether the image is
+    /// Replaces the index in one go. `synced` says whether the image is
     /// durable.
     pub(crate) fn rewrite(
         &mut self,
         peer_trackers: &[Arc<PeerTracker>],
-        sequence: Sequence,
         synced: bool,
     ) -> io::Result<()> {
-        self.begin_successor(peer_trackers, sequence, synced)?;
+        self.begin_successor(peer_trackers, synced)?;
         self.switch_to_successor().map(drop)
     }
 
     /// Whether the tail is so long that a successor should be begun, or one has been.
     pub(crate) fn needs_compaction(&self) -> bool {
         let limits = self.directory.limits();
-        // On a full file system the log grows out of the host's reserve.
+        // On a full file system the index grows out of the host's reserve.
         let slack_bytes = match self.directory.reserve().is_whole() {
-            true => limits.log_slack_bytes,
-            false => limits.log_slack_bytes.min(limits.log_step_bytes / 4),
+            true => limits.log_slack_bytes.min(self.share_bytes()),
+            false => limits.log_slack_bytes.min(self.step_bytes() / 4),
         };
         let tail_bytes_max = slack_bytes.max(self.snapshot_bytes / SNAPSHOT_BYTES_PER_TAIL_BYTE);
         self.current.as_ref().is_some_and(|writer| {
@@ -210,21 +264,32 @@ impl IntentLog {
         })
     }
 
+    /// Returns the space that the index of a small disk may take beyond its snapshot.
+    fn share_bytes(&self) -> u64 {
+        (self.state.get().size_bytes / 32).max(64 << 10)
+    }
+
+    fn step_bytes(&self) -> u64 {
+        self.directory
+            .limits()
+            .log_step_bytes
+            .min(self.share_bytes())
+    }
+
     /// Returns the successor that is being written, if there is one.
     pub(crate) fn successor(&self) -> Option<&Arc<Successor>> {
         self.successor.as_ref()
     }
 
-    /// Begins a successor, in place of any other. Call this when batch `sequence` is the last in the log
-    /// and in the backlogs. `synced` says whether the image will be durable up to that batch before the
-    /// successor takes over. This writes nothing.
+    /// Begins a successor, in place of any other. `synced` says whether the image will be durable up to the
+    /// index's last batch before the successor takes over. This writes nothing.
     pub(crate) fn begin_successor(
         &mut self,
         peer_trackers: &[Arc<PeerTracker>],
-        sequence: Sequence,
         synced: bool,
     ) -> io::Result<Arc<Successor>> {
         self.abandon_successor();
+        let sequence = self.sequence;
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let mut draft = Draft {
             writer: None,
@@ -251,6 +316,7 @@ impl IntentLog {
         let successor = Arc::new(Successor {
             directory: Arc::clone(&self.directory),
             salt: self.directory.salt()? << 1 | u64::from(odd),
+            step_bytes: self.step_bytes(),
             sequence,
             tail: Mutex::default(),
             draft: Mutex::new(Some(draft)),
@@ -265,14 +331,17 @@ impl IntentLog {
         }
     }
 
-    /// Writes whatever the successor still lacks, and makes it the current log.
+    /// Writes whatever the successor still lacks, and makes it the current index.
     pub(crate) fn switch_to_successor(&mut self) -> io::Result<Predecessor> {
-        let successor = self.successor.take().ok_or(VolumeError::IntentLogBroken)?;
+        let successor = self
+            .successor
+            .take()
+            .ok_or(VolumeError::ChangeIndexBroken)?;
         let draft = successor.draft.lock().take();
-        let mut draft = draft.ok_or(VolumeError::IntentLogBroken)?;
+        let mut draft = draft.ok_or(VolumeError::ChangeIndexBroken)?;
         successor.write(&mut draft, u64::MAX)?;
         crash::point("log-before-switch");
-        // If this fails, either log may be the one that counts, so neither can take entries.
+        // If this fails, either index may be the one that counts, so neither can take entries.
         let predecessor = Predecessor {
             _writer: self.current.take(),
         };
@@ -280,18 +349,18 @@ impl IntentLog {
         self.state.update(|state| state.intents = Some(salt))?;
         self.snapshot_bytes = draft.snapshot_bytes;
         self.current = draft.writer;
-        // On a full file system the old log stays, so that the next one can have its blocks.
+        // On a full file system the old index stays, so that the next one can have its blocks.
         let reserve = self.directory.reserve();
         if reserve.is_whole()
             && !reserve.is_withheld()
             && let Err(error) = self.directory.remove(&file_name(salt ^ 1))
         {
-            tracing::warn!(%error, "cannot remove the old intent log, which will be ignored");
+            tracing::warn!(%error, "cannot remove the old change index, which will be ignored");
         }
         Ok(predecessor)
     }
 
-    /// Returns the current log's file and how much of it is durable, for [`evict`].
+    /// Returns the current index's file and how much of it is durable, for [`evict`].
     pub(crate) fn durable_part(&self) -> Option<(Arc<dyn File>, u64)> {
         self.current.as_ref().map(Writer::durable_part)
     }
@@ -342,7 +411,7 @@ impl Successor {
             }
             let tail = std::mem::take(&mut *self.tail.lock());
             append(writer, &tail)?;
-            prepare(writer, &*self.directory)?;
+            prepare(writer, &*self.directory, self.step_bytes)?;
         }
         if writer.length() > length_before {
             writer.sync_and_prove_twice()?;
@@ -350,7 +419,7 @@ impl Successor {
         Ok(())
     }
 
-    /// Starts the file that the current log does not use.
+    /// Starts the file that the current index does not use.
     fn create_file(&self) -> io::Result<Writer> {
         let file = reuse_or_create(&*self.directory, &file_name(self.salt))?;
         self.directory.sync()?;
@@ -360,17 +429,17 @@ impl Successor {
     }
 }
 
-/// Drops the durable part of a log from the page cache, since only recovery reads it.
+/// Drops the durable part of an index from the page cache, since only recovery reads it.
 pub(crate) fn evict((file, durable_bytes): (Arc<dyn File>, u64)) {
     file.evict(0..durable_bytes);
 }
 
 /// Writing zeroes ahead only makes syncs faster, so it is not worth space from the reserve.
-fn prepare(writer: &mut Writer, directory: &dyn Directory) -> io::Result<()> {
+fn prepare(writer: &mut Writer, directory: &dyn Directory, step_bytes: u64) -> io::Result<()> {
     if !directory.reserve().is_whole() {
         return Ok(());
     }
-    writer.prepare(directory.limits().log_step_bytes)
+    writer.prepare(step_bytes)
 }
 
 fn append(writer: &mut Writer, entries: &[Entry]) -> io::Result<()> {

@@ -1,0 +1,36 @@
+//! Memory that outlives the agent's process, but not its host's power.
+
+use std::fmt::Debug;
+use std::io;
+
+use crate::units::ByteRange;
+
+/// The one piece of such memory that belongs to a copy. No method waits for a drive.
+pub trait Memory: Debug + Send + Sync {
+    /// Atomically replaces it with `length` bytes that begin with `start`, and of which only those are allocated.
+    fn create(&self, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>>;
+
+    /// Returns what an earlier process has left, if anything.
+    fn open(&self) -> io::Result<Option<Box<dyn Mapping>>>;
+
+    /// Removes it, and also succeeds if there is none.
+    fn remove(&self) -> io::Result<()>;
+}
+
+/// An open [`Memory`]. Several threads may write to it at once, but not to the same bytes.
+pub trait Mapping: Debug + Send + Sync {
+    /// Gives `bytes` their pages, which they need before they are written.
+    fn allocate(&self, bytes: ByteRange) -> io::Result<()>;
+
+    /// Takes the pages of `bytes` away again.
+    fn free(&self, bytes: ByteRange);
+
+    /// Copies `data` to `offset`. A process that is killed may leave any part of it.
+    fn write(&self, data: &[u8], offset: u64);
+
+    /// Stores a little-endian `word` at a multiple of 8, atomically and after this thread's earlier writes.
+    fn publish(&self, word: u64, offset: u64);
+
+    /// Fills `buffer` from `offset` on.
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+}

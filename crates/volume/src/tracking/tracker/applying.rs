@@ -1,0 +1,139 @@
+//! Writes logged batches to the image, and records them in the backlogs.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_ownership::Sequence;
+use tokio::sync::MutexGuard;
+
+use super::Tracker;
+use crate::replica::CopyOnWriteImage;
+use crate::storage::{block_on, is_media_error, unblock};
+use crate::tracking::backlog::AppliedBatch;
+use crate::tracking::batch::Batch;
+use crate::tracking::change_index::Change;
+use crate::units::BLOCK_BYTES;
+use crate::write_op::WriteOp;
+
+/// Writes that wait for room are woken each time this much has reached the image.
+const ROOM_STEP_BYTES: u64 = 128 << 10;
+
+impl Tracker {
+    /// Applies every staged write to the image. It blocks. After an error the writes stay staged.
+    pub fn apply_staged(self: &Arc<Self>) -> io::Result<()> {
+        block_on(self.log_and_apply(self.newest_sequence()))
+    }
+
+    /// Brings the batches up to `wanted` into the image.
+    pub(super) async fn log_and_apply(self: &Arc<Self>, wanted: Sequence) -> io::Result<()> {
+        if self.applied_sequence() < wanted {
+            self.log_through(wanted, |_| ()).await?;
+            self.apply_through(wanted).await?;
+            if let Err(error) = self.look_at_space() {
+                tracing::debug!(%error, "cannot find out how much space is free");
+            }
+            self.compact_if_urgent().await;
+        }
+        Ok(())
+    }
+
+    /// Applies every batch that has been logged so far.
+    pub(super) async fn apply_logged(&self) -> io::Result<()> {
+        let logged = self.pipeline.lock().logged();
+        self.apply_through(logged).await
+    }
+
+    /// Applies the logged batches, unless batch `wanted`, which must be logged, is in the image.
+    pub(super) async fn apply_through(&self, wanted: Sequence) -> io::Result<()> {
+        if self.applied_sequence() < wanted {
+            let image = self.applying.lock().await;
+            if self.applied_sequence() < wanted {
+                self.apply_to(&image).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Holds the image and the backlogs at the end of a batch. Guests' writes and flushes go on meanwhile.
+    pub(super) async fn lock_between_batches(
+        &self,
+    ) -> io::Result<MutexGuard<'_, CopyOnWriteImage>> {
+        let image = self.applying.lock().await;
+        self.apply_to(&image).await?;
+        Ok(image)
+    }
+
+    async fn apply_to(&self, image: &CopyOnWriteImage) -> io::Result<()> {
+        let batches = self.pipeline.lock().logged_batches();
+        if batches.is_empty() {
+            return Ok(());
+        }
+        for reader in image.readers() {
+            let writes = Vec::from_iter(batches.iter().flat_map(|batch| &batch.writes).cloned());
+            unblock(move || reader.prepare_for(&writes)).await;
+        }
+        (self.apply(&batches).await)
+            .inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))
+    }
+
+    /// Writes `batches` to the image as if they were one, and then records them in the backlogs.
+    async fn apply(&self, batches: &[Arc<Batch>]) -> io::Result<()> {
+        self.check_running()?;
+        let last = batches.last().expect("a batch is logged").sequence;
+        let peer_trackers = self.peer_trackers();
+        for peer_tracker in &peer_trackers {
+            peer_tracker
+                .change_backlog(move |backlog| backlog.begin_batch(last))
+                .await;
+        }
+        let writes = batches.iter().flat_map(|batch| &batch.writes);
+        let mut landed_bytes = 0;
+        let on_landed = |bytes: u64| {
+            landed_bytes += bytes.max(BLOCK_BYTES);
+            if landed_bytes >= ROOM_STEP_BYTES {
+                self.advance(|pipeline| pipeline.note_landed(std::mem::take(&mut landed_bytes)));
+            }
+        };
+        let writes: Vec<_> = writes.cloned().collect();
+        Self::save_for_instants(&peer_trackers, &writes).await;
+        if let Err(error) = self.image.write_from_reserve(&writes, on_landed).await {
+            return Err(self.give_up_if_lasting(writes, error).await);
+        }
+
+        let mut cost_bytes = self.pipeline.lock().applied_cost_bytes();
+        for batch in batches {
+            cost_bytes += batch.cost_bytes();
+            let applied = AppliedBatch {
+                sequence: batch.sequence,
+                cost_bytes,
+            };
+            for peer_tracker in &peer_trackers {
+                let batch = Arc::clone(batch);
+                peer_tracker
+                    .change_backlog(move |backlog| backlog.record_batch(&batch.writes, applied))
+                    .await;
+            }
+        }
+        let changes = Vec::from_iter(batches.iter().map(|batch| Change::of(&batch.writes)));
+        self.advance(|pipeline| pipeline.note_applied(last, changes, Instant::now()));
+        peer_trackers.iter().for_each(|peer| peer.notify());
+        Ok(())
+    }
+
+    /// Follows the `error` with which the image has refused `writes`. If a few bad sectors have done so for
+    /// long, the copy is opened anew, and its recovery gets past them.
+    async fn give_up_if_lasting(&self, writes: Vec<WriteOp>, error: io::Error) -> io::Error {
+        if !is_media_error(&error) || !self.pipeline.lock().take_lasting_refusal() {
+            return error;
+        }
+        let image = Arc::clone(&self.image);
+        unblock(move || {
+            if (image.apply_around_bad_sectors(&writes)).is_ok_and(|lacking| !lacking.is_empty()) {
+                image.fail_for_refused_write(&error);
+            }
+            error
+        })
+        .await
+    }
+}

@@ -1,0 +1,304 @@
+//! Seals batches and appends them to the log, which is all that most flushes do.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::future::join;
+use tidewater_ownership::Sequence;
+use tokio::sync::SemaphorePermit;
+
+use super::Tracker;
+use super::pipeline::{Contents, Pipeline, Sealing};
+use crate::crash;
+use crate::error::VolumeError;
+use crate::log::frame::frame_bytes;
+use crate::log::{Log, Record};
+use crate::storage::{block_on, is_blocking, is_out_of_space, on_blocking_thread, unblock};
+use crate::tracking::LOG_FILE;
+use crate::tracking::batch::Batch;
+
+/// A log that is too short grows by this factor.
+const GROWTH_FACTOR: u64 = 4;
+/// A log takes at most one part in this many of its disk's size, and of its drive's free space.
+const SHARE: u64 = 16;
+
+impl Tracker {
+    /// Logs every staged write. This never blocks.
+    pub(crate) async fn log_staged(self: &Arc<Self>) -> io::Result<()> {
+        self.log_through(self.newest_sequence(), |_| ()).await
+    }
+
+    /// Makes every staged write durable, and returns the newest batch among them. This never blocks.
+    pub(crate) async fn flush(self: &Arc<Self>) -> io::Result<Sequence> {
+        self.flush_beside(|_| ()).await
+    }
+
+    /// Like [`Tracker::flush`]. It calls `on_sealed` with each batch that it is about to log.
+    pub(crate) async fn flush_beside(
+        self: &Arc<Self>,
+        on_sealed: impl Fn(Sequence),
+    ) -> io::Result<Sequence> {
+        let (wanted, bare) =
+            self.update(|pipeline| (pipeline.want_flush(), pipeline.unsynced_bare()));
+        let logged = self.log_through(wanted, on_sealed);
+        match bare.filter(|_| !is_blocking() && !self.image.can_part_from_logs()) {
+            // Earlier batches went to the image without their data being logged, so both files are synced at once.
+            Some(bare) => {
+                let (logged, synced) = Box::pin(join(logged, self.sync_through(bare))).await;
+                logged.and(synced)?;
+            }
+            None => logged.await?,
+        }
+        if !self.is_flushed(wanted) {
+            Box::pin(self.sync_through(wanted)).await?;
+        }
+        self.image.check().map(|()| wanted)
+    }
+
+    /// After a fault a flush also tries the image again, so that writes are taken once it succeeds.
+    fn is_flushed(&self, sequence: Sequence) -> bool {
+        let pipeline = self.pipeline.lock();
+        pipeline.is_durable(sequence) && pipeline.fault().is_none()
+    }
+
+    /// Makes the batches up to `wanted` durable in the image, on a thread that may block.
+    async fn sync_through(self: &Arc<Self>, wanted: Sequence) -> io::Result<()> {
+        let _place = self.await_place_on_thread().await;
+        if self.is_flushed(wanted) {
+            return Ok(());
+        }
+        let this = Arc::clone(self);
+        on_blocking_thread(async move {
+            this.log_and_apply(wanted).await?;
+            this.apply_logged().await?;
+            this.sync().await
+        })
+        .await
+    }
+
+    /// Waits until a flush may use a blocking thread. An earlier flush may do its work meanwhile.
+    ///
+    /// A flush that has a thread already must not wait, because those ahead of it may need that thread.
+    async fn await_place_on_thread(&self) -> Option<SemaphorePermit<'_>> {
+        match is_blocking() {
+            true => None,
+            false => self.flushes_on_threads.acquire().await.ok(),
+        }
+    }
+
+    /// Seals and logs the batches up to `wanted`. It stays on this thread unless the image or the log must first make room.
+    pub(super) async fn log_through(
+        self: &Arc<Self>,
+        wanted: Sequence,
+        on_sealed: impl Fn(Sequence),
+    ) -> io::Result<()> {
+        if self.try_to_log(wanted, on_sealed).await? {
+            return Ok(());
+        }
+        Box::pin(async {
+            let _place = self.await_place_on_thread().await;
+            if self.pipeline.lock().logged() >= wanted {
+                return Ok(());
+            }
+            let this = Arc::clone(self);
+            on_blocking_thread(async move { this.try_to_log(wanted, |_| ()).await.map(drop) }).await
+        })
+        .await
+    }
+
+    /// Logs the batches up to `wanted`, and returns `false` if that needs a thread which may block. Callers that
+    /// arrive together share one append.
+    async fn try_to_log(
+        self: &Arc<Self>,
+        wanted: Sequence,
+        on_sealed: impl Fn(Sequence),
+    ) -> io::Result<bool> {
+        loop {
+            let logged = self.logged.notified();
+            if self.pipeline.lock().logged() >= wanted {
+                return Ok(true);
+            }
+            let mut log = tokio::select! {
+                biased;
+                log = self.log.lock() => log,
+                () = logged => continue,
+            };
+            let progress = self.progress.notified();
+            match self.update(|pipeline| (pipeline.logged() < wanted).then(|| pipeline.seal())) {
+                None => {}
+                Some(Sealing::AfterWrites) => progress.await,
+                Some(Sealing::AfterApplying(_)) if !is_blocking() => return Ok(false),
+                Some(Sealing::AfterApplying(holder)) => {
+                    Box::pin(self.apply_through(holder)).await?
+                }
+                Some(Sealing::Sealed(batch)) => {
+                    on_sealed(batch.sequence);
+                    match self.log_batch(&mut log, &batch).await {
+                        Ok(true) => {}
+                        Ok(false) => return Ok(false),
+                        Err(error) => {
+                            self.advance(|pipeline| pipeline.fail_log(batch.sequence, &error));
+                            // The threads that may block could all be waiting for the log.
+                            drop(log);
+                            let image = Arc::clone(&self.image);
+                            unblock(move || image.store_failure()).await;
+                            return Err(error);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Like [`Tracker::append_if_open`], but makes room in the log if this thread may block.
+    async fn log_batch(self: &Arc<Self>, log: &mut Option<Log>, batch: &Batch) -> io::Result<bool> {
+        crash::point("batch-before-intent");
+        self.check_running()?;
+        self.image.check()?;
+        let is_logged = self.append_if_open(log, batch).await?;
+        if is_logged || !is_blocking() {
+            return Ok(is_logged);
+        }
+        Box::pin(async {
+            self.settle().await?;
+            if !self.append_if_open(log, batch).await? {
+                let _index = self.lock_index().await;
+                self.restart_log(log, batch)?;
+            }
+            Ok(true)
+        })
+        .await
+    }
+
+    /// Logs `batch`, and returns `false` if the log cannot take it.
+    async fn append_if_open(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<bool> {
+        let Some(log) = log else {
+            return Ok(false);
+        };
+        match self.append(log, batch).await {
+            Ok(Some(contents)) => self.note_logged(log, batch, contents),
+            Ok(None) => return Ok(false),
+            // A file system that copies on write needs the reserve.
+            Err(error) if is_out_of_space(&error) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Appends the record of `batch`, and returns what that holds, unless the log cannot take it.
+    async fn append(&self, log: &mut Log, batch: &Batch) -> io::Result<Option<Contents>> {
+        let (settled, mut contents) =
+            self.update(|pipeline| (pipeline.settled(), pipeline.contents_for(batch)));
+        log.settle(settled);
+        let mut record = batch.record();
+        let wants_room = contents != Contents::Bare && frame_bytes(&record) > log.length() / 4;
+        if wants_room && self.grown_bytes(log) > log.length() {
+            self.update(Pipeline::want_room_in_log);
+        }
+        // An image that is in place must hold every flushed write itself, because no log is replayed into
+        // one that may have parted from it.
+        if (wants_room || self.image.can_part_from_logs()) && !batch.writes.is_empty() {
+            contents = Contents::Bare;
+        }
+        if contents == Contents::Bare {
+            record = Record::without_data(record.header);
+        }
+        Ok(log.append(&record).await?.then_some(contents))
+    }
+
+    fn note_logged(&self, log: &Log, batch: &Batch, contents: Contents) {
+        match contents {
+            Contents::Bare => crash::point("batch-after-intent"),
+            Contents::Data | Contents::Proof => crash::point("batch-after-commit"),
+        }
+        self.update(|pipeline| {
+            pipeline.note_logged(batch.sequence, contents);
+            if log.is_half_full() {
+                pipeline.want_room_in_log();
+            }
+        });
+        self.logged.notify_waiters();
+    }
+
+    /// Replaces a log that is full or broken with one that has `batch`. All earlier batches must be settled,
+    /// and the caller must hold the index. It blocks.
+    fn restart_log(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<()> {
+        self.check_running()?;
+        self.close_settled_log(log)?;
+        let directory = &*self.directory;
+        let bare_bytes = frame_bytes(&Record::without_data(batch.record().header));
+        let bytes = directory.limits().log_bytes_min.max(4 * bare_bytes);
+        let logged = self.pipeline.lock().logged();
+        let (salt, new, contents) = directory.reserve().spend(bytes, || {
+            let salt = directory.salt()?;
+            let mut new = Log::create(directory, Path::new(LOG_FILE), salt, logged, bytes)?;
+            let contents = block_on(self.append(&mut new, batch))?;
+            Ok((salt, new, contents.expect("a new log has room")))
+        })?;
+        self.state.update(|state| state.commits = Some(salt))?;
+        self.note_logged(log.insert(new), batch, contents);
+        Ok(())
+    }
+
+    fn close_settled_log(&self, log: &mut Option<Log>) -> io::Result<()> {
+        let (settled, logged) = self.update(|pipeline| (pipeline.settled(), pipeline.logged()));
+        assert_eq!(settled, logged, "recovery needs none of the records");
+        crash::point("commits-before-close");
+        *log = None;
+        self.state.update(|state| state.commits = None)
+    }
+
+    /// Settles and closes the log, so that the copy can be opened without it. It blocks.
+    pub(crate) fn close_log(self: &Arc<Self>) -> io::Result<()> {
+        let mut log = block_on(self.log.lock());
+        block_on(self.settle())?;
+        self.close_settled_log(&mut log)
+    }
+
+    fn grown_bytes(&self, log: &Log) -> u64 {
+        let bytes_max = (self.image.size_bytes() / SHARE).min(self.directory.limits().log_bytes);
+        (GROWTH_FACTOR * log.length()).min(bytes_max)
+    }
+
+    /// Lengthens a log that has been short of room, unless its disk is small or its drive is nearly full.
+    pub(super) async fn grow_log(self: &Arc<Self>) -> io::Result<()> {
+        let log = self.log.lock().await;
+        let Some(open) = log
+            .as_ref()
+            .filter(|log| self.grown_bytes(log) > log.length())
+        else {
+            return Ok(());
+        };
+        // The index keeps the log from being started over. Guests' flushes must not wait for it.
+        let Ok(index) = Arc::clone(&self.index).try_lock_owned() else {
+            return Ok(());
+        };
+        let bytes = self.grown_bytes(open);
+        let growth = open.growth(bytes);
+        drop(log);
+        let prepared = self.with_index(index, move |this, _| {
+            this.check_running()?;
+            let (needed_bytes, free_bytes) = (SHARE * bytes, this.directory.free_bytes()?);
+            if !this.directory.reserve().is_whole() || free_bytes < needed_bytes {
+                return Err(VolumeError::NoHeadroom {
+                    needed_bytes,
+                    free_bytes,
+                }
+                .into());
+            }
+            growth.prepare().map(|()| growth)
+        });
+        match prepared.await {
+            Ok(growth) => self
+                .log
+                .lock()
+                .await
+                .iter_mut()
+                .for_each(|log| log.extend(&growth)),
+            Err(error) if is_out_of_space(&error) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! Settles the log's records: syncs the image, and lists their blocks in the change index.
+
+use std::io;
+use std::sync::Arc;
+
+use super::{Index, Tracker};
+use crate::storage::{block_on, unblock};
+use crate::tracking::change_index::Entry;
+
+impl Tracker {
+    /// Makes every applied batch durable. It blocks.
+    pub fn sync_image(&self) -> io::Result<()> {
+        block_on(self.sync())
+    }
+
+    /// Settles every batch that has been logged, so that recovery repeats none of them. It blocks.
+    pub fn record_sync(self: &Arc<Self>) -> io::Result<()> {
+        block_on(self.settle())
+    }
+
+    /// See [`Tracker::sync_image`].
+    pub(super) async fn sync(&self) -> io::Result<()> {
+        let (applied, synced) = self.update(|pipeline| (pipeline.applied(), pipeline.synced()));
+        // The first sync also stands for the untracked writes, of which some may still be in flight.
+        if synced.is_none() {
+            self.image.drained().await?;
+        }
+        let image = Arc::clone(&self.image);
+        unblock(move || image.sync()).await?;
+        self.update(|pipeline| pipeline.note_synced(applied));
+        Ok(())
+    }
+
+    /// See [`Tracker::record_sync`].
+    pub(super) async fn settle(self: &Arc<Self>) -> io::Result<()> {
+        self.apply_logged().await?;
+        self.sync().await?;
+        let index = self.lock_index().await;
+        self.with_index(index, |this, index| this.record(index, || None))
+            .await
+    }
+
+    /// Makes `entries` durable in the change index with one sync, after the batches that it lacks. A power cut
+    /// before then may keep only the first few. It blocks.
+    ///
+    /// The backlogs have all of those batches by the time that `entries` is called. So an entry that clears
+    /// blocks by what a backlog says can only come before a batch that it overlooks, and never after it.
+    pub(super) fn record<Entries: IntoIterator<Item = Entry>>(
+        &self,
+        index: &mut Index,
+        entries: impl FnOnce() -> Entries,
+    ) -> io::Result<()> {
+        self.check_running()?;
+        let (changes, synced) =
+            self.update(|pipeline| (pipeline.take_changes(), pipeline.synced()));
+        let mut batches = index.file.note_changes(changes);
+        if index.file.is_broken() {
+            self.image.sync()?;
+            index.file.rewrite(&self.peer_trackers(), true)?;
+            batches = None;
+        }
+        let newly_synced = synced.filter(|_| synced > index.synced);
+        let newly_synced = newly_synced.map(|sequence| Entry::Synced { sequence });
+        let samples = synced.and_then(|synced| index.file.sampler.note_synced(synced));
+        let entries = batches
+            .into_iter()
+            .chain(newly_synced)
+            .chain(samples)
+            .chain(entries());
+        index.file.record(&Vec::from_iter(entries))?;
+        index.synced = synced;
+        self.update(|pipeline| synced.map(|synced| pipeline.note_settled(synced)));
+        Ok(())
+    }
+}

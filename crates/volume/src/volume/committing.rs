@@ -1,0 +1,134 @@
+//! Gives a disk that has no replica a log, for as long as its guest commits.
+//!
+//! A *commit* is a flush that follows only a little data. Through the log it takes one durable write, whereas
+//! the image needs a write, a sync, and for a hole the file system's journal too. For anything else the image
+//! alone is faster, and needs no space, memory or thread. `journal/one-log.md` has the figures.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Volume;
+use crate::storage::{Worker, on_blocking_thread};
+
+/// The log starts after this many commits within [`PAUSE`]. Starting and stopping it cost about a dozen
+/// syncs, for few of which the guest waits. The constants here are judgements.
+const COMMITS_MIN: u64 = 8;
+/// The log stops after this long without a commit.
+const PAUSE: Duration = Duration::from_secs(3);
+/// It also stops once the guest has written this much without a commit.
+const BULK_BYTES: u64 = 64 << 20;
+/// The log is settled this often. An older image is then noticed as soon as it would be without a log.
+const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a volume knows of its guest's commits.
+#[derive(Debug, Default)]
+pub(super) struct Commits {
+    count: AtomicU64,
+    /// When the count was last a multiple of [`COMMITS_MIN`], while the disk had no log.
+    counted_at: Mutex<Option<Instant>>,
+    /// What the guest had written at its last flush, and at its last commit.
+    flushed_bytes: AtomicU64,
+    committed_bytes: AtomicU64,
+    is_watched: AtomicBool,
+    /// Whether tracking goes on although no peer needs it.
+    keeps_log: AtomicBool,
+    bulk: Arc<Notify>,
+}
+
+impl Commits {
+    /// Call after each write, with all that the guest has written.
+    pub(super) fn note_write(&self, written_bytes: u64) {
+        if self.keeps_log.load(Relaxed)
+            && written_bytes > self.committed_bytes.load(Relaxed) + BULK_BYTES
+        {
+            self.bulk.notify_waiters();
+        }
+    }
+}
+
+impl Volume {
+    /// Whether tracking must go on for the sake of the guest's commits.
+    pub(super) fn is_committing(&self) -> bool {
+        self.commits.keeps_log.load(Relaxed) && !self.gate.is_refusing()
+    }
+
+    /// Counts a guest's flush, and has the log started if that is due. This waits for no drive.
+    pub(crate) fn count_flush(self: &Arc<Self>) {
+        self.flushes.fetch_add(1, Relaxed);
+        let (commits, written_bytes) = (&self.commits, self.written_bytes.load(Relaxed));
+        let new_bytes =
+            written_bytes.saturating_sub(commits.flushed_bytes.fetch_max(written_bytes, Relaxed));
+        if !(1..=self.limits().commit_bytes).contains(&new_bytes) {
+            return;
+        }
+        commits.committed_bytes.store(written_bytes, Relaxed);
+        let is_due = commits
+            .count
+            .fetch_add(1, Relaxed)
+            .is_multiple_of(COMMITS_MIN)
+            && self.starts_tasks.load(Relaxed)
+            && !self.is_tracked()
+            && !self.image.can_part_from_logs()
+            && (commits.counted_at.lock().replace(Instant::now()))
+                .is_some_and(|at| at.elapsed() < PAUSE);
+        if is_due && !commits.is_watched.swap(true, Relaxed) {
+            let task = log_while_committing(Arc::downgrade(self), Arc::clone(&commits.bulk));
+            if let Err(error) = Worker::spawn(self.drive, async { task.await.unwrap_or(()) }) {
+                tracing::warn!(%error, "cannot start a log, so flushes are slower");
+                commits.is_watched.store(false, Relaxed);
+            }
+        }
+    }
+
+    /// Starts the log, unless space is scarce. It blocks.
+    fn start_log(&self) -> std::io::Result<()> {
+        let directory = &self.directory;
+        if directory.reserve().is_whole() && directory.free_bytes()? >= self.limits().plenty_bytes()
+        {
+            let switching = self.switching.lock();
+            // A copy that has handed its disk over must leave its files as they are.
+            if self.gate.is_open() {
+                self.commits.keeps_log.store(true, Relaxed);
+                self.start_tracking(&switching)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Keeps the log of `volume` until its guest stops committing. It ends early if the copy is gone.
+async fn log_while_committing(volume: Weak<Volume>, bulk: Arc<Notify>) -> Option<()> {
+    let run = |work: fn(&Volume) -> std::io::Result<()>| {
+        let volume = Weak::clone(&volume);
+        on_blocking_thread(async move {
+            let volume = volume.upgrade()?;
+            if let Err(error) = work(&volume) {
+                tracing::debug!(%error, "cannot keep a log for a guest that commits");
+            }
+            Some(volume.commits.count.load(Relaxed))
+        })
+    };
+    let (mut count, mut committed_at) = (run(Volume::start_log).await?, Instant::now());
+    while committed_at.elapsed() < PAUSE
+        && tokio::time::timeout(SETTLE_INTERVAL, bulk.notified())
+            .await
+            .is_err()
+    {
+        let settled = run(|volume| volume.tracker().map_or(Ok(()), |it| it.record_sync()));
+        let newest = settled.await?;
+        if std::mem::replace(&mut count, newest) != newest {
+            committed_at = Instant::now();
+        }
+    }
+    let stopped = run(|volume| {
+        volume.commits.keeps_log.store(false, Relaxed);
+        let stopped = volume.stop_tracking_if_unused();
+        volume.commits.is_watched.store(false, Relaxed);
+        stopped
+    });
+    stopped.await.map(drop)
+}

@@ -1,0 +1,311 @@
+//! An owner's log and write buffer: what a commit costs, and what damage to either may cost.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::FutureExt;
+use tidewater_device::Request;
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
+use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
+use tidewater_volume::storage::Directory;
+use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp, block_on};
+
+const LOG: &str = "log";
+/// The first record of a log has two heads and nothing else.
+const FIRST_BLOCKS: u64 = 2;
+/// A frame of [`with_commits`] has a head, two blocks of data, their parity, and the head again.
+const FRAME_BLOCKS: u64 = 5;
+const COMMITS: u8 = 3;
+
+/// Returns an owner that has a log, and nothing unsynced.
+fn owner(size_bytes: u64) -> (Disk, Arc<Volume>) {
+    let disk = Disk::default();
+    let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), size_bytes);
+    let volume = Arc::new(volume.unwrap());
+    let epochs = DurableEpochs {
+        won: Epoch(1),
+        asked: Epoch(1),
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+    volume.gate().open();
+    volume.track(|tracker| tracker.record_sync()).unwrap();
+    (disk, volume)
+}
+
+fn data(offset: u64, length: usize, value: u8) -> WriteOp {
+    let data = vec![value; length].into();
+    WriteOp::Data { offset, data }
+}
+
+fn commit(volume: &Arc<Volume>, write: &WriteOp) -> io::Result<()> {
+    volume.write_blocking(write).and_then(|()| volume.flush())
+}
+
+fn contents(volume: &Arc<Volume>) -> Vec<u8> {
+    block_on(volume.read(0..64 << 10)).unwrap().to_vec()
+}
+
+fn reopen(disk: &Disk, fault: Fault) -> io::Result<Arc<Volume>> {
+    disk.crash(fault);
+    disk.restart();
+    Ok(Arc::new(Volume::open(Arc::new(disk.clone()))?.unwrap()))
+}
+
+/// Returns a disk on which only the log has some flushed writes, and what the guest has written.
+fn with_commits() -> (Disk, Vec<u8>) {
+    let (disk, volume) = owner(64 << 10);
+    for value in 1..=COMMITS {
+        commit(&volume, &data(u64::from(value) * 4608, 5120, value)).unwrap();
+    }
+    (disk, contents(&volume))
+}
+
+fn expect_refusal(disk: &Disk) {
+    let error = reopen(disk, Fault::PowerCut).expect_err("the damage is noticed");
+    assert!(error.to_string().contains("log is damaged"), "{error}");
+}
+
+/// There is no runtime here, so a change of thread would panic.
+#[test]
+fn a_commit_is_one_durable_write_on_the_guests_own_thread() {
+    let (_disk, volume) = owner(1 << 20);
+    commit(&volume, &data(0, 64 << 10, 1)).unwrap();
+    let operations = Rc::new(Cell::new(0));
+    for block in 0..6 {
+        let (offset, data) = (block * BLOCK_BYTES, vec![2; 4096].into());
+        let run = |request| {
+            let reply = volume.execute(Requester::Plain, request, pending());
+            reply.now_or_never().expect("it waits for no task").unwrap();
+        };
+        run(Request::Write {
+            offset,
+            data,
+            fua: false,
+        });
+        let counter = Rc::clone(&operations);
+        interleaved(
+            move || counter.update(|count| count + 1),
+            || run(Request::Flush),
+        );
+        // The simulated drive counts a durable write as a write and a sync.
+        assert_eq!(operations.take(), 2);
+    }
+}
+
+#[test]
+fn damage_to_any_byte_or_any_block_of_the_log_loses_nothing() {
+    seeds(0..1, || {
+        let expect_repair = |damage: &dyn Fn(&Disk)| {
+            let (disk, written) = with_commits();
+            damage(&disk);
+            let found = contents(&reopen(&disk, Fault::PowerCut).unwrap());
+            assert!(found == written, "flushed writes survive one bad block");
+        };
+        // A block of data is the same throughout, so its first bytes stand for the rest.
+        let offsets = with_commits().0.used_bytes(LOG.as_ref()).into_iter();
+        for offset in offsets.filter(|offset| offset % BLOCK_BYTES < 80 || offset % 512 == 511) {
+            expect_repair(&|disk| disk.damage(LOG.as_ref(), offset));
+        }
+        for block in 0..=FIRST_BLOCKS + FRAME_BLOCKS * u64::from(COMMITS) {
+            for how in [BadSector::Erased, BadSector::Unreadable] {
+                expect_repair(&|disk| disk.spoil(LOG.as_ref(), block, how));
+            }
+        }
+    });
+}
+
+/// Two erased blocks of the last commit cannot be told from a torn write.
+#[test]
+fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
+    let pairs = (0..FRAME_BLOCKS).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let mut refusals = 0;
+    for (how, commits) in [
+        (BadSector::Erased, COMMITS - 1),
+        (BadSector::Unreadable, COMMITS),
+    ] {
+        for (frame, pair) in
+            (0..commits.into()).flat_map(|it: u64| pairs.clone().map(move |pair| (it, pair)))
+        {
+            let (disk, written) = with_commits();
+            for block in pair {
+                disk.spoil(
+                    LOG.as_ref(),
+                    FIRST_BLOCKS + frame * FRAME_BLOCKS + block,
+                    how,
+                );
+            }
+            if !reopen(&disk, Fault::PowerCut).is_ok_and(|volume| contents(&volume) == written) {
+                expect_refusal(&disk);
+                refusals += 1;
+            }
+        }
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
+fn a_copy_needs_its_log_after_a_crash_but_not_after_an_orderly_close() {
+    let remove_log = |disk: &Disk| {
+        disk.remove(LOG.as_ref())
+            .and_then(|()| disk.sync())
+            .unwrap()
+    };
+    let (disk, _) = with_commits();
+    remove_log(&disk);
+    expect_refusal(&disk);
+
+    let (disk, written) = with_commits();
+    reopen(&disk, Fault::Kill).unwrap().close().unwrap();
+    remove_log(&disk);
+    assert!(contents(&reopen(&disk, Fault::PowerCut).unwrap()) == written);
+}
+
+#[test]
+fn a_log_that_was_rolled_back_alone_is_never_replayed_over_the_newer_image() {
+    let (disk, volume) = owner(64 << 10);
+    commit(&volume, &data(0, 4096, 1)).unwrap();
+    let log = disk.open(LOG.as_ref()).unwrap().unwrap();
+    let mut older = vec![0; log.length().unwrap().try_into().unwrap()];
+    log.read_at(&mut older, 0).unwrap();
+    commit(&volume, &data(0, 4096, 2)).unwrap();
+    volume.bump_durable_sequence().unwrap();
+    volume.image().sync().unwrap();
+
+    log.write_at(&[&older], 0)
+        .and_then(|()| log.sync())
+        .unwrap();
+    expect_refusal(&disk);
+    assert_eq!(volume.image().read(0..512).unwrap(), [2; 512]);
+}
+
+#[test]
+fn a_busy_log_grows_in_proportion_to_its_disk_and_keeps_every_commit() {
+    seeds(0..40, || {
+        let size_bytes = fastrand::choice([1 << 20, 16 << 20]).unwrap();
+        let (disk, volume) = owner(size_bytes);
+        let mut task = volume.tracker().unwrap().task().unwrap();
+        let (now, mut flushed) = (Instant::now(), [0; 16]);
+        for round in 0_u32.. {
+            if round == 200 {
+                let log_bytes = disk.open(LOG.as_ref()).unwrap().unwrap().length().unwrap();
+                assert_eq!(log_bytes, (size_bytes / 16).max(128 << 10));
+                disk.arm(Fault::PowerCut, fastrand::u32(..600));
+            }
+            let (block, value) = (fastrand::usize(..16), fastrand::u8(1..));
+            if commit(&volume, &data(block as u64 * BLOCK_BYTES, 4096, value)).is_err() {
+                let found = contents(&reopen(&disk, Fault::PowerCut).unwrap());
+                let is_right = |at: usize| {
+                    found[at * 4096] == flushed[at] || (at, found[at * 4096]) == (block, value)
+                };
+                return assert!((0..16).all(is_right), "flushed writes survive");
+            }
+            flushed[block] = value;
+            task.start_due(now);
+            while block_on(task.finish_one(|| now)) {}
+        }
+    });
+}
+
+#[test]
+fn damage_to_any_byte_or_any_page_of_a_staged_write_is_admitted_after_a_kill() {
+    let prepare = || {
+        let (disk, volume) = owner(64 << 10);
+        for write in [data(0, 512, 1), WriteOp::zero(0..512), data(4096, 4096, 2)] {
+            volume.write_blocking(&write).unwrap();
+        }
+        (disk, contents(&volume))
+    };
+    let mut admissions = 0;
+    for offset in prepare().0.used_memory() {
+        for erases in [false, true]
+            .into_iter()
+            .filter(|erases| !erases || offset % 512 < 8)
+        {
+            let (disk, written) = prepare();
+            disk.damage_memory(offset, erases);
+            let volume = reopen(&disk, Fault::Kill).unwrap();
+            admissions += usize::from(volume.lost_writes());
+            assert!(volume.lost_writes() || contents(&volume) == written);
+        }
+    }
+    assert!(admissions > 0);
+
+    let (disk, _) = prepare();
+    disk.memory().remove().unwrap();
+    assert!(reopen(&disk, Fault::Kill).unwrap().lost_writes());
+}
+
+/// The host has not rebooted, so its memory has a write that followed the snapshot.
+#[test]
+fn the_write_buffer_hides_no_rollback_of_the_device() {
+    let (disk, volume) = owner(64 << 10);
+    let (snapshot, position) = (disk.snapshot_beside_image(), volume.sent_position());
+    commit(&volume, &data(0, 4096, 1)).unwrap();
+    disk.revert_beside_image(snapshot);
+    assert_eq!(
+        reopen(&disk, Fault::Kill).unwrap().sent_position(),
+        position
+    );
+}
+
+#[test]
+fn a_kill_loses_no_acknowledged_write_although_shared_memory_runs_out() {
+    seeds(0..300, || {
+        let (disk, volume) = owner(64 << 10);
+        disk.arm(Fault::Kill, fastrand::u32(..400));
+        let mut acknowledged = [0; 4];
+        for value in 1.. {
+            disk.fill_memory(fastrand::u8(..4) > 0);
+            let part = fastrand::usize(..4);
+            let written = volume.write_blocking(&data(part as u64 * (16 << 10), 16 << 10, value));
+            if disk.is_down() {
+                let volume = reopen(&disk, Fault::Kill).unwrap();
+                let found = Vec::from_iter(contents(&volume).into_iter().step_by(16 << 10));
+                let is_right =
+                    |at: usize| found[at] == acknowledged[at] || (at, found[at]) == (part, value);
+                return assert!((0..4).all(is_right) && !volume.lost_writes());
+            }
+            written.unwrap();
+            acknowledged[part] = value;
+        }
+    });
+}
+
+#[test]
+fn a_kill_keeps_the_order_of_writes_that_several_threads_have_staged_at_once() {
+    seeds(0..10, || {
+        let (disk, volume) = owner(64 << 10);
+        commit(&volume, &data(0, 64 << 10, 9)).unwrap();
+        std::thread::scope(|scope| {
+            for thread in 0..4 {
+                let volume = &volume;
+                scope.spawn(move || {
+                    for round in 0..50 {
+                        let write = data(fastrand::u64(..64) * 512, 32 << 10, 50 * thread + round);
+                        volume.write_blocking(&write).unwrap();
+                        if round % 16 == thread {
+                            volume.flush().unwrap();
+                        }
+                    }
+                });
+            }
+        });
+        let written = contents(&volume);
+        assert!(contents(&reopen(&disk, Fault::Kill).unwrap()) == written);
+    });
+}
+
+#[test]
+fn a_log_goes_with_the_last_reason_to_keep_it() {
+    let (disk, volume) = owner(64 << 10);
+    commit(&volume, &data(0, 4096, 1)).unwrap();
+    volume.stop_tracking_if_unused().unwrap();
+    assert!(disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory().is_empty());
+    assert_eq!(contents(&reopen(&disk, Fault::PowerCut).unwrap())[0], 1);
+}
