@@ -89,6 +89,28 @@ impl AgentId {
     }
 }
 
+/// The operating system that a host is running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct System {
+    /// The kernel's release, as `uname -r` prints it.
+    pub kernel: String,
+    /// When the host booted, in seconds of Unix time by its own clock.
+    pub booted_at: u64,
+}
+
+impl System {
+    /// Describes the machine that this process runs on. A service's sandbox may hide /proc/stat, so the time
+    /// comes from the clocks, as that file's does.
+    pub fn read() -> Self {
+        use rustix::time::{ClockId, clock_gettime};
+        let booted_at = clock_gettime(ClockId::Realtime) - clock_gettime(ClockId::Boottime);
+        Self {
+            kernel: rustix::system::uname().release().to_string_lossy().into(),
+            booted_at: booted_at.tv_sec.try_into().unwrap_or(0),
+        }
+    }
+}
+
 /// The [`AgentId::boot`] of the machine that this process runs on.
 pub fn this_boot() -> u64 {
     let id = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
@@ -192,6 +214,12 @@ pub struct Report {
     pub capacity_bytes: u64,
     /// The free space there.
     pub free_bytes: u64,
+    /// The largest [`DriveReport::file_bytes_max`] of the host's directories.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes_max: Option<u64>,
+    /// What the host runs. An agent of version 9 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub system: Option<System>,
     /// The directories that the agent was started with. It is empty if the host has only ever had its
     /// data directory.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

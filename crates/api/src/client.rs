@@ -3,6 +3,7 @@
 mod attachments;
 mod backups;
 mod libvirt;
+mod placement;
 mod protection;
 mod vms;
 

@@ -59,6 +59,9 @@ pub struct DriveReport {
     pub capacity_bytes: u64,
     /// The free space on that file system, or zero likewise.
     pub free_bytes: u64,
+    /// The size of the largest file that its file system can hold, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes_max: Option<u64>,
     /// Why the directory takes no new copies.
     pub problem: Option<String>,
 }

@@ -76,6 +76,18 @@ pub struct Report {
     /// version 9 names none.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub on_nbd: BTreeSet<(DiskName, AttachmentNumber)>,
+    /// How many logical processors the host has. A service of version 9 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processors: Option<u32>,
+    /// How many vCPUs the host's domains may have together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vcpus: Option<u32>,
+    /// What each of the [`Domain::prerequisites`] stands for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub prerequisites: BTreeMap<PrerequisiteId, Prerequisite>,
+    /// Whether this host meets each of the [`Orders::questions`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub answers: BTreeMap<PrerequisiteId, bool>,
 }
 
 /// One of libvirt's domains.
@@ -97,6 +109,40 @@ pub struct Domain {
     /// Whether libvirt has yet to show the domain's definition, so that its memory and disks are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unread: bool,
+    /// How many vCPUs the domain has while it runs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vcpus: Option<u32>,
+    /// Why the domain cannot migrate to any host as it is now, and what an operator can do about that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tie: Option<String>,
+    /// What a host must have for the domain to migrate there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prerequisites: Vec<PrerequisiteId>,
+}
+
+/// The [`Prerequisite::id`] of a prerequisite.
+pub type PrerequisiteId = u64;
+
+/// Something that a running domain needs at its destination, and that a migration does not bring.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Prerequisite {
+    /// A file at this path, such as an ISO.
+    File(String),
+    /// A hypervisor that can give a guest this processor.
+    Processor {
+        /// The domain's `virttype`, `arch` and `machine`.
+        options: BTreeMap<String, String>,
+        /// The processor's model and features, as a `<cpu>` element.
+        cpu: String,
+    },
+}
+
+impl Prerequisite {
+    /// A hash that is the same on every host.
+    pub fn id(&self) -> PrerequisiteId {
+        let hash = blake3::hash(&serde_json::to_vec(self).expect("it is plain data"));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 /// What tells a VM's domain from a *namesake*, which is another domain of the same name. libvirt's names are
@@ -187,6 +233,9 @@ pub struct Orders {
     /// into a domain may lack that VM's label, so they are not listed by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub runs: BTreeMap<DiskName, (RunName, Process)>,
+    /// What the cluster's domains need of their destinations. The service says whether this host has each.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub questions: BTreeMap<PrerequisiteId, Prerequisite>,
 }
 
 /// What the service needs in order to keep one VM's definition current.

@@ -52,6 +52,9 @@ pub struct Config {
     /// How much memory the VMs on this host may have together [default: fifteen sixteenths of the host's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
+    /// How many vCPUs the VMs on this host may have together [default: 16 for each logical processor]
+    #[arg(long, value_name = "N")]
+    pub vcpus: Option<u32>,
     // Off by default. A migration then copies no disks. The gain was not measured. It is off because the guest's
     // requests are forwarded to its old host for as long as its disks stay there. Turn it on if something else
     // decides where disks live. See journal/machines.md.
@@ -85,7 +88,23 @@ pub struct HookConfig {
     pub rest: Vec<String>,
 }
 
+/// The default limit on vCPUs is meant to stop only absurd crowding, because a host that is over it takes no VM.
+/// It was OpenStack's default for ten years.
+const VCPUS_PER_PROCESSOR: u32 = 16;
+
+/// How many logical processors are online. The service itself may be confined to a few of them.
+pub(crate) fn processors() -> Option<u32> {
+    let statistics = std::fs::read_to_string("/proc/stat").ok()?;
+    let each = (statistics.lines()).filter(|it| it.starts_with("cpu") && !it.starts_with("cpu "));
+    each.count().try_into().ok().filter(|count| *count > 0)
+}
+
 impl Config {
+    /// How many vCPUs the host's domains may have together.
+    pub(crate) fn vcpus(&self) -> Option<u32> {
+        (self.vcpus).or_else(|| Some(processors()?.saturating_mul(VCPUS_PER_PROCESSOR)))
+    }
+
     /// How much memory the host's domains may have together.
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.memory.unwrap_or_else(|| {

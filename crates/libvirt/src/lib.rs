@@ -9,7 +9,7 @@
 //! - `virsh` runs libvirt's command line, and `xml` and `metadata` read and edit a domain's XML.
 //! - `stamps` notes in a running domain which runs its memory belongs to, and `handovers` passes the disks on
 //!   when that memory moves. `ends` finds out why a hypervisor has ended.
-//! - `survey` lists the domains, and `tasks` carries out the tasks.
+//! - `survey` lists the domains, and `tasks` carries out the tasks. `mobility` finds out where a domain can migrate.
 //! - `adoption` takes over the disks that a running domain has in files or on block devices.
 //! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
 //!   `variables` does that for their UEFI variables.
@@ -25,6 +25,7 @@ mod handovers;
 mod hook;
 mod marks;
 mod metadata;
+mod mobility;
 mod service;
 mod stamps;
 mod survey;

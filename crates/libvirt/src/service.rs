@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::Client;
-use tidewater_api::libvirt::{Orders, Report, TaskId, TaskState};
+use tidewater_api::libvirt::{Orders, PrerequisiteId, Report, TaskId, TaskState};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::Config;
+use crate::config::{Config, processors};
 use crate::survey::Survey;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
-use crate::{adoption, deferred, definitions, ends, handovers, stamps, tasks};
+use crate::{adoption, deferred, definitions, ends, handovers, mobility, stamps, tasks};
 
 /// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub(crate) struct Service {
     pub tasks: watch::Sender<BTreeMap<TaskId, TaskState>>,
     /// The stored XML of the domains that have any of Tidewater's disks.
     pub definitions: watch::Sender<BTreeMap<String, DomainXml>>,
+    /// Whether this host meets each of the questions in the orders.
+    pub answers: watch::Sender<BTreeMap<PrerequisiteId, bool>>,
     /// Held while a stored definition is read, edited and stored again.
     pub editing: Mutex<()>,
     /// Starts the next survey early.
@@ -71,6 +73,7 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         () = stamps::keep_current(&service) => {}
         () = handovers::keep_delivering(&service) => {}
         () = deferred::keep_starting(&service) => {}
+        () = mobility::keep_answering(&service) => {}
         () = shutdown => {}
     }
     service.report_last().await;
@@ -87,6 +90,7 @@ impl Service {
             orders: watch::Sender::default(),
             tasks: watch::Sender::default(),
             definitions: watch::Sender::default(),
+            answers: watch::Sender::default(),
             editing: Mutex::default(),
             survey_due: Notify::new(),
             report: watch::Sender::default(),
@@ -116,6 +120,8 @@ impl Service {
         let mut report = Report {
             incarnation: fastrand::u64(..),
             memory_bytes: self.config.memory_bytes(),
+            processors: processors(),
+            vcpus: self.config.vcpus(),
             disks_follow: !self.config.no_follow,
             ..Report::default()
         };
@@ -123,7 +129,14 @@ impl Service {
             // These two are noted first, so that the domains are at least as new.
             report.surveyed_after = self.orders.borrow().mark;
             report.tasks = self.tasks.borrow().clone();
-            match survey.take(&self.virsh, &self.config.host.vhost_dir).await {
+            match survey
+                .take(
+                    &self.virsh,
+                    &self.config.host.vhost_dir,
+                    &self.config.migrate_options,
+                )
+                .await
+            {
                 Ok(domains) => (report.domains, report.problem) = (domains, None),
                 Err(error) => {
                     if report.problem.replace(error.clone()).is_none() {
@@ -138,6 +151,8 @@ impl Service {
             report.bypassed.extend(bypassed.cloned());
             report.on_vhost_user = survey.on_vhost_user();
             report.on_nbd = survey.on_nbd();
+            report.prerequisites = survey.prerequisites();
+            report.answers = self.answers.borrow().clone();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;
                 self.report.send_replace(Some(report.clone()));

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::SystemTime;
 
-use tidewater_api::libvirt::Domain;
+use tidewater_api::libvirt::{Domain, Prerequisite, PrerequisiteId};
 use tidewater_ownership::{AttachmentNumber, DiskName};
 use tokio::time::Instant;
 
 use crate::ends;
+use crate::mobility::{self, Mobility};
 use crate::virsh::{Listed, Outcome, Virsh};
 use crate::xml::{DomainXml, Source};
 
@@ -26,20 +27,35 @@ struct Known {
     read_at: Instant,
     /// What the active domain has on NBD.
     exported: BTreeMap<DiskName, AttachmentNumber>,
+    /// The memory and the vCPUs of the active domain. Either may have been added to since it booted.
+    size: Option<(u64, Option<u32>)>,
+    mobility: Mobility,
     /// The domain's [`ends::last_change`] before `exported` was read.
     changed_at: Option<SystemTime>,
 }
 
 impl Known {
-    /// Reads what the domain has on NBD. If libvirt does not show that, it is taken to have what it had.
-    async fn read_exports(&mut self, virsh: &Virsh, vm: &str, vhost_dir: &Path) {
+    /// Reads what the active domain has. If libvirt does not show that, it is taken to have what it had.
+    async fn read_active(
+        &mut self,
+        virsh: &Virsh,
+        vm: &str,
+        vhost_dir: &Path,
+        migrate_options: &[String],
+    ) {
         self.changed_at = ends::last_change(vm);
         if !self.listed.state.is_active() {
             self.exported.clear();
+            (self.size, self.mobility) = Default::default();
         } else if let Ok(text) = virsh.on(vm, "dumpxml", &[]).await
             && let Ok(xml) = DomainXml::parse(&text, vhost_dir)
         {
             self.exported = xml.exported();
+            self.size = Some((xml.memory_bytes, xml.vcpus));
+            self.mobility = match xml.disks.is_empty() {
+                true => Mobility::default(),
+                false => mobility::examine(virsh, vm, &text, migrate_options).await,
+            };
         }
     }
 }
@@ -50,6 +66,7 @@ impl Survey {
         &mut self,
         virsh: &Virsh,
         vhost_dir: &Path,
+        migrate_options: &[String],
     ) -> Outcome<BTreeMap<String, Domain>> {
         let listing = virsh.list().await?;
         let autostarted = virsh.names("--autostart").await?;
@@ -70,7 +87,9 @@ impl Survey {
             if is_known && oldest.as_ref() != Some(&vm) {
                 let known = self.0.get_mut(&vm);
                 if let Some(known) = known.filter(|it| it.changed_at != ends::last_change(&vm)) {
-                    known.read_exports(&virsh, &vm, vhost_dir).await;
+                    known
+                        .read_active(&virsh, &vm, vhost_dir, migrate_options)
+                        .await;
                 }
                 continue;
             }
@@ -94,15 +113,33 @@ impl Survey {
                 xml,
                 read_at: Instant::now(),
                 exported: self.0.remove(&vm).map(|it| it.exported).unwrap_or_default(),
+                size: None,
+                mobility: Mobility::default(),
                 changed_at: None,
             };
-            known.read_exports(&virsh, &vm, vhost_dir).await;
+            known
+                .read_active(&virsh, &vm, vhost_dir, migrate_options)
+                .await;
             self.0.insert(vm, known);
         }
         let describe = |(vm, known): (&String, &Known)| {
+            let stored = known.xml.as_ref();
+            let size = known
+                .size
+                .or(stored.map(|xml| (xml.memory_bytes, xml.vcpus)));
+            let (memory_bytes, vcpus) = size.unwrap_or_default();
             let domain = Domain {
                 state: known.listed.state,
-                memory_bytes: known.xml.as_ref().map_or(0, |xml| xml.memory_bytes),
+                memory_bytes,
+                vcpus,
+                tie: match known.listed.state.is_active() {
+                    true => known.mobility.tie.clone(),
+                    false => {
+                        stored.and_then(|xml| mobility::tie_while_off(vm, xml, saved.contains(vm)))
+                    }
+                },
+                prerequisites: (known.mobility.prerequisites.iter().map(Prerequisite::id))
+                    .collect(),
                 uuid: Some(known.listed.uuid.clone()),
                 is_unread: known.xml.is_none(),
                 autostart: autostarted.contains(vm),
@@ -122,6 +159,12 @@ impl Survey {
             .flat_map(|xml| &xml.disks);
         let sockets = disks.filter(|(_, source)| matches!(source, Source::VhostUser(_)));
         sockets.map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// What the active domains need of their destinations.
+    pub(crate) fn prerequisites(&self) -> BTreeMap<PrerequisiteId, Prerequisite> {
+        let all = self.0.values().flat_map(|it| &it.mobility.prerequisites);
+        all.map(|it| (it.id(), it.clone())).collect()
     }
 
     /// The attachments that the active domains have on NBD.

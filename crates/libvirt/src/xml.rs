@@ -18,6 +18,7 @@ pub(crate) struct DomainXml {
     pub text: String,
     pub uuid: Option<String>,
     pub memory_bytes: u64,
+    pub vcpus: Option<u32>,
     pub disks: Vec<(DiskName, Source)>,
     /// Something that the domain keeps on its host. A live migration carries that over or is refused, but
     /// one of a domain that is shut off leaves it behind.
@@ -74,6 +75,8 @@ impl DomainXml {
             text: text.to_owned(),
             uuid: children(domain, "uuid").find_map(|it| Some(it.text()?.trim().to_owned())),
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
+            vcpus: children(domain, "vcpu")
+                .find_map(|it| it.attribute("current").or(it.text())?.trim().parse().ok()),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             has_foreign_storage: foreign().next().is_some(),
             formatted_disk: (disks().filter(|disk| has_format(*disk)))
@@ -127,7 +130,7 @@ impl DomainXml {
     }
 }
 
-fn children<'a, 'text>(
+pub(crate) fn children<'a, 'text>(
     parent: Node<'a, 'text>,
     name: &'static str,
 ) -> impl Iterator<Item = Node<'a, 'text>> {
@@ -149,7 +152,7 @@ fn nvram(element: Node) -> Nvram {
 
 /// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, persistent
 /// memory, or a directory of the host.
-fn is_writable(device: Node) -> bool {
+pub(crate) fn is_writable(device: Node) -> bool {
     let is_storage = match device.tag_name().name() {
         "disk" => device.attribute("device") != Some("cdrom"),
         "filesystem" => device.attribute("type") != Some("ram"),

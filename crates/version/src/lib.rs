@@ -95,6 +95,12 @@ impl Version {
     /// The first version that stores how much an evacuation has given to new standbys.
     pub const SEEDED_BYTES: Self = Self(10);
 
+    /// The first version that stores hosts' labels, and rules for where VMs may go.
+    pub const PLACEMENT: Self = Self(10);
+
+    /// The first version that stores events.
+    pub const STORED_EVENTS: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

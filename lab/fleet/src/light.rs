@@ -225,6 +225,8 @@ impl Agent {
             lost_revocation: None,
             forwarders: Default::default(),
             sockets: Default::default(),
+            file_bytes_max: None,
+            system: None,
             longest_socket_name: None,
             attachments: Default::default(),
             fillings: BTreeMap::new(),

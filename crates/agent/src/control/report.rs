@@ -243,6 +243,7 @@ impl Reporter {
         let mut drives = context.drives.report();
         let capacity_bytes = drives.iter().map(|drive| drive.capacity_bytes).sum();
         let free_bytes = drives.iter().map(|drive| drive.free_bytes).sum();
+        let file_bytes_max = drives.iter().filter_map(|it| it.file_bytes_max).max();
         self.registration.drives = context.drives.list();
         if drives.len() == 1 && self.registration.drives.in_use.is_empty() {
             drives.retain(|drive| drive.problem.is_some());
@@ -280,6 +281,8 @@ impl Reporter {
             lost_revocation,
             capacity_bytes,
             free_bytes,
+            file_bytes_max,
+            system: Some(tidewater_api::agent::System::read()),
             drives,
             guests,
             foreign_disks,

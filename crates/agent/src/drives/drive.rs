@@ -20,7 +20,7 @@ use tidewater_volume::storage::{
 use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use tokio::sync::Semaphore;
 
-use super::space::Space;
+use super::space::{Space, file_bytes_max};
 use crate::host::import::taken;
 
 /// Names the host that a `--data` directory belongs to.
@@ -86,6 +86,8 @@ pub(crate) struct Drive {
     pub path: PathBuf,
     /// The number of the device that holds the directory.
     pub device: u64,
+    /// The size of the largest file that the drive can hold, if that could be found out.
+    pub file_bytes_max: Option<u64>,
     /// The space that is set aside on the drive.
     pub reserve: Arc<Reserve>,
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
@@ -239,6 +241,7 @@ impl Candidate {
         };
         Ok(Drive {
             device: self.directory.metadata()?.dev(),
+            file_bytes_max: file_bytes_max(&root),
             reserve,
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),

@@ -307,11 +307,12 @@ impl Drives {
         Err(DriveError::MaybeMissing(missing.join(" or the drive ")))
     }
 
-    /// Chooses the drive for a new copy of about `bytes`. A `preferred` drive comes with how much of the
-    /// copy is on it already. If the rest does not fit there, the controller's choice is next.
+    /// Chooses the drive for a new copy of `size_bytes` that holds about `bytes`. A `preferred` drive comes with
+    /// how much of the copy is on it already. If the rest does not fit there, the controller's choice is next.
     pub(crate) fn choose(
         &self,
         copy: CopyId,
+        size_bytes: u64,
         bytes: u64,
         preferred: Option<(&Arc<Drive>, u64)>,
     ) -> Result<Arc<Drive>, DriveError> {
@@ -324,6 +325,7 @@ impl Drives {
             });
             (
                 drive.holds(copy),
+                drive.file_bytes_max.is_none_or(|it| it >= size_bytes),
                 is_preferred,
                 placement.is_some_and(|placement| drive.id() == Some(placement.drive)),
                 free_bytes >= bytes,
@@ -352,6 +354,7 @@ impl Drives {
                 id: mount.drive.as_ref().and_then(|drive| drive.id()),
                 capacity_bytes: space.capacity_bytes,
                 free_bytes: space.free_bytes,
+                file_bytes_max: usable.and_then(|drive| drive.file_bytes_max),
                 problem,
             }
         };

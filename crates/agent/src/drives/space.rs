@@ -43,3 +43,15 @@ impl Space {
         })
     }
 }
+
+/// The size of the largest file that `directory` can hold, such as 16 TiB less a block on ext4. Linux refuses to
+/// seek beyond that, so nothing is written.
+pub(super) fn file_bytes_max(directory: &Path) -> Option<u64> {
+    use rustix::fs::{Mode, OFlags, SeekFrom};
+    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+    let file = rustix::fs::open(directory, flags, Mode::empty()).ok()?;
+    let largest = (0..63).rev().fold(0, |size, bit| {
+        rustix::fs::seek(&file, SeekFrom::Start(size | 1 << bit)).unwrap_or(size)
+    });
+    (largest > 0).then_some(largest)
+}

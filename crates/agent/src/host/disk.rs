@@ -443,7 +443,7 @@ impl Disk {
         let drives = &self.context.drives;
         let image =
             (seed.as_ref()).map(|seed| (&seed.drive, seed.volume.image().allocated_bytes()));
-        let drive = drives.choose(id, 0, image)?;
+        let drive = drives.choose(id, record.size_bytes, 0, image)?;
         let Some(seed) = seed.filter(|seed| Arc::ptr_eq(&seed.drive, &drive)) else {
             let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
             return self.make(drive, make).await;
@@ -463,7 +463,7 @@ impl Disk {
         let drives = &self.context.drives;
         match record.origin.clone() {
             Origin::Zeroes => {
-                let drive = drives.choose(id, record.size_bytes, None)?;
+                let drive = drives.choose(id, record.size_bytes, record.size_bytes, None)?;
                 let make = move |store: CopyStore| Ok(store.create_empty(&record, id)?);
                 self.make(drive, make).await
             }
@@ -493,7 +493,12 @@ impl Disk {
                     );
                     held = Some(reader.ok_or(StoreError::CommonPointGone)?);
                 }
-                let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;
+                let drive = drives.choose(
+                    id,
+                    record.size_bytes,
+                    source.volume.image().allocated_bytes(),
+                    None,
+                )?;
                 let make = move |store: CopyStore| store.recover(&record, id, &source.volume, held);
                 self.make(drive, make).await
             }

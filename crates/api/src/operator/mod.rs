@@ -12,6 +12,7 @@ mod failovers;
 mod hosts;
 mod monitoring;
 mod moves;
+mod placement;
 mod protection;
 mod revocations;
 mod upgrades;
@@ -26,6 +27,7 @@ pub use failovers::*;
 pub use hosts::*;
 pub use monitoring::*;
 pub use moves::*;
+pub use placement::*;
 pub use protection::*;
 pub use revocations::*;
 pub use upgrades::*;
@@ -67,6 +69,7 @@ macro_rules! display_as_json {
 
 display_as_json!(
     AlertKind,
+    ApartScope,
     CopyRole,
     EvacuationState,
     EventKind,

@@ -46,6 +46,9 @@ async fn report_edited(
         is_saved: false,
         uuid: None,
         is_unread: false,
+        vcpus: None,
+        tie: None,
+        prerequisites: Vec::new(),
         disks: bypassed.iter().map(|disk| name(disk)).collect(),
     };
     let orders = client.libvirt_orders(&host, None).await.ok()?;

@@ -464,6 +464,8 @@ impl State {
             lag_bounds: lag_bounds.collect(),
             attachments: Default::default(),
             sockets: Default::default(),
+            file_bytes_max: None,
+            system: None,
             longest_socket_name: None,
             protocol_version: tidewater_version::Version::CURRENT,
             agent: None,

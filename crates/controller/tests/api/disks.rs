@@ -82,6 +82,7 @@ async fn no_request_waits_for_a_drive_that_hangs(mut cluster: Cluster) {
     cluster.agent("ash").script(|report| {
         report.host_tasks.clear();
         report.drives = vec![drives::DriveReport {
+            file_bytes_max: None,
             path: "/data".into(),
             id: None,
             capacity_bytes: 0,
@@ -101,6 +102,7 @@ async fn a_creation_does_not_wait_for_a_second_drive_that_hangs(mut cluster: Clu
     cluster.agents["ash"].state.lock().declines = true;
     cluster.agent("ash").script(|report| {
         let drive = |(path, problem): (&str, Option<&str>)| drives::DriveReport {
+            file_bytes_max: None,
             path: path.into(),
             id: None,
             capacity_bytes: 1 << 40,
@@ -130,6 +132,7 @@ async fn a_fill_does_not_wait_for_its_drive_if_that_hangs(mut cluster: Cluster) 
     let id = cluster.record("db").await.id;
     cluster.agent("ash").script(move |report| {
         let drive = |(id, problem): (u64, Option<&str>)| drives::DriveReport {
+            file_bytes_max: None,
             path: format!("/drive{id}").into(),
             id: Some(DriveId(id)),
             capacity_bytes: 1 << 40,

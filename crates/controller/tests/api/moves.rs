@@ -500,6 +500,7 @@ async fn a_drive_with_a_stale_copy_is_retired_only_while_the_owner_serves(mut cl
         (report.registration.drives.in_use).insert(drive, "/data".into());
         (report.copies.iter_mut()).for_each(|copy| copy.drive = Some(drive));
         report.drives = vec![drives::DriveReport {
+            file_bytes_max: None,
             path: "/data".into(),
             id: Some(drive),
             capacity_bytes: 1 << 40,

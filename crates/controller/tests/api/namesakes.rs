@@ -38,6 +38,9 @@ fn domain(number: u8, state: DomainState, disks: &[&str]) -> Domain {
         disks: disks.iter().map(|disk| name(disk)).collect(),
         uuid: uuid(number),
         is_unread: false,
+        vcpus: None,
+        tie: None,
+        prerequisites: Vec::new(),
     }
 }
 

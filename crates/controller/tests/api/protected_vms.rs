@@ -314,6 +314,7 @@ async fn a_recovery_goes_on_after_its_drive_has_stalled(cluster: Cluster) {
 
     cluster.agents["birch"].script(|report| {
         report.drives = vec![drives::DriveReport {
+            file_bytes_max: None,
             path: "/data".into(),
             id: None,
             capacity_bytes: 0,

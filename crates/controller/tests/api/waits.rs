@@ -505,6 +505,7 @@ async fn a_host_without_the_index_of_its_missing_drive_is_waited_for(mut cluster
         let in_use = &mut report.registration.drives.in_use;
         in_use.extend([(DriveId(1), "/data".into()), (DriveId(2), "/more".into())]);
         let drive = |(path, id): (&str, _)| drives::DriveReport {
+            file_bytes_max: None,
             path: path.into(),
             id,
             capacity_bytes: 1 << 40,

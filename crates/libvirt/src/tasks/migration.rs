@@ -161,13 +161,7 @@ async fn expect_answer(program: &Path, peer: &str, host: &HostName) -> Outcome<(
 /// Refuses a domain that is shut off, if it would lose something by migrating in that state.
 async fn expect_nothing_local(virsh: &Virsh, vm: &str, xml: &DomainXml) -> Outcome<()> {
     let is_saved = virsh.names("--with-managed-save").await?.contains(vm);
-    match is_saved.then_some("saved memory").or(xml.local_state) {
-        Some(state) => Err(format!(
-            "it is shut off, and has {state} on this host, which libvirt would leave behind. Start it \
-             with `virsh start {vm}`"
-        )),
-        None => Ok(()),
-    }
+    crate::mobility::tie_while_off(vm, xml, is_saved).map_or(Ok(()), Err)
 }
 
 /// Runs the migration's command to its end, reports its progress, and aborts it if there is a reason to.

@@ -21,7 +21,10 @@ impl Disk {
         record: Arc<DiskRecord>,
         path: PathBuf,
     ) -> Result<Stored, StoreError> {
-        let drive = self.context.drives.choose(record.owner.copy, 0, None)?;
+        let drive = self
+            .context
+            .drives
+            .choose(record.owner.copy, record.size_bytes, 0, None)?;
         let convert = async move |filler: &Filler| {
             let (store, disk, opened) = (filler.store.clone(), filler.record.id, path.clone());
             let open = move || store.check_import(&opened, |it| it.open_qcow2(&opened, disk));

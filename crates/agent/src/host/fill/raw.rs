@@ -30,13 +30,14 @@ impl Disk {
     ) -> Result<Stored, StoreError> {
         let (drives, disk, found) = (&self.context.drives, record.id, path.clone());
         let found = unblock(move || fs::metadata(found).ok()).await;
+        let size_bytes = found.as_ref().map_or(0, fs::Metadata::len);
         let data_bytes = found.as_ref().map_or(0, |file| file.blocks() * 512);
         // A file can be taken, and its blocks be shared, only within its own file system.
         let device = found.map(|file| file.dev());
         let beside = (drives.usable().into_iter()).find(|it| Some(it.device) == device);
         let present_bytes = if is_moved { data_bytes } else { 0 };
         let beside = beside.as_ref().map(|drive| (drive, present_bytes));
-        let drive = drives.choose(record.owner.copy, data_bytes, beside)?;
+        let drive = drives.choose(record.owner.copy, size_bytes, data_bytes, beside)?;
 
         let new = Arc::clone(&record);
         let open = move |store: CopyStore| {

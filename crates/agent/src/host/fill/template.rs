@@ -67,7 +67,10 @@ impl Disk {
         // Blocks can be shared only within one file system.
         let local = located.and_then(|template| find.copy(template.record.owner.copy));
         let beside = local.as_ref().map(|copy| (&copy.drive, 0));
-        let drive = self.context.drives.choose(record.owner.copy, 0, beside)?;
+        let drive = self
+            .context
+            .drives
+            .choose(record.owner.copy, record.size_bytes, 0, beside)?;
         let template = Template {
             disk,
             name,

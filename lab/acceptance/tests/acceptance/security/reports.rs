@@ -48,6 +48,8 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),
+        file_bytes_max: None,
+        system: None,
         longest_socket_name: None,
         absent_guests: Default::default(),
         found_sockets: Default::default(),
