@@ -39,6 +39,7 @@ mod intents;
 mod libvirt;
 mod monitoring;
 mod moves;
+pub mod placement;
 pub mod planner;
 mod reading;
 mod reconciler;

@@ -61,14 +61,20 @@ struct Findings {
     has_hosts_processor: bool,
 }
 
-/// Examines the active domain `vm`, whose present XML is `text`.
+/// Examines the active domain `vm`, whose present XML is `xml`.
 pub(crate) async fn examine(
     virsh: &Virsh,
     vm: &str,
-    text: &str,
+    xml: &DomainXml,
     migrate_options: &[String],
 ) -> Mobility {
-    let (mut found, mut mobility) = (Findings::of(text), Mobility::default());
+    let (mut found, mut mobility) = (Findings::of(&xml.text), Mobility::default());
+    if let Some(disk) = &xml.formatted_disk {
+        mobility.tie = Some(format!(
+            "QEMU keeps an image format, encryption or an offset on {disk}. Shut the VM down to move it, \
+             or give it a raw disk"
+        ));
+    }
     if let Some(device) = found.device {
         let question = [r#"{"execute": "query-migrate"}"#];
         let answer = virsh.on(vm, "qemu-monitor-command", &question).await;

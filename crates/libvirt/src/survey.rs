@@ -54,7 +54,7 @@ impl Known {
             self.size = Some((xml.memory_bytes, xml.vcpus));
             self.mobility = match xml.disks.is_empty() {
                 true => Mobility::default(),
-                false => mobility::examine(virsh, vm, &text, migrate_options).await,
+                false => mobility::examine(virsh, vm, &xml, migrate_options).await,
             };
         }
     }

@@ -16,6 +16,17 @@ pub struct Host {
     pub name: HostName,
     /// The rack that the host is in.
     pub rack: String,
+    /// The labels that operators have given the host.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub labels: super::Labels,
+    /// The release of the kernel that the host ran when it last reported to the present leader.
+    #[serde(default)]
+    pub kernel: Option<String>,
+    /// When that kernel booted, by the host's own clock.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub booted_at: Option<Timestamp>,
     /// Whether it has reported in the last 5 seconds.
     pub up: bool,
     /// The version that the agent last reported.

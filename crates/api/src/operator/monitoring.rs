@@ -92,6 +92,8 @@ pub enum AlertKind {
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
     StandbySharesRack,
+    /// A VM is beside another member of its group, or on a host that lacks a label which it requires.
+    RuleBroken,
     /// A disk is still attached to a host that its guest has left, or never reached.
     AttachmentLeftBehind,
     /// A copy is still in the file that an earlier version imported, and cannot make an image of its own.
@@ -125,6 +127,7 @@ impl AlertKind {
         Self::VmStuck,
         Self::HandoverPending,
         Self::StandbySharesRack,
+        Self::RuleBroken,
         Self::AttachmentLeftBehind,
         Self::ImageInPlace,
     ];

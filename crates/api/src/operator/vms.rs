@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{RecoveredFrom, VmProtection};
+use super::{Apart, Labels, RecoveredFrom, VmProtection};
 
 /// The disks that share a label, and the machine of that name that uses them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +23,16 @@ pub struct Vm {
     pub disk_hosts: Vec<HostName>,
     /// The sum of the disks' sizes.
     pub size_bytes: u64,
+    /// The group whose other members the VM is kept away from.
+    #[serde(default)]
+    pub apart: Option<Apart>,
+    /// The labels that its hosts must have.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub require: Labels,
+    /// How it breaks one of those rules where it is now, and what mends that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub broken_rule: Option<String>,
     /// How the VM's standbys are doing, if it is protected as a unit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protection: Option<VmProtection>,

@@ -9,6 +9,7 @@ use tidewater_version::Version;
 use crate::checks::{expect_settled, expect_usable};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
+use crate::placement::{self, Needs, Seat};
 use crate::reconciler::sites;
 use crate::{planner, vms};
 
@@ -32,19 +33,26 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
     let data_bytes = template.map_or(0, |it| cluster.allocated_bytes(&it.owner));
 
     let name = &request.name;
+    let of_vm = (request.vm.as_ref()).map(|vm| placement::needs_of_vm(cluster, vm));
+    let needs = Needs {
+        largest_disk_bytes: size_bytes,
+        ..of_vm.unwrap_or_default()
+    };
+    let wants = placement::wants(cluster, needs);
+    let place = |sites| planner::place_new(&sites, &wants, data_bytes);
     let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
     let host = match request.host.as_ref().or_else(with_vm) {
         Some(host) => host.clone(),
-        None => planner::place_new(&sites(cluster, cluster.catalog.hosts.keys()), data_bytes)
+        None => placement::among_sample(cluster, &wants, &[], place)
             .map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")))?,
     };
     expect_usable(cluster, &host)?;
+    let sites = sites(cluster, [&host].into_iter());
+    (sites.check_seat(&host, &wants, Seat::Disks))
+        .map_err(|why| placement::refusal(name, &host, &why))?;
     // On the template's own host the copy may share its blocks, and so need no space.
     let needs_room = template.is_some_and(|template| template.owner.host != host);
-    let has_room = || {
-        let sites = sites(cluster, [&host].into_iter());
-        sites.hosts.values().all(|it| it.has_room_for(data_bytes))
-    };
+    let has_room = || sites.hosts.values().all(|it| it.has_room_for(data_bytes));
     if needs_room && !has_room() {
         return Err(ApiError::conflict(format!(
             "{host} has no room for {name}, which needs {data_bytes} bytes. Free some space, or \

@@ -27,6 +27,7 @@ pub(crate) fn revise(
 /// - A record that is not settled is not changed.
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
+/// - A move keeps the rules of its VM.
 /// - A seed that was never used is a stale copy again.
 /// - A copy that was only prepared is discarded when its move ends.
 /// - There are no successors and no runs until every daemon knows of them.
@@ -64,6 +65,7 @@ pub(crate) fn revise_within(
         .try_fold(record.value.clone(), apply)
         .map_err(refuse)?;
 
+    update = crate::placement::guard_move(cluster, update, record, &after)?;
     changes.extend(keep_dropped_replicas(cluster, record, &after));
     changes.extend(spare_unused_seeds(cluster, record, &after));
     changes.extend(discard_prepared_copies(cluster, record, &after));

@@ -8,8 +8,9 @@ use tidewater_ownership::{AttachMode, Change, DiskRecord, HostName};
 use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::fleet::LIBVIRT_UP_SECONDS;
+use crate::placement::{self, Candidate, MachineNeeds, Seat, Share, may_take};
 use crate::store::{FailoverGroup, Migration, NamedMachine, RegistryUpdate, Stage, VmEntry};
-use crate::vms::{has_usable_definition, memory, restart_machine};
+use crate::vms::{has_usable_definition, restart_machine};
 
 /// Whether the group's VM had its machine on the failed `host`, and nobody has attached all of its disks
 /// elsewhere since they were fenced. The other end of a migration that was under way does not count.
@@ -121,8 +122,9 @@ pub(super) fn decide(
     )
 }
 
-/// Prefers a host on which a migration has already left the machine running, then the host that has most
-/// of its data, and then any open host with the most free memory. The disks follow the machine later.
+/// Prefers a host on which a migration has already left the machine running, then one that the rule of placement
+/// allows, then the host that has most of its data, and then any open host with the most free memory. The disks
+/// follow the machine later.
 fn choose_host<'a>(
     cluster: &Cluster<'a>,
     failed: &HostName,
@@ -143,8 +145,29 @@ fn choose_host<'a>(
     {
         return Some(to);
     }
+    let wants = placement::wants(cluster, placement::needs_of_vm(cluster, vm));
+    // A VM that breaks a rule or is short of processors is better than one that is down.
+    let essential = MachineNeeds {
+        share: Share {
+            memory_bytes: machine.memory_needed(),
+            vcpus: 0,
+        },
+        ..MachineNeeds::default()
+    };
     let rank = |host: &'a HostName| {
-        let memory = memory(cluster, host).filter(|it| it.fits(vm, machine.memory_needed()))?;
+        let compute = placement::compute(cluster, host)?;
+        compute.can_run(vm, &essential).ok()?;
+        let candidate = Candidate {
+            name: host,
+            rack: cluster.catalog.rack_of(host)?,
+            up: true,
+            is_closed: false,
+            has_room: true,
+            traits: &placement::traits(cluster, host),
+            compute: Some(&compute),
+        };
+        let suits = may_take(&candidate, &wants.needs, Seat::Owner, &wants.members).is_ok();
+        let memory = compute.room_for(vm).memory_bytes;
         let here = (cluster.catalog.of_vm(vm)).filter(|record| record.owner.host == *host);
         let bytes_here: u64 = here.map(|record| record.size_bytes).sum();
         let is_open = !cluster.catalog.hosts.get(host)?.cordoned;
@@ -155,10 +178,11 @@ fn choose_host<'a>(
             && cluster.is_up(host)
             && cluster.catalog.emptying(host).is_none()
             && !state(host).is_some_and(DomainState::is_active);
-        is_usable.then_some((bytes_here, is_open, memory.room_for(vm), Reverse(host)))
+        is_usable.then_some((suits, bytes_here, is_open, memory, Reverse(host)))
     };
     let owners = cluster.catalog.of_vm(vm).map(|record| &record.owner.host);
     let best = (owners.filter_map(rank).max())
+        .filter(|(suits, ..)| *suits)
         .or_else(|| cluster.catalog.hosts.keys().filter_map(rank).max());
     best.map(|(.., Reverse(host))| host)
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tidewater_api::Filling;
 use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, RegistryMark, Report,
-    StandbyReport,
+    StandbyReport, System,
 };
 use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{
@@ -54,6 +54,8 @@ pub(crate) struct HostStatus {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub drives: Vec<DriveReport>,
+    pub file_bytes_max: Option<u64>,
+    pub system: Option<System>,
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
@@ -81,6 +83,11 @@ pub(crate) struct HostStatus {
     pub differing: Vec<DifferingReplica>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
+}
+
+/// Whether the kernel's name is one that Linux could have, and is safe in a terminal and in a metric's label.
+fn is_plausible(System { kernel, .. }: &System) -> bool {
+    kernel.len() <= 64 && (kernel.chars()).all(|it| it.is_ascii_graphic() && !"\"\\".contains(it))
 }
 
 impl HostStatus {
@@ -150,6 +157,8 @@ impl HostStatus {
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
             drives: report.drives,
+            file_bytes_max: report.file_bytes_max,
+            system: report.system.filter(is_plausible),
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,

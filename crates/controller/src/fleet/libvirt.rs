@@ -2,7 +2,9 @@
 
 use parking_lot::Mutex;
 use tidewater_api::libvirt::{Report, TaskId, TaskState};
+use tidewater_ownership::HostName;
 
+use super::Fleet;
 use super::host_status::Seconds;
 
 /// A libvirt service counts as up for this long after a report arrives. It reports every three seconds,
@@ -54,12 +56,15 @@ impl LibvirtStatus {
             _ => None,
         }
     }
+}
 
-    /// The memory that no active domain has.
-    pub(crate) fn free_memory_bytes(&self) -> u64 {
-        let active = (self.report.domains.values()).filter(|domain| domain.state.is_active());
-        active.fold(self.report.memory_bytes, |free, domain| {
-            free.saturating_sub(domain.memory_bytes)
-        })
+impl Fleet {
+    /// Stores or forgets the report of the libvirt service on `host`. Returns whether that changes the orders of
+    /// every service.
+    pub(crate) fn set_libvirt(&mut self, host: &HostName, status: Option<LibvirtStatus>) -> bool {
+        let old = self.libvirt.remove(host).map(|it| it.report.prerequisites);
+        let new = status.as_ref().map(|it| it.report.prerequisites.clone());
+        self.libvirt.extend(status.map(|it| (host.clone(), it)));
+        (self.questions).replace(&old.unwrap_or_default(), &new.unwrap_or_default())
     }
 }

@@ -102,6 +102,8 @@ pub(crate) struct Fleet {
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What each host's libvirt service has last reported.
     pub libvirt: HashMap<HostName, LibvirtStatus>,
+    /// What the domains in those reports need of their destinations.
+    pub questions: crate::placement::Questions,
     /// For each host, the agent that was last refused that name.
     pub refused: HashMap<HostName, RefusedAgent>,
     /// The tasks for those services that requests are waiting for.
@@ -242,6 +244,7 @@ impl Fleet {
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
             libvirt: HashMap::new(),
+            questions: Default::default(),
             refused: HashMap::new(),
             libvirt_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),

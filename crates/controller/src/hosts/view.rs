@@ -33,11 +33,15 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         .flat_map(|status| status.guests.values())
         .map(|count| u64::from(*count))
         .sum();
+    let system = status.and_then(|status| status.system.as_ref());
     let registration = &entry.registration;
     Host {
         name: name.clone(),
         rack: registration.rack.clone(),
         up,
+        labels: entry.labels.clone(),
+        kernel: system.map(|it| it.kernel.clone()),
+        booted_at: system.map(|it| clock::from_unix_seconds(it.booted_at)),
         protocol_version: entry.protocol_version,
         cordoned: entry.cordoned || cluster.catalog.emptying(name).is_some(),
         safe_to_power_off: hosts::power_off_obstacles(cluster, name).next().is_none(),

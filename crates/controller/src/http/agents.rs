@@ -213,6 +213,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
         has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
         needs_proofs: known.is_some_and(|entry| entry.needs_proofs)

@@ -7,6 +7,7 @@ use tidewater_ownership::{DiskName, DiskRecord, HostName};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
+use crate::placement::{self, Unfit};
 use crate::planner::{self, Purpose};
 use crate::{checks, reconciler};
 
@@ -46,18 +47,21 @@ pub(super) fn choose(
     purpose: Purpose,
 ) -> ApiResult<HostName> {
     let name = &record.name;
-    let mut disk = reconciler::planner_disk(cluster, record);
+    let disk = reconciler::planner_disk(cluster, record);
     let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
-        let mut sites = reconciler::sites(cluster, cluster.catalog.hosts.keys());
-        if is_replaced {
-            sites.release(&disk);
-            disk.job = None;
-        }
-        let mut place = planner::place(&sites, &disk, purpose);
-        if place.is_err() && disk.job.take_if(|job| job.background).is_some() {
-            place = planner::place(&sites, &disk, purpose);
-        }
+        let place = placement::among_sample(cluster, &disk.wants, &[&disk], |mut sites| {
+            let mut disk = disk.clone();
+            if is_replaced {
+                sites.release(&disk);
+                disk.job = None;
+            }
+            let place = planner::place(&sites, &disk, purpose);
+            match place.is_err() && disk.job.take_if(|job| job.background).is_some() {
+                true => planner::place(&sites, &disk, purpose),
+                false => place,
+            }
+        });
         return place.map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
@@ -66,14 +70,14 @@ pub(super) fn choose(
         )));
     }
     checks::expect_usable(cluster, to)?;
-    let site = reconciler::sites(cluster, [to].into_iter())
-        .hosts
-        .remove(to);
-    let site = site.unwrap_or_default();
+    let sites = reconciler::sites(cluster, [to].into_iter());
     let has_promise = |job: &planner::Job| (job.background || is_replaced) && job.to == *to;
-    if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(has_promise) {
-        return Ok(to.clone());
+    match sites.check_named(to, &[&disk], purpose) {
+        Err(Unfit::Full) if !disk.job.as_ref().is_some_and(has_promise) => {}
+        Ok(()) | Err(Unfit::Full) => return Ok(to.clone()),
+        Err(why) => return Err(placement::refusal(name, to, &why)),
     }
+    let site = &sites.hosts[to];
     let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());
     let room = match site.drives {
         Some(_) => "none of its drives has that much".to_owned(),

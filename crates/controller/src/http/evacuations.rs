@@ -78,6 +78,9 @@ async fn evacuate(
     controller.await_hosts().await;
     controller.await_libvirt().await;
     controller.catch_up().await?;
+    controller
+        .examine_hosts(&request.hosts, &request.racks)
+        .await;
     if request.dry_run {
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;

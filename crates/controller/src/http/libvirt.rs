@@ -96,8 +96,10 @@ async fn report_domains(
     if !is_old? {
         let fleet = &mut controller.state.write().fleet;
         let now = fleet.now();
-        if !(fleet.libvirt.get(&host)).is_some_and(|known| known.absorb(&report, now)) {
-            (fleet.libvirt).insert(host.clone(), LibvirtStatus::new(report, now));
+        if !(fleet.libvirt.get(&host)).is_some_and(|known| known.absorb(&report, now))
+            && fleet.set_libvirt(&host, Some(LibvirtStatus::new(report, now)))
+        {
+            controller.notify_all();
         }
         controller.replan.notify_one();
     }

@@ -24,6 +24,7 @@ mod metrics;
 mod monitoring;
 mod moves;
 mod parameters;
+mod placement;
 mod relayed_reports;
 mod reply;
 mod revocations;
@@ -94,6 +95,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
         .merge(vms::routes())
+        .merge(placement::routes())
         .merge(failovers::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())

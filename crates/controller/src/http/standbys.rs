@@ -16,7 +16,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
 use crate::standbys::{self, OWNER_TIMEOUT, PromotionObstacle};
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
-use crate::{checks, disks};
+use crate::{checks, disks, placement};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -129,7 +129,8 @@ async fn promote_standby(
     Path(disk): Path<DiskName>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
-    // An owner that has just died still counts as up. That matters only if its move is in the way.
+    // An owner that has just died still counts as up. That matters only if its move, or a rule of its VM, is
+    // in the way.
     let as_asked = |cluster: &Cluster| {
         let standby = cluster
             .catalog
@@ -143,7 +144,10 @@ async fn promote_standby(
     let (asked_at, standby_copy) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster.has_reported_since(&record.owner.host, asked_at);
-        cluster.is_serving(record) && (record.foreground_move().is_none() || has_reported)
+        let has_rules =
+            (record.vm.as_ref()).is_some_and(|vm| cluster.catalog.rules.of_vm(vm).is_some());
+        let is_free = record.foreground_move().is_none() && !has_rules;
+        cluster.is_serving(record) && (is_free || has_reported)
     };
     let is_clear = |cluster: &Cluster| {
         cluster.catalog.named(&disk).is_none_or(|record| {
@@ -224,9 +228,13 @@ fn promotion(
     if changes.is_empty() {
         return Ok((cluster.new_update(), id));
     }
+    let mut update = cluster.new_update();
+    if is_owner_alive {
+        update = placement::arrive(cluster, update, record.vm.as_deref(), &standby.host)?;
+    }
     let reason = Some(standbys::PROMOTED_INSTEAD);
     Ok((
-        disks::revise_within(cluster, cluster.new_update(), record, &changes, reason)?,
+        disks::revise_within(cluster, update, record, &changes, reason)?,
         id,
     ))
 }

@@ -15,7 +15,7 @@ pub(crate) struct Forecast {
     /// The disks that would be handed to their standbys, and whose next standbys no host could take.
     pub homeless_successors: BTreeMap<DiskId, Wait>,
     /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
-    pub homeless_machines: Vec<String>,
+    pub homeless_machines: Vec<(String, MachineWait)>,
 }
 
 impl Forecast {
@@ -72,9 +72,9 @@ impl Forecast {
         let wanted = machines.machines.into_iter().zip(machines.evacuations);
         let homeless_machines = (wanted.zip(departures))
             .filter(|((_, evacuation), departure)| {
-                evacuation == proposed && matches!(departure, Err(MachineWait::NoDestination))
+                evacuation == proposed && matches!(departure, Err(MachineWait::NoDestination(_)))
             })
-            .map(|((machine, _), _)| machine.vm)
+            .filter_map(|((machine, _), departure)| Some((machine.vm, departure.err()?)))
             .collect();
         Self {
             sites,

@@ -12,7 +12,7 @@ use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::hosts::unsafe_reasons;
 use crate::moves::{self, show_move};
-use crate::planner::{self, MachineWait, Step, Wait};
+use crate::planner::{self, Step, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{intents, standbys, vms};
 
@@ -197,13 +197,10 @@ pub(crate) fn unplaced(
             reason: wait.to_string(),
         })
     });
-    let homeless = forecast.homeless_machines.iter().filter_map(|vm| {
+    let homeless = forecast.homeless_machines.iter().filter_map(|(vm, why)| {
         Some(Blocked {
             disk: cluster.catalog.of_vm(vm).next()?.name.clone(),
-            reason: format!(
-                "its VM {vm} must leave too, and {}",
-                MachineWait::NoDestination
-            ),
+            reason: format!("its VM {vm} must leave too, and {why}"),
         })
     });
     disks.chain(homeless).collect()

@@ -78,6 +78,10 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
         monitoring::check_standbys(cluster, disks, &mut firing);
     });
+    let with_rules = controller.read(|it| Vec::from_iter(it.catalog.rules.vms().cloned()));
+    controller.read_in_slices(&with_rules, |cluster, vms| {
+        crate::placement::check_rules(cluster, vms, &mut firing);
+    });
     let mut state = controller.state.write();
     if state.leading {
         monitoring::events::set_alerts(&mut state, firing);

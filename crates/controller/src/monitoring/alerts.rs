@@ -49,7 +49,7 @@ pub(crate) struct Firing {
 }
 
 impl Firing {
-    pub(super) fn about_disk(
+    pub(crate) fn about_disk(
         &mut self,
         kind: AlertKind,
         record: &DiskRecord,

@@ -59,6 +59,7 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     });
                 }
             }
+            CatalogChange::Rules => wakeups.planner = true,
             CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
                 wakeups.every_host = true
             }
@@ -95,7 +96,7 @@ fn apply_host_change(
             state.fleet.roll_calls.remove(&name, &status);
         }
         state.fleet.announced_up.remove(&name);
-        state.fleet.libvirt.remove(&name);
+        wakeups.every_host |= state.fleet.set_libvirt(&name, None);
     }
     wakeups.hosts.insert(name);
 }

@@ -6,4 +6,4 @@ pub(crate) mod events;
 mod guest_alerts;
 
 pub(crate) use alerting::refresh_alerts;
-pub(crate) use alerts::{check_hosts, check_standbys, firing};
+pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};

@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use tidewater_ownership::{DiskId, HostName, Refusal};
 
 use super::admission::{ASSUMED_UPLINK, AllLinks};
+use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
-use super::placement::{NoPlace, Purpose, place_together};
+use super::placement::{Purpose, place_together};
+use crate::placement::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
 const FIRST_RANK: u64 = 1 << 62;
@@ -50,7 +52,7 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = AllLinks::default();
     for disk in &disks {
         links.count(&sites, disk);
-        sites.promise_memory(disk);
+        sites.expect_vm_of(disk);
         if let Some(replacement) = &disk.replacement {
             links.count_seeding(disk, replacement);
         }
@@ -208,7 +210,7 @@ impl Round {
         }
     }
 
-    /// Redirects a group if its destination is gone, is being evacuated or no longer has the memory for
+    /// Redirects a group if its destination is gone, is being evacuated or no longer suits
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     fn redirect_if_lost(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
@@ -234,9 +236,9 @@ impl Round {
             let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
-                || self.sites.hosts.get(&job.to).is_none_or(|site| {
-                    site.evacuating || (site.memory.is_some() && !site.can_run(&[disk]))
-                })
+                || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
+                || (self.sites.check_suitable(&job.to, disk))
+                    .is_err_and(|it| it != Unfit::NoLibvirt)
         };
         if (self.is_parted(group) || group.iter().any(|index| is_lost(&self.disks[*index])))
             && let Ok(to) = self.choose(group)
@@ -485,7 +487,7 @@ impl Round {
         }
         let disk = &mut self.disks[index];
         self.sites.release(disk);
-        self.sites.withdraw_memory(disk);
+        self.sites.withdraw_vm_of(disk);
         let is_preparing = disk.order.is_some_and(|order| order.is_preparing);
         let queued = |disk: &Disk, to: &HostName, rank, held, background| Job {
             to: to.clone(),
@@ -542,7 +544,7 @@ impl Round {
         {
             site.expect_on_drives(&job.to, disk);
         }
-        self.sites.promise_memory(disk);
+        self.sites.expect_vm_of(disk);
         self.reserve(index, u64::saturating_add);
         self.steps[index].push(step);
     }

@@ -4,11 +4,15 @@
 //! migration fails, the whole VM is then still where it was. Any other machine goes to its disks if it
 //! can. journal/machines.md has the reasons.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use tidewater_ownership::HostName;
 
+use super::fitness::{NoPlace, Wants};
 use super::model::{Disk, MoveStage, Order, Site, Sites};
+use super::placement::is_allowed;
+use crate::placement::{Seat, Unfit};
 
 /// How many migrations a host sends at once, and how many it receives. With two, the link stays busy
 /// while one is being set up or finished. The value is a judgement.
@@ -18,17 +22,6 @@ const MIGRATIONS_PER_HOST: usize = 2;
 const TENTHS_PER_MIGRATION: u64 = 4;
 /// All migrations together get at most this many tenths of a rack's capped uplink.
 const TENTHS_PER_RACK: u64 = 8;
-
-/// The memory that one host has for VMs.
-#[derive(Clone, Debug, Default)]
-pub struct Memory {
-    /// What no domain uses.
-    pub free_bytes: u64,
-    /// What is promised to each VM that is yet to come.
-    pub promised: BTreeMap<String, u64>,
-    /// The VMs that cannot come, because another domain here has their name.
-    pub namesakes: BTreeSet<String>,
-}
 
 /// A machine that an evacuation wants on another host, and that is not migrating yet.
 #[derive(Clone, Debug)]
@@ -43,6 +36,10 @@ pub struct Machine {
     pub order: Order,
     /// The only host that it may go to, if its evacuation is a return.
     pub home: Option<HostName>,
+    /// The hosts that it may be evacuated to. If there are none, any host will do.
+    pub only_to: Arc<BTreeSet<HostName>>,
+    /// What it asks of a host.
+    pub wants: Wants,
     /// The host that owns most of its data.
     pub disks_host: Option<HostName>,
     /// The host that its last migration failed to reach.
@@ -81,54 +78,11 @@ pub enum MachineWait {
     #[error("other migrations go first")]
     Link,
     /// The only host that it may go to cannot take it.
-    #[error(
-        "{0} is down or closed, has another domain of its name, or lacks the memory or the libvirt service for it"
-    )]
-    Unfit(HostName),
+    #[error("{0} {1}")]
+    Unfit(HostName, Unfit),
     /// No host can take it.
-    #[error(
-        "no open host has the memory and the libvirt service for it, and no other domain of its name"
-    )]
-    NoDestination,
-}
-
-impl Memory {
-    /// Whether `vm` can be given `bytes`, beside what is promised to other VMs.
-    pub fn fits(&self, vm: &str, bytes: u64) -> bool {
-        bytes <= self.room_for(vm) && !self.namesakes.contains(vm)
-    }
-
-    /// The memory that `vm` can be given, beside what is promised to other VMs.
-    pub fn room_for(&self, vm: &str) -> u64 {
-        let others = self.promised.iter().filter(|(other, _)| *other != vm);
-        others.fold(self.free_bytes, |room, (_, bytes)| {
-            room.saturating_sub(*bytes)
-        })
-    }
-}
-
-impl Sites {
-    fn memory_at_destination(&mut self, disk: &Disk) -> Option<&mut Memory> {
-        self.hosts.get_mut(&disk.job.as_ref()?.to)?.memory.as_mut()
-    }
-
-    /// Promises the machine that goes with `disk` its memory at the destination of the disk's move.
-    pub(super) fn promise_memory(&mut self, disk: &Disk) {
-        if let Some((vm, bytes)) = disk.machine()
-            && let Some(memory) = self.memory_at_destination(disk)
-        {
-            memory.promised.insert(vm.to_owned(), bytes);
-        }
-    }
-
-    /// Undoes [`Sites::promise_memory`].
-    pub(super) fn withdraw_memory(&mut self, disk: &Disk) {
-        if let Some((vm, _)) = disk.machine()
-            && let Some(memory) = self.memory_at_destination(disk)
-        {
-            memory.promised.remove(vm);
-        }
-    }
+    #[error("no host can take it: {0}")]
+    NoDestination(NoPlace),
 }
 
 /// Decides for each of `machines`, in order. `sites` and `disks` are as a round of [`super::plan`] has
@@ -149,9 +103,7 @@ pub fn plan_migrations(
         let disks = companions.get(machine.vm.as_str());
         let to = destination(sites, machine, disks.map_or(&[], Vec::as_slice))?;
         // The memory is promised even if the machine must wait, so that a dry run finds a lack of it.
-        if let Some(memory) = sites.hosts.get_mut(&to).and_then(|it| it.memory.as_mut()) {
-            (memory.promised).insert(machine.vm.clone(), machine.memory_bytes);
-        }
+        sites.expect_vm(&machine.wants.needs, Seat::Owner, &to);
         if machine.order.paused || machine.order.is_preparing {
             return Err(MachineWait::NotStarted);
         }
@@ -167,12 +119,12 @@ pub fn plan_migrations(
 
 /// Chooses the host for `machine`. `disks` are those that wait for it before they hand over.
 fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<HostName, MachineWait> {
-    let room = |site: &Site| Some(site.memory.as_ref()?.room_for(&machine.vm));
-    let can_take = |host: &HostName, site: &Site| {
-        let is_closed = site.evacuating || (site.cordoned && !machine.order.ignores_cordon);
-        let fits =
-            (site.memory.as_ref()).is_some_and(|it| it.fits(&machine.vm, machine.memory_bytes));
-        *host != machine.host && site.up && !is_closed && fits
+    let room = |site: &Site| Some(site.compute.as_ref()?.room_for(&machine.vm).memory_bytes);
+    let check = |host: &HostName, site: &Site| {
+        let is_named = machine.order.ignores_cordon || machine.only_to.contains(host);
+        let mut candidate = site.candidate(host, is_named);
+        candidate.is_closed |= *host == machine.host;
+        sites.ask(&candidate, &machine.wants, Seat::Owner)
     };
     let mut fixed = machine.home.as_ref();
     for disk in disks {
@@ -181,13 +133,20 @@ fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<Host
         fixed = Some(&ready.ok_or(MachineWait::Disks)?.to);
     }
     if let Some(host) = fixed {
-        let site = sites.hosts.get(host).filter(|site| can_take(host, site));
-        return (site.map(|_| host.clone())).ok_or_else(|| MachineWait::Unfit(host.clone()));
+        let site = sites.hosts.get(host).ok_or(Unfit::Down);
+        let verdict = site.and_then(|site| check(host, site));
+        return (verdict.map(|()| host.clone()))
+            .map_err(|why| MachineWait::Unfit(host.clone(), why));
     }
-    let candidates = sites
-        .hosts
-        .iter()
-        .filter(|(host, site)| can_take(host, site));
+    let mut no_place = NoPlace {
+        is_listed: !machine.only_to.is_empty(),
+        ..NoPlace::default()
+    };
+    let candidates = (sites.hosts.iter())
+        .filter(|(host, _)| **host != machine.host && is_allowed(&machine.only_to, host))
+        .filter(|(host, site)| {
+            (check(host, site).map_err(|why| no_place.count(host, why))).is_ok()
+        });
     let best = candidates.max_by_key(|(host, site)| {
         (
             machine.failed_host.as_ref() != Some(host),
@@ -196,7 +155,7 @@ fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<Host
             room(site),
         )
     });
-    (best.map(|(host, _)| host.clone())).ok_or(MachineWait::NoDestination)
+    (best.map(|(host, _)| host.clone())).ok_or(MachineWait::NoDestination(no_place))
 }
 
 /// Gives a migration its share of the links, unless those `under_way` leave none.

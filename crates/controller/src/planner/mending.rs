@@ -2,8 +2,9 @@
 
 use tidewater_ownership::HostName;
 
+use super::fitness::NoPlace;
 use super::model::{Disk, Sites};
-use super::placement::{NoPlace, place_standbys, place_standbys_on};
+use super::placement::{place_standbys, place_standbys_on};
 
 /// A host keeps this fraction of its space free of new standbys that no operator has asked for. It is the
 /// level of `host_space_low`, and leaves room for the host's own thin disks to grow.

@@ -1,11 +1,13 @@
 //! The planner's input, which describes hosts and disks, and its output, which is a list of steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewater_ownership::{DiskId, DriveId, HostName};
 
 use super::drives::{Drives, Holding, Need};
-use super::machines::Memory;
+use super::fitness::Wants;
+use crate::placement::{Compute, Presence, Traits};
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
 /// This is a guess (journal/admission.md).
@@ -20,6 +22,8 @@ pub struct Sites {
     pub hosts: BTreeMap<HostName, Site>,
     /// What each capped rack may send to the others, in bytes per second.
     pub rack_uplinks: BTreeMap<String, u64>,
+    /// Where this round of planning is sending the VMs that are kept apart.
+    pub arrivals: Presence,
 }
 
 /// One host, as the planner sees it.
@@ -49,8 +53,10 @@ pub struct Site {
     pub uplink: Option<u64>,
     /// The bytes per second that the host sends for standbys, forwarded guests and migrations.
     pub other_traffic: u64,
-    /// The memory for VMs, if the host's libvirt service reports. Otherwise no machine can go there.
-    pub memory: Option<Memory>,
+    /// What the host has for machines, if its libvirt service reports. Otherwise no machine can go there.
+    pub compute: Option<Compute>,
+    /// The host's labels, and its largest file.
+    pub traits: Traits,
 }
 
 /// A disk that is moving, or has a copy on a host under evacuation.
@@ -60,6 +66,8 @@ pub struct Disk {
     pub id: DiskId,
     /// The VM label. Disks that share one go to one host, and hand over together.
     pub vm: Option<String>,
+    /// What it asks of a host, apart from space.
+    pub wants: Wants,
     /// Whether its VM is protected as a unit, so that their standbys must stay on one host.
     pub is_in_unit: bool,
     /// The owner's host, which is the source of any move.
@@ -107,6 +115,8 @@ pub struct Disk {
     pub standby_must_leave: bool,
     /// The only host that the disk may go to, if its evacuation is a return.
     pub home: Option<HostName>,
+    /// The hosts that the disk or its standby may be evacuated to. If there are none, any host will do.
+    pub only_to: Arc<BTreeSet<HostName>>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
     /// Set while the machine of the disk's VM has yet to go where the disk goes. The value is the memory
@@ -317,12 +327,6 @@ impl Site {
         drives.can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
     }
 
-    /// Whether the host can run the machines that go with `disks`.
-    pub fn can_run(&self, disks: &[&Disk]) -> bool {
-        let mut machines = disks.iter().filter_map(|disk| disk.machine());
-        machines.all(|(vm, bytes)| self.memory.as_ref().is_some_and(|it| it.fits(vm, bytes)))
-    }
-
     /// Records on the drives of this host, whose name is `host`, that a copy of `disk` is coming.
     pub fn expect_on_drives(&mut self, host: &HostName, disk: &Disk) {
         if let Some(drives) = &mut self.drives {
@@ -361,6 +365,18 @@ impl Disk {
     pub(super) fn would_hold_up_returning_standby(&self, host: &HostName) -> bool {
         let home = self.standby_home.as_ref();
         home.is_some_and(|home| home == host || self.standby.as_ref() == Some(host))
+    }
+
+    /// The hosts that the cost of a place for the disk depends on.
+    pub fn related_hosts(&self) -> impl Iterator<Item = &HostName> {
+        let copies = [&self.owner].into_iter().chain(&self.standby);
+        copies.chain(self.preferred_hosts())
+    }
+
+    /// The hosts that have a stale copy, a disk of the same VM or the planned move.
+    pub(super) fn preferred_hosts(&self) -> impl Iterator<Item = &HostName> {
+        let seeds = self.seeds.iter().map(|(host, _)| host);
+        (seeds.chain(&self.siblings)).chain(self.job.iter().map(|job| &job.to))
     }
 
     /// The load that the guest puts on its host's device, expressed as the bytes per second of a

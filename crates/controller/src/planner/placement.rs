@@ -1,14 +1,15 @@
 //! Chooses the host for a new copy.
 //!
-//! Hosts that are down, cordoned or full, or that have a conflicting copy, are ruled out. Each
+//! Hosts that the rule of placement refuses, or that have a conflicting copy, are ruled out. Each
 //! other candidate gets a [`Cost`], and the lowest cost wins.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ownership::HostName;
 
+use super::fitness::{NoPlace, Wants};
 use super::model::{Disk, Site, Sites};
+use crate::placement::{Candidate, Seat, Unfit};
 
 /// The search ends once this many faultless hosts have been compared, so that its cost does not
 /// grow with the fleet. The number is a judgement.
@@ -23,55 +24,6 @@ pub enum Purpose {
     Standby,
 }
 
-/// No host can take the copy. Each host is counted under the first reason that ruled it out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct NoPlace {
-    /// The hosts that are down.
-    pub down: usize,
-    /// The hosts that are cordoned or being evacuated.
-    pub cordoned: usize,
-    /// The hosts that lack the space.
-    pub full: usize,
-    /// The hosts that already have a copy which rules out another.
-    pub occupied: usize,
-    /// The hosts that cannot run the disk's VM, for lack of memory or of a libvirt service.
-    pub unfit: usize,
-    /// Whether only one host was considered, because the copy is returning to it or was sent there.
-    pub is_home: bool,
-}
-
-impl fmt::Display for NoPlace {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self {
-            down,
-            cordoned,
-            full,
-            occupied,
-            unfit,
-            is_home,
-        } = *self;
-        if !is_home {
-            let unfit = match unfit {
-                0 => String::new(),
-                count => format!("{count} lack the memory or the libvirt service for its VM, "),
-            };
-            return write!(
-                formatter,
-                "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, {unfit}and \
-                 {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
-            );
-        }
-        let problem = match (down, cordoned, full) {
-            (1, ..) => "is down",
-            (_, 1, _) => "is cordoned",
-            (.., 1) => "has no room",
-            _ if unfit == 1 => "lacks the memory or the libvirt service for its VM",
-            _ => "has another copy of the disk",
-        };
-        write!(formatter, "the host that it must go to {problem}")
-    }
-}
-
 /// The drawbacks of one host. Costs are compared field by field, so an earlier field outweighs all
 /// later ones, and lower is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +36,10 @@ struct Cost {
     is_to_be_emptied: bool,
     apart_from_siblings: bool,
     shares_rack_with_other_copy: bool,
+    /// A standby of a moving disk would share a rack with the other end of that move.
+    shares_rack_with_third_copy: bool,
+    /// A standby could take over only by breaking its VM's rule.
+    is_beside_its_group: bool,
     lacks_seed: bool,
     crosses_capped_uplink: bool,
     other_senders: usize,
@@ -101,7 +57,7 @@ impl Cost {
     fn is_faultless(self) -> bool {
         let is_risky =
             self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
-        let is_costly = self.is_to_be_emptied || self.crosses_capped_uplink;
+        let is_costly = self.is_to_be_emptied || self.is_beside_its_group;
         !is_risky && !is_costly && self.other_senders == 0
     }
 }
@@ -134,17 +90,15 @@ pub fn place(sites: &Sites, disk: &Disk, purpose: Purpose) -> Result<HostName, N
 ///
 /// A thin disk takes no space yet, so the number of copies decides among hosts that are about equally
 /// full. Otherwise all new disks would go to one host.
-pub fn place_new(sites: &Sites, data_bytes: u64) -> Result<HostName, NoPlace> {
+pub fn place_new(sites: &Sites, wants: &Wants, data_bytes: u64) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
-    let is_candidate = |(_, site): &(&HostName, &Site)| {
-        let ruled_out = match site {
-            Site { up: false, .. } => &mut no_place.down,
-            _ if !site.is_open() => &mut no_place.cordoned,
-            _ if !site.has_room_for(data_bytes) => &mut no_place.full,
-            _ => return true,
+    let is_candidate = |(host, site): &(&HostName, &Site)| {
+        let candidate = Candidate {
+            has_room: site.has_room_for(data_bytes),
+            ..site.candidate(host, false)
         };
-        *ruled_out += 1;
-        false
+        let verdict = sites.ask(&candidate, wants, Seat::Disks);
+        verdict.map_err(|why| no_place.count(host, why)).is_ok()
     };
     let cost = |(_, site): &(&HostName, &Site)| {
         let taken_bytes = site.capacity_bytes.saturating_sub(site.room_bytes());
@@ -200,55 +154,63 @@ pub(super) fn place_together(
     });
     no_place.is_home = home.is_some();
     let order = disks.first().and_then(|disk| disk.order);
-    let ignores_cordon = home.is_some() && order.is_some_and(|order| order.ignores_cordon);
-    let at_home = home.and_then(|host| sites.hosts.get_key_value(host));
-    let anywhere = home.is_none().then(|| candidates(sites, disks));
-    for (number, (host, site)) in
-        (0..).zip(at_home.into_iter().chain(anywhere.into_iter().flatten()))
-    {
+    let lists = || (disks.iter().map(|disk| &*disk.only_to)).filter(|list| !list.is_empty());
+    let listed = lists().next().filter(|_| home.is_none());
+    no_place.is_listed = listed.is_some();
+    let is_named =
+        listed.is_some() || (home.is_some() && order.is_some_and(|it| it.ignores_cordon));
+    let on_every_list =
+        (listed.into_iter().flatten()).filter(|it| lists().all(|list| list.contains(*it)));
+    let fixed =
+        (home.into_iter().chain(on_every_list)).filter_map(|it| sites.hosts.get_key_value(it));
+    let capped_rack = constraints.first().and_then(|it| it.capped_rack);
+    let anywhere =
+        (home.is_none() && listed.is_none()).then(|| candidates(sites, disks, capped_rack));
+    for (number, (host, site)) in (0..).zip(fixed.chain(anywhere.into_iter().flatten())) {
         if faultless == CANDIDATES_MAX {
             break;
         }
         if disks.iter().any(|disk| disk.owner == *host) {
             continue;
-        } else if !site.up {
-            no_place.down += 1;
-        } else if site.evacuating
-            || (site.cordoned && !ignores_cordon)
-            || constraints.iter().any(|it| it.is_leaving(site))
-        {
-            no_place.cordoned += 1;
-        } else if disks.iter().any(|disk| is_occupied(disk, host, purpose)) {
-            no_place.occupied += 1;
-        } else if !site.can_take(host, disks) {
-            no_place.full += 1;
-        } else if purpose == Purpose::Move && !site.can_run(disks) {
-            no_place.unfit += 1;
-        } else {
-            let costs = constraints
-                .iter()
-                .map(|constraint| constraint.cost(number, host, site, traffic));
-            let candidate = costs.max().map(|cost| (cost, host));
-            faultless += usize::from(candidate.is_some_and(|(cost, _)| cost.is_faultless()));
-            best = best.into_iter().chain(candidate).min();
+        }
+        let mut candidate = site.candidate(host, is_named);
+        candidate.is_closed |= constraints.iter().any(|it| it.is_leaving(site));
+        match sites.check_site(site, candidate, disks, purpose) {
+            Err(why @ Unfit::Immobile(_)) => {
+                no_place.count(host, why);
+                break;
+            }
+            Err(why @ (Unfit::Down | Unfit::Closed)) => no_place.count(host, why),
+            _ if disks.iter().any(|it| is_occupied(it, host, purpose)) => no_place.occupied += 1,
+            Err(why) => no_place.count(host, why),
+            Ok(()) => {
+                let cost = |it: &Constraints| Cost {
+                    is_beside_its_group: purpose == Purpose::Standby
+                        && sites.ask(&candidate, &it.disk.wants, Seat::Disks).is_err(),
+                    ..it.cost(number, host, site, traffic)
+                };
+                let cost = constraints.iter().map(cost).max();
+                faultless += usize::from(cost.is_some_and(Cost::is_faultless));
+                best = best.into_iter().chain(cost.map(|it| (it, host))).min();
+            }
         }
     }
     best.map(|(_, host)| host.clone()).ok_or(no_place)
 }
 
-/// Yields every host once. First come the hosts with a stale copy, a disk of the same VM or the
-/// planned move. The rest follow from a starting point that depends on the disk's id.
+/// Whether `host` is among those that an evacuation is limited to, or there is no such limit.
+pub(super) fn is_allowed(only_to: &BTreeSet<HostName>, host: &HostName) -> bool {
+    only_to.is_empty() || only_to.contains(host)
+}
+
+/// Yields every host once. First come those that the disks prefer, and those in `capped_rack`. The rest follow
+/// from a starting point that depends on the disk's id.
 fn candidates<'a>(
     sites: &'a Sites,
     disks: &[&'a Disk],
+    capped_rack: Option<&'a String>,
 ) -> impl Iterator<Item = (&'a HostName, &'a Site)> {
-    let preferred = disks.iter().flat_map(|disk| {
-        let seeds = disk.seeds.iter().map(|(host, _)| host);
-        seeds
-            .chain(&disk.siblings)
-            .chain(disk.job.iter().map(|job| &job.to))
-    });
-    let preferred: BTreeMap<_, _> = preferred
+    let preferred: BTreeMap<_, _> = (disks.iter().flat_map(|disk| disk.preferred_hosts()))
         .filter_map(|host| sites.hosts.get_key_value(host))
         .collect();
     let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
@@ -258,6 +220,9 @@ fn candidates<'a>(
         .iter()
         .skip(start)
         .chain(sites.hosts.iter().take(start));
+    let is_near = move |(_, site): &(_, &Site)| capped_rack == Some(&site.rack);
+    let near = capped_rack.map(|_| all.clone().filter(is_near));
+    let all = (near.into_iter().flatten()).chain(all.filter(move |it| !is_near(it)));
     preferred
         .clone()
         .into_iter()
@@ -287,6 +252,7 @@ struct Constraints<'a> {
     planned: Option<&'a HostName>,
     siblings: Option<&'a HostName>,
     other_copys_rack: Option<&'a String>,
+    third_copys_rack: Option<&'a String>,
     /// The owner's rack, if leaving it crosses a cap and there is a choice.
     capped_rack: Option<&'a String>,
     /// The id of the preparation that wants the copy, if one does.
@@ -304,10 +270,14 @@ impl<'a> Constraints<'a> {
                 .any(|site| site.rack == *rack && site.is_open())
         };
         let destination = disk.job.as_ref().map(|job| &job.to);
-        let other_copy = if is_move {
-            disk.standby.as_ref()
-        } else {
-            destination.or(Some(&disk.owner))
+        // A disk whose move is only prepared may stay with its owner for days. But a standby that is
+        // evacuated too takes over only after that move.
+        let (other_copy, third_copy) = match &disk.job {
+            _ if is_move => (disk.standby.as_ref(), None),
+            Some(job) if !job.background || disk.standby_must_leave => {
+                (destination, Some(&disk.owner))
+            }
+            _ => (Some(&disk.owner), destination),
         };
         let leaves = match purpose {
             Purpose::Move => disk.order.map(|_| &disk.owner),
@@ -319,6 +289,7 @@ impl<'a> Constraints<'a> {
             planned: destination.filter(|_| is_move),
             siblings: disk.siblings.as_ref().filter(|_| is_move),
             other_copys_rack: other_copy.and_then(rack),
+            third_copys_rack: third_copy.and_then(rack),
             capped_rack: rack(&disk.owner)
                 .filter(|rack| sites.rack_uplinks.contains_key(*rack) && has_open_host(rack)),
         }
@@ -338,6 +309,8 @@ impl<'a> Constraints<'a> {
             is_to_be_emptied: site.preparation.is_some(),
             apart_from_siblings: self.siblings.is_some_and(|there| there != host),
             shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
+            shares_rack_with_third_copy: self.third_copys_rack == Some(&site.rack),
+            is_beside_its_group: false,
             lacks_seed: disk.seeds.iter().all(|(seed_host, _)| seed_host != host),
             crosses_capped_uplink: self.capped_rack.is_some_and(|rack| *rack != site.rack),
             other_senders: traffic.other_senders(&disk.owner, host),

@@ -12,8 +12,9 @@ use tidewater_ownership::HostName;
 
 use super::admission::ASSUMED_UPLINK;
 use super::evacuation::{Group, REDIRECT_SECONDS_MIN, Round};
-use super::model::{Disk, MoveStage, Step, Wait};
-use super::placement::{NoPlace, Purpose, place_standbys_on, place_together};
+use super::fitness::NoPlace;
+use super::model::{Disk, MoveStage, Site, Step, Wait};
+use super::placement::{Purpose, is_allowed, place_standbys_on, place_together};
 use super::transfers::{Backlogs, Transfer};
 
 /// A promotion is chosen even if it would end this many times later than a copy, because the disk
@@ -109,7 +110,11 @@ impl Round {
     /// second case its standby stays where it is, which must not be in that host's rack.
     fn may_go_to(&self, disk: &Disk, host: &HostName) -> bool {
         let site = |host| self.sites.hosts.get(host);
-        let Some(there) = site(host).filter(|site| site.is_open()) else {
+        let is_open = |site: &&Site| {
+            let there = site.candidate(host, disk.only_to.contains(host));
+            there.up && !there.is_closed && is_allowed(&disk.only_to, host)
+        };
+        let Some(there) = site(host).filter(is_open) else {
             return false;
         };
         let is_suitable = match &disk.standby {
@@ -118,7 +123,7 @@ impl Round {
             None => true,
         };
         is_suitable
-            && there.can_run(&[disk])
+            && self.sites.check_suitable(host, disk).is_ok()
             && disk.replacement.is_none()
             && !self.sites.is_preparing(host)
             && disk.siblings.as_ref().is_none_or(|other| other == host)
@@ -289,9 +294,9 @@ impl Round {
         let site = |host| self.sites.hosts.get(host);
         let owners_rack = site(&disk.owner).map(|site| &site.rack);
         disk.job.is_none()
-            && site(host).is_some_and(|site| {
-                site.is_open() && Some(&site.rack) != owners_rack && site.can_take(host, &[disk])
-            })
+            && site(host).is_some_and(|site| Some(&site.rack) != owners_rack)
+            && self.sites.check(host, &[disk], Purpose::Standby).is_ok()
+            && is_allowed(&disk.only_to, host)
             && !self.sites.is_preparing(host)
     }
 }

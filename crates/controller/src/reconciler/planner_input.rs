@@ -10,6 +10,7 @@ use tidewater_ownership::{CopyId, DiskId, DiskRecord, HostName, Role};
 use crate::cluster::Cluster;
 use crate::fleet::Steering;
 use crate::intents::add_orders;
+use crate::placement;
 use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Site, Sites};
 use crate::store::EvacuationEntry;
 use crate::{hosts, moves, standbys, vms};
@@ -160,7 +161,8 @@ pub(crate) fn bare_sites<'a>(
             copies: cluster.catalog.count_on(host) as u64,
             uplink: entry.registration.uplink_bytes_per_second,
             other_traffic,
-            memory: vms::memory(cluster, host),
+            compute: placement::compute(cluster, host),
+            traits: placement::traits(cluster, host),
         };
         Some((host.clone(), site))
     };
@@ -172,6 +174,7 @@ pub(crate) fn bare_sites<'a>(
     Sites {
         hosts: hosts.filter_map(site).collect(),
         rack_uplinks: caps.collect(),
+        ..Sites::default()
     }
 }
 
@@ -226,6 +229,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     Disk {
         id: record.id,
         vm: record.vm.clone(),
+        wants: placement::wants(cluster, placement::needs(cluster, record)),
         is_in_unit: record.needs_common_point(),
         owner: record.owner.host.clone(),
         drive: owner.and_then(|copy| copy.drive),
@@ -262,6 +266,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         siblings: siblings_host(cluster, record),
         order: None,
         home: None,
+        only_to: Default::default(),
         standby_must_leave: false,
         standby_home: None,
         machine_memory: None,

@@ -20,6 +20,7 @@ use super::compatibility::{self, Incompatible};
 use super::entries::*;
 use super::failovers::FailoverEntry;
 use super::machines::{Machines, VmEntry};
+use super::rules::{GroupEntry, Rules, RulesEntry};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -47,6 +48,7 @@ pub(crate) struct Catalog {
     pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
     pub arrivals: BTreeMap<HostName, Versioned<ArrivalEntry>>,
     pub machines: Machines,
+    pub rules: Rules,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
@@ -116,6 +118,8 @@ pub(crate) enum CatalogChange {
     MoveEnded(MoveId),
     Evacuation(String),
     Racks,
+    /// The rules of some VM have changed.
+    Rules,
     Revocations,
     Generation,
 }
@@ -201,6 +205,13 @@ impl Catalog {
             Generation::PREFIX => {
                 self.generation = decode(change)?;
                 return Ok(Some(CatalogChange::Generation));
+            }
+            RulesEntry::PREFIX => {
+                self.rules.set(id, decode(change)?);
+                return Ok(Some(CatalogChange::Rules));
+            }
+            GroupEntry::PREFIX => {
+                set(&mut self.rules.groups, change)?;
             }
             Waiver::PREFIX => {
                 set(&mut self.waivers, change)?;

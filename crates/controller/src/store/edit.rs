@@ -174,6 +174,15 @@ impl RegistryUpdate {
         if record.deleted && !read.deleted {
             self = self.delete::<NameEntry>(&record.name);
         }
+        if let Some(vm) = read
+            .vm
+            .as_ref()
+            .filter(|vm| catalog.rules.of_vm(vm).is_some())
+            && (record.deleted || record.vm != read.vm)
+            && catalog.of_vm(vm).all(|other| other.id == record.id)
+        {
+            self = crate::placement::forget_rules(catalog, self, vm);
+        }
         let needs_no_standby = record.standby.is_some() || record.deleted;
         if needs_no_standby && catalog.lost_standbys.contains_key(&record.id) {
             self = self.delete::<LostStandby>(&record.id);

@@ -67,6 +67,8 @@ entries! {
     "generation" / str => Generation,
     "waiver" / HostName => Waiver,
     "vm" / str => VmEntry,
+    "rules" / str => super::RulesEntry,
+    "group" / str => super::GroupEntry,
     // Definitions are large and seldom needed, so the catalog leaves them out.
     "definition" / str => Definition,
     "arrival" / HostName => ArrivalEntry,
@@ -271,6 +273,8 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: tidewater_api::Labels,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_guests: bool,

@@ -16,6 +16,7 @@ mod edit;
 mod entries;
 mod failovers;
 mod machines;
+mod rules;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
 pub(crate) use machines::{
     Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
 };
+pub(crate) use rules::{GroupEntry, RulesEntry};
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;
 

@@ -221,6 +221,10 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         cluster,
         tombstones.map(|(id, _)| id).collect(),
     ));
+    // Rules outlast their VM only if its last disks were deleted at the same moment.
+    let unused = (catalog.rules.vms()).filter(|vm| catalog.of_vm(vm).next().is_none());
+    updates
+        .extend(unused.map(|vm| crate::placement::forget_rules(catalog, cluster.new_update(), vm)));
     // A host that reports does this for its own machines at once.
     let diskless = (catalog.machines.all()).filter(|(vm, _)| catalog.of_vm(vm).next().is_none());
     updates.extend(diskless.map(|(vm, _)| vms::forget_machine(cluster, vm)));

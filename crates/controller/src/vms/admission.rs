@@ -19,7 +19,7 @@ use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Migration, RegistryUpdate, Stage, Succession, Versioned, VmEntry};
 use crate::upgrades::expect_version;
-use crate::vms;
+use crate::{placement, vms};
 
 type Records<'a> = Vec<&'a Versioned<DiskRecord>>;
 
@@ -137,6 +137,10 @@ pub(crate) fn admit(
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
         .note(format!("{vm} is admitted to {host}"));
+    // A migration that was ordered has been checked. A boot is never refused for a rule, and raises an alert.
+    if source.is_some() && earlier.is_none_or(|it| it.to != *host) {
+        update = placement::arrive(cluster, update, Some(vm), host)?;
+    }
     for record in records {
         let mut changes = if request.is_restore {
             succession::resume(cluster, host, request, record)?

@@ -1,4 +1,4 @@
-//! Describes to the planner the machines that evacuations want elsewhere, and the hosts' memory.
+//! Describes to the planner the machines that evacuations want elsewhere.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,8 @@ use tidewater_ownership::{DiskId, HostName};
 use tidewater_version::Version;
 
 use crate::cluster::Cluster;
-use crate::planner::{Disk, Machine, Memory, Order, Transit, steering};
+use crate::placement;
+use crate::planner::{Disk, Machine, Order, Transit, steering};
 use crate::store::{EvacuationEntry, VmEntry};
 use crate::{intents, vms};
 
@@ -24,24 +25,6 @@ pub(crate) struct MachineInput {
     /// The id of the evacuation that wants each of `machines` elsewhere.
     pub evacuations: Vec<String>,
     pub under_way: Vec<Transit>,
-}
-
-/// The memory of `host`, with what is promised to the machines that are on their way there.
-pub(crate) fn memory(cluster: &Cluster, host: &HostName) -> Option<Memory> {
-    let status = cluster.libvirt(host)?;
-    let coming = cluster
-        .catalog
-        .machines
-        .in_transit(host)
-        .filter(|(vm, entry)| {
-            let destination = entry.migration.as_ref().map_or(&entry.host, |it| &it.to);
-            destination == host && !cluster.is_domain_active(host, vm)
-        });
-    Some(Memory {
-        namesakes: cluster.namesakes(host).cloned().collect(),
-        free_bytes: status.free_memory_bytes(),
-        promised: (coming.map(|(vm, entry)| (vm.clone(), entry.memory_needed()))).collect(),
-    })
 }
 
 /// Finds the machines that have to move, and marks those of the planner's `disks` that go with them.
@@ -158,6 +141,8 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
             ..Order::default()
         },
         home: home.cloned(),
+        only_to: Default::default(),
+        wants: placement::wants(cluster, placement::needs_of_vm(cluster, vm)),
         disks_host: largest.map(|record| record.owner.host.clone()),
         failed_host: failure.map(|failure| failure.to.clone()),
         obstacle,

@@ -20,6 +20,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         mark: cluster.catalog.mark(),
         tasks: (cluster.fleet.libvirt_tasks.get(host).cloned()).unwrap_or_default(),
         runs: runs(cluster, host),
+        questions: cluster.fleet.questions.asked(),
         ..Orders::default()
     };
     for (vm, entry) in cluster.catalog.machines.concerning(host) {
@@ -53,6 +54,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
     (&orders.identities, &orders.runs).hash(&mut hasher);
+    orders.questions.keys().for_each(|id| id.hash(&mut hasher));
     orders.token = hasher.finish();
     orders
 }

@@ -69,10 +69,12 @@ pub(crate) fn start_migration(
         migration: Some(migration),
         ..entry.clone()
     };
-    store(cluster, vm, &migrating)
+    let update = store(cluster, vm, &migrating)
         .expect(evacuation.id.as_str(), Some(evacuation))
         .expect(to, cluster.catalog.hosts.get(to))
-        .note(format!("{vm} is to migrate from {from} to {to}"))
+        .note(format!("{vm} is to migrate from {from} to {to}"));
+    // If the VM's group has moved since the plan was made, nothing is ordered, and the next round sees why.
+    crate::placement::arrive(cluster, update, Some(vm), to).unwrap_or_else(|_| cluster.new_update())
 }
 
 /// The update that takes the migration's next step, if that is due.

@@ -31,7 +31,7 @@ pub(crate) use adoption::{
     unconfirmed_switch,
 };
 pub(crate) use input::MachineInput;
-pub(crate) use input::{add_machines, memory};
+pub(crate) use input::add_machines;
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};
 pub(crate) use migration::start_migration;
 pub(crate) use observation::{forget_machine, note_service, observe};

@@ -26,6 +26,14 @@ pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
         adoption: adoption(cluster, name),
         moving: cluster.catalog.move_of_vm(name).map(|it| it.id.clone()),
         protection: standbys::protection(cluster, name),
+        apart: cluster.catalog.rules.apart(name),
+        require: (cluster
+            .catalog
+            .rules
+            .of_vm(name)
+            .map(|it| it.require.clone()))
+        .unwrap_or_default(),
+        broken_rule: crate::placement::broken_rule(cluster, name),
         recovered_from: None,
     }
 }

@@ -16,6 +16,7 @@ use crate::checks::{expect_settled, expect_usable};
 use crate::cluster::Cluster;
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
+use crate::placement::{self, Seat, Unfit};
 use crate::planner::{self, Disk};
 use crate::reconciler::{planner_disk, sites};
 use crate::standbys::{self, active_replacement};
@@ -50,41 +51,39 @@ pub(crate) fn choose_host(
         ..planner_disk(cluster, record)
     }));
     let disks = Vec::from_iter(&disks);
+    let wants = placement::wants(cluster, placement::needs_of_vm(cluster, vm));
     let Some(to) = to else {
-        let mut sites = sites(cluster, cluster.catalog.hosts.keys());
-        sites
-            .hosts
-            .retain(|host, _| machine.is_none_or(|it| it.host != *host));
+        let place = |mut sites: planner::Sites| {
+            (sites.hosts).retain(|host, _| machine.is_none_or(|it| it.host != *host));
+            planner::place_vm(&sites, &disks)
+        };
         // The planner passes over the hosts that have some of the disks, although the rest can join those.
         let owners = cluster.catalog.of_vm(vm).map(|it| &it.owner.host);
         let mut owners = BTreeSet::from_iter(owners.filter(is_open)).into_iter();
         let mut join_others = || owners.find_map(|it| choose_host(cluster, vm, Some(it)).ok());
-        return planner::place_vm(&sites, &disks)
+        return placement::among_sample(cluster, &wants, &disks, place)
             .or_else(|why| join_others().ok_or(why))
             .map_err(|why| ApiError::conflict(format!("no host can take {vm}: {why}")));
     };
     expect_usable(cluster, to)?;
-    let site = sites(cluster, [to].into_iter())
-        .hosts
-        .remove(to)
-        .unwrap_or_default();
+    let sites = sites(cluster, [to].into_iter());
+    let verdict = (sites.check_seat(to, &wants, Seat::Owner))
+        .and_then(|()| sites.check_named(to, &disks, planner::Purpose::Move));
     // Such standbys take over only once the disks are together, and no move can go beside one until then.
     let awaits_this_move = cluster.catalog.of_vm(vm).any(|record| {
         active_replacement(record).is_some_and(|at| at.host == *to)
             && standbys::is_unit_apart(cluster, record)
     });
-    let problem = match (memory, &site.memory) {
+    let problem = match (memory, verdict) {
         (None, _) if disks.is_empty() => format!("it is already on {to}. Choose another host"),
         _ if awaits_this_move => format!(
             "{to} is getting a new standby of it, which waits until its disks are on one host. Choose another host"
         ),
-        _ if !site.can_take(to, &disks) => format!("{to} has no room for its disks"),
-        (Some(_), _) if cluster.has_namesake(to, vm) => namesake_problem(to, vm),
-        (Some(_), None) => vms::libvirt_problem(cluster, to),
-        (Some(bytes), Some(free)) if !free.fits(vm, bytes) => {
-            format!("{to} does not have the {bytes} bytes of memory that it needs")
-        }
-        _ => return Ok(to.clone()),
+        (_, Err(Unfit::Full)) => format!("{to} has no room for its disks"),
+        (_, Err(Unfit::Namesake(_))) => namesake_problem(to, vm),
+        (_, Err(Unfit::NoLibvirt)) => vms::libvirt_problem(cluster, to),
+        (_, Err(why)) => return Err(placement::refusal(vm, to, &why)),
+        (_, Ok(())) => return Ok(to.clone()),
     };
     Err(ApiError::conflict(format!("cannot move {vm}: {problem}")))
 }

@@ -39,6 +39,7 @@ mod lost_owners;
 mod monitoring;
 mod moves;
 mod namesakes;
+mod placement;
 mod power_off;
 mod precedence;
 mod protected_vms;

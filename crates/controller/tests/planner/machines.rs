@@ -1,7 +1,8 @@
 //! The machines of VMs: where they fit, when they migrate, and how they share links.
 
+use tidewater_controller::placement::{Compute, MachineNeeds, Needs, Share};
 use tidewater_controller::planner::{
-    Departure, Disk, Machine, MachineWait, Memory, MoveStage, Order, Sites, Step, Wait, plan,
+    Departure, Disk, Machine, MachineWait, MoveStage, Order, Sites, Step, Wait, Wants, plan,
     plan_migrations,
 };
 
@@ -13,13 +14,32 @@ const GIB: u64 = 1 << 30;
 fn with_memory(hosts: &[(&str, u64)]) -> Sites {
     let mut sites = sites(hosts.iter().map(|(name, _)| *name).chain(["s1"]));
     for (name, gib) in hosts {
-        sites.hosts.get_mut(&host(name)).unwrap().memory = Some(Memory {
-            namesakes: Default::default(),
-            free_bytes: gib * GIB,
-            ..Memory::default()
+        sites.hosts.get_mut(&host(name)).unwrap().compute = Some(Compute {
+            free: memory(*gib),
+            ..Compute::default()
         });
     }
     sites
+}
+
+fn memory(gib: u64) -> Share {
+    Share {
+        memory_bytes: gib * GIB,
+        vcpus: 0,
+    }
+}
+
+fn wants(vm: &str) -> Wants {
+    let needs = Needs {
+        vm: Some(vm.to_owned()),
+        machine: Some(MachineNeeds {
+            share: memory(4),
+            ..MachineNeeds::default()
+        }),
+        ..Needs::default()
+    };
+    let members = Vec::new();
+    Wants { needs, members }
 }
 
 /// A machine of 4 GiB on `s1`.
@@ -30,6 +50,8 @@ fn machine(vm: &str) -> Machine {
         memory_bytes: 4 * GIB,
         order: Order::default(),
         home: None,
+        only_to: Default::default(),
+        wants: wants(vm),
         disks_host: None,
         failed_host: None,
         obstacle: None,
@@ -40,6 +62,7 @@ fn disks_of(vm: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
     let with_machine = |disk| Disk {
         vm: Some(vm.to_owned()),
         machine_memory: Some(4 * GIB),
+        wants: wants(vm),
         ..disk
     };
     disks("s1", ids).into_iter().map(with_machine).collect()
@@ -89,7 +112,7 @@ fn disks_are_redirected_if_their_destination_runs_out_of_memory_but_not_if_it_is
     let mut sites = with_memory(&[("a1", 1), ("a2", 8)]);
     let destination = |sites| plan(sites, disks.clone()).disks[0].job.clone().unwrap().to;
     assert_eq!(destination(sites.clone()), host("a2"));
-    sites.hosts.get_mut(&host("a1")).unwrap().memory = None;
+    sites.hosts.get_mut(&host("a1")).unwrap().compute = None;
     assert_eq!(destination(sites), host("a1"));
 }
 

@@ -45,6 +45,8 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
     let disk = |id| Disk {
         id: DiskId::from_u128(id),
         vm: None,
+        wants: Default::default(),
+        only_to: Default::default(),
         is_in_unit: false,
         owner: host(owner),
         drive: None,

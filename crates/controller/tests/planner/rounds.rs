@@ -202,12 +202,10 @@ fn placement_keeps_copies_apart_and_likes_old_bytes() {
     sites.hosts.get_mut(&host("b2")).unwrap().cordoned = true;
     assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("b1")));
     let no_place = NoPlace {
-        unfit: 0,
-        is_home: false,
         down: 1,
         cordoned: 1,
-        full: 0,
         occupied: 1,
+        ..NoPlace::default()
     };
     assert_eq!(place(&sites, &disk, Purpose::Standby), Err(no_place));
 }

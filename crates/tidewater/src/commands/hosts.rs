@@ -3,10 +3,10 @@
 use anyhow::Context;
 use clap::Subcommand;
 use serde_json::json;
-use tidewater_api::{Client, DiskFilter, HostFilter, RetireDrive, Waive};
+use tidewater_api::{Client, DiskFilter, HostFilter, Label, RetireDrive, SetLabels, Waive};
 use tidewater_ownership::{DriveId, HostName};
 
-use super::values::{Cap, Patience};
+use super::values::{Cap, Patience, by_key};
 use crate::output::Output;
 use crate::wait;
 
@@ -17,6 +17,14 @@ pub(crate) enum HostCommand {
         /// Only those in this rack
         #[arg(long)]
         rack: Option<String>,
+    },
+    /// Change a host's labels, which `host list` shows
+    Set {
+        /// The host's name
+        host: HostName,
+        /// A label to set, or KEY= to remove one. May be repeated
+        #[arg(long = "label", value_name = "KEY=VALUE", required = true)]
+        labels: Vec<Label>,
     },
     /// Wait until a host may be powered off, and meanwhile say why it may not
     Wait {
@@ -85,6 +93,10 @@ impl HostCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::List { rack } => output.show(&client.hosts(&HostFilter { rack }).await?),
+            Self::Set { host, labels } => {
+                let labels = by_key(labels)?;
+                output.show(&client.set_labels(&host, &SetLabels { labels }).await?)
+            }
             Self::Wait { host, patience, .. } => {
                 let safe = wait::until_safe(client, &host, patience.silence_timeout).await?;
                 output.answer(&safe, format!("{host} is safe to power off."))

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use tidewater_api::units::{BadQuantity, parse_duration, parse_rate};
+use tidewater_api::{Label, Labels};
 
 /// A rate limit in bytes per second, or `None` for no limit, which the operator writes as `none`.
 #[derive(Clone, Copy, Debug)]
@@ -53,4 +54,17 @@ pub(crate) struct Patience {
     /// While waiting, exit 3 if no controller has answered for this long
     #[arg(long = "patience", value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
     pub(super) silence_timeout: Duration,
+}
+
+/// Collects the labels of a repeated flag, unless two of them contradict each other.
+pub(super) fn by_key(given: Vec<Label>) -> anyhow::Result<Labels> {
+    let mut labels = Labels::new();
+    for Label { key, value } in given {
+        let earlier = labels.insert(key.clone(), value.clone());
+        anyhow::ensure!(
+            earlier.is_none_or(|earlier| earlier == value),
+            "the label {key} is given twice, and can have only one value"
+        );
+    }
+    Ok(labels)
 }

@@ -1,12 +1,14 @@
 //! The `vm` commands.
 
-use clap::Subcommand;
-use tidewater_api::{AddStandby, Client, MoveVm, RecoverVm, RestartVm};
+use clap::{ArgGroup, Subcommand};
+use tidewater_api::{
+    AddStandby, ApartScope, Client, Label, MoveVm, RecoverVm, RestartVm, SetRules,
+};
 use tidewater_ownership::{DiskName, HostName};
 
 use super::adoption::Adopt;
 use super::evacuations;
-use super::values::{GiveUp, Waiting};
+use super::values::{GiveUp, Waiting, by_key};
 use crate::output::Output;
 
 #[derive(Debug, Subcommand)]
@@ -17,6 +19,28 @@ pub(crate) enum VmCommand {
     Show {
         /// The VM's name, which is the --vm label of its disks
         vm: String,
+    },
+    /// Change the rules for where a VM may be, which `vm show` shows
+    ///
+    /// Every later placement keeps them, except a failover. Nothing is moved now. If the VM breaks a rule where it
+    /// is, an alert fires until `vm move` has mended that.
+    #[command(group = ArgGroup::new("rule").required(true).multiple(true))]
+    Set {
+        /// The VM's name
+        vm: String,
+        /// Keep it away from the other VMs of this group. A VM is in one group at most
+        #[arg(long, value_name = "GROUP", group = "rule")]
+        apart: Option<String>,
+        /// What none of the group's VMs may share [default: what the group has, or else host]
+        #[arg(long, value_name = "host|rack", requires = "apart")]
+        scope: Option<ApartScope>,
+        // Off by default. There is no gain to measure. Turn it on to end the rule. See journal/placement-rule.md.
+        /// Take it out of its group
+        #[arg(long, group = "rule", conflicts_with_all = ["apart", "scope"])]
+        no_apart: bool,
+        /// Keep it and its standbys on hosts that have this label, or KEY= to end that. May be repeated
+        #[arg(long, value_name = "KEY=VALUE", group = "rule")]
+        require: Vec<Label>,
     },
     /// Take over the disks that a running libvirt domain has in files or on block devices
     ///
@@ -92,6 +116,20 @@ impl VmCommand {
         match self {
             Self::List => output.show(&client.vms().await?),
             Self::Show { vm } => output.show(&client.vm(&vm).await?),
+            Self::Set {
+                vm,
+                apart,
+                scope,
+                no_apart,
+                require,
+            } => {
+                let request = SetRules {
+                    apart: (apart.map(|it| it.trim().to_owned())).or(no_apart.then(String::new)),
+                    scope,
+                    require: by_key(require)?,
+                };
+                output.show(&client.set_rules(&vm, &request).await?)
+            }
             Self::Restart { vm, host } => {
                 output.show(&client.restart_vm(&vm, &RestartVm { host }).await?)
             }

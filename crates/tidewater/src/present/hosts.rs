@@ -1,9 +1,9 @@
 //! Hosts and racks.
 
 use tidewater_api::units::{show_link_rate, show_size};
-use tidewater_api::{Drive, Host, Rack};
+use tidewater_api::{Drive, Host, Labels, Rack};
 
-use super::layout::{Row, cells, or_dash, table};
+use super::layout::{Row, cells, moment, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Host {
@@ -17,9 +17,12 @@ impl Row for Host {
         "FREE",
         "UPLINK",
         "VERSION",
+        "KERNEL",
+        "BOOTED",
         "POWER OFF",
+        "LABELS",
     ];
-    const MINOR: &[&str] = &["VERSION", "UPLINK"];
+    const MINOR: &[&str] = &["VERSION", "UPLINK", "BOOTED", "KERNEL", "LABELS"];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
 
     fn cells(&self) -> Vec<String> {
@@ -45,13 +48,22 @@ impl Row for Host {
             },
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
             self.protocol_version,
+            or_dash(self.kernel.as_ref()),
+            or_dash(self.booted_at.map(moment)),
             if self.safe_to_power_off {
                 "safe"
             } else {
                 "not safe"
             },
+            or_dash(labels(&self.labels)),
         ]
     }
+}
+
+/// The labels as an operator writes them, if there are any.
+pub(super) fn labels(labels: &Labels) -> Option<String> {
+    let each = labels.iter().map(|(key, value)| format!("{key}={value}"));
+    each.reduce(|text, next| format!("{text}, {next}"))
 }
 
 impl ForPeople for Host {

@@ -1,7 +1,7 @@
 //! VMs.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{AdoptionState, StandbyState, Vm, VmProtection};
+use tidewater_api::{AdoptionState, Apart, StandbyState, Vm, VmProtection};
 use tidewater_ownership::Mode;
 
 use super::disks::recovered_from;
@@ -28,6 +28,7 @@ impl ForPeople for Vm {
     fn for_people(&self) -> String {
         let machine = self.machine.as_ref();
         let follow = |id| format!("`tidewater evacuation show {id} --wait` follows its move");
+        let group = |it: &Apart| format!("{}, whose VMs never share a {}", it.group, it.scope);
         fields([
             ("VM", Some(self.name.clone())),
             ("Host", Some(or_dash(self.host.as_ref()))),
@@ -36,6 +37,9 @@ impl ForPeople for Vm {
             ("Disks", Some(joined(&self.disks))),
             ("Disks on", Some(joined(&self.disk_hosts))),
             ("Size", Some(show_size(self.size_bytes))),
+            ("Group", self.apart.as_ref().map(group)),
+            ("Requires", super::hosts::labels(&self.require)),
+            ("Broken rule", self.broken_rule.clone()),
             ("Standbys", self.protection.as_ref().map(protection)),
             (
                 "Recovered from",

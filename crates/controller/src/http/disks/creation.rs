@@ -22,6 +22,7 @@ use crate::controller::{Caller, Controller};
 use crate::disks::{self, NewDisk, new_record};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use crate::placement;
 use crate::store::RegistryUpdate;
 use crate::{checks, hosts, upgrades};
 
@@ -58,7 +59,7 @@ async fn create_disk(
         } = disks::new_disk(cluster, &request)?;
         let (name, vm) = (request.name.clone(), request.vm.clone());
         let record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
-        Ok((insertion(cluster, &record)?, record.id))
+        placed(cluster, &record)
     });
     let id = id.await?;
     drop(placing);
@@ -96,9 +97,18 @@ async fn import_disk(
         let (origin, vm) = (origin_of(cluster, &request, &owner)?, request.vm.clone());
         let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
         checks::expect_usable(cluster, host)?;
-        Ok((insertion(cluster, &record)?, record.id))
+        placed(cluster, &record)
     });
     await_created(&controller, id.await?, name).await.map(Json)
+}
+
+/// Decides the [`insertion`] of a disk whose host has been chosen for it, and so must suit its VM.
+fn placed(cluster: &Cluster, record: &DiskRecord) -> ApiResult<(RegistryUpdate, DiskId)> {
+    let (update, vm) = (insertion(cluster, record)?, record.vm.as_deref());
+    Ok((
+        placement::arrive(cluster, update, vm, &record.owner.host)?,
+        record.id,
+    ))
 }
 
 /// Returns the origin of an import, in a form that every daemon of the cluster can read.

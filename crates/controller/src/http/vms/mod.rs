@@ -81,6 +81,8 @@ async fn move_vm(
     let to = request.to.as_ref();
     controller.await_hosts().await;
     controller.await_libvirt().await;
+    let source = controller.read(|cluster| vms::vm_host(cluster, &vm).cloned());
+    controller.examine_machines(source).await;
     let disks = controller.read(|cluster| vms::vm(cluster, &vm).disks);
     join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
     let decision = controller.decide(&caller, |cluster| {

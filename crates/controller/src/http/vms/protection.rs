@@ -10,6 +10,7 @@ use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::destination;
 use crate::http::reply::{Reply, Shared};
+use crate::placement::{self, Unfit};
 use crate::store::Versioned;
 use crate::{checks, planner, reconciler, standbys, vms};
 
@@ -71,8 +72,9 @@ fn choose_host(
                 .iter()
                 .map(|record| reconciler::planner_disk(cluster, record)),
         );
-        let sites = reconciler::sites(cluster, cluster.catalog.hosts.keys());
-        let place = planner::place_standbys(&sites, &Vec::from_iter(&disks));
+        let disks = Vec::from_iter(&disks);
+        let place = |sites| planner::place_standbys(&sites, &disks);
+        let place = placement::among_sample(cluster, &disks[0].wants, &disks, place);
         return place.map_err(|why| refuse(why.to_string()));
     };
     if host == owner {
@@ -84,14 +86,14 @@ fn choose_host(
     let disks = Vec::from_iter(lacking.map(|record| reconciler::planner_disk(cluster, record)));
     if !disks.is_empty() {
         checks::expect_usable(cluster, host)?;
-        let site = reconciler::sites(cluster, [host].into_iter())
-            .hosts
-            .remove(host);
-        if !site.is_some_and(|site| site.can_take(host, &Vec::from_iter(&disks))) {
-            return Err(refuse(format!(
+        let sites = reconciler::sites(cluster, [host].into_iter());
+        let verdict = sites.check_named(host, &Vec::from_iter(&disks), planner::Purpose::Standby);
+        verdict.map_err(|why| match why {
+            Unfit::Full => refuse(format!(
                 "{host} has no room for all of its disks. Free some space, or name another host with --to"
-            )));
-        }
+            )),
+            why => refuse(format!("{host} {why}. Name another host with --to")),
+        })?;
     }
     Ok(host.clone())
 }

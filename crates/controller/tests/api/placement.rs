@@ -1,0 +1,211 @@
+//! Labels, and VMs that are kept apart, on every path that places something.
+
+use futures_util::future::join_all;
+use tidewater_api::*;
+
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+use crate::evacuations::{evacuation_until, of};
+use crate::upgrades::{PREVIOUS, set_cluster_version};
+
+on_both_registries! {
+    every_request_that_names_a_host_keeps_the_rules,
+    members_that_are_sent_to_one_host_at_once_do_not_both_go,
+    an_evacuation_parts_members_and_hands_none_to_a_standby_beside_another,
+    an_evacuation_that_would_break_a_rule_is_refused_with_that_rule,
+    a_failover_breaks_a_rule_and_raises_an_alert_until_the_vm_is_moved,
+    labels_outlive_a_new_registration_and_rules_end_with_their_vm,
+    nothing_new_is_stored_until_an_upgrade_is_finished,
+}
+
+fn labels(key: &str, value: &str) -> Labels {
+    [(key.to_owned(), value.to_owned())].into()
+}
+
+async fn label(cluster: &Cluster, host: &str, zone: &str) -> Result<Host, ClientError> {
+    let labels = labels("zone", zone);
+    cluster
+        .client
+        .set_labels(&name(host), &SetLabels { labels })
+        .await
+}
+
+async fn require(cluster: &Cluster, vm: &str, zone: &str) -> Result<Vm, ClientError> {
+    let request = SetRules {
+        require: labels("zone", zone),
+        ..SetRules::default()
+    };
+    cluster.client.set_rules(vm, &request).await
+}
+
+/// Makes a VM of the group `db` with one disk of its own name.
+async fn member(cluster: &Cluster, vm: &str, host: &str, scope: Option<ApartScope>) -> Vm {
+    cluster.create_for(Some(vm), vm, host).await;
+    let request = SetRules {
+        apart: Some("db".to_owned()),
+        scope,
+        ..SetRules::default()
+    };
+    cluster.client.set_rules(vm, &request).await.unwrap()
+}
+
+async fn owner(cluster: &Cluster, disk: &str) -> String {
+    cluster.record(disk).await.owner.host.to_string()
+}
+
+async fn complete(cluster: &Cluster, ordered: Result<Evacuation, ClientError>) {
+    let is_done = |it: &Evacuation| it.state == EvacuationState::Completed;
+    evacuation_until(cluster, &ordered.unwrap().id, is_done).await;
+}
+
+async fn every_request_that_names_a_host_keeps_the_rules(cluster: Cluster) {
+    let client = &cluster.client;
+    member(&cluster, "one", "ash", None).await;
+    member(&cluster, "two", "birch", None).await;
+    for host in ["ash", "birch", "beech"] {
+        label(&cluster, host, "eu").await.unwrap();
+    }
+    require(&cluster, "one", "eu").await.unwrap();
+    for (host, cause) in [("birch", "two of the group db"), ("aspen", "zone=eu")] {
+        let to = Some(name(host));
+        assert_refused(client.start_move(&move_to("one", host)).await, cause);
+        let request = MoveVm {
+            to: to.clone(),
+            ..MoveVm::default()
+        };
+        assert_refused(client.move_vm("one", &request).await, cause);
+        for from in [None, Some(name("two"))] {
+            let request = CreateDisk {
+                name: name("new"),
+                size_bytes: Some(2 << 40),
+                host: to.clone(),
+                vm: Some("one".to_owned()),
+                from,
+            };
+            assert_refused(client.create_disk(&request).await, cause);
+        }
+        let import = serde_json::json!({"name": "new", "path": "/a", "host": host, "vm": "one"});
+        let import = serde_json::from_value(import).unwrap();
+        assert_refused(client.import_disk(&import).await, cause);
+    }
+    let standby = AddStandby {
+        to: Some(name("aspen")),
+        sync: false,
+    };
+    assert_refused(client.add_standby(&name("one"), &standby).await, "zone=eu");
+    assert_refused(client.protect_vm("one", &standby).await, "zone=eu");
+    cluster.relocate("one", "beech").await;
+}
+
+async fn members_that_are_sent_to_one_host_at_once_do_not_both_go(cluster: Cluster) {
+    let vms = [("one", "ash"), ("two", "aspen"), ("three", "birch")];
+    for (vm, host) in vms {
+        member(&cluster, vm, host, None).await;
+    }
+    let requests = vms.map(|(vm, _)| StartMove {
+        hold: true,
+        ..move_to(vm, "beech")
+    });
+    let answers = join_all(requests.iter().map(|it| cluster.client.start_move(it))).await;
+    assert_eq!(answers.iter().flatten().count(), 1, "{answers:?}");
+}
+
+async fn an_evacuation_parts_members_and_hands_none_to_a_standby_beside_another(cluster: Cluster) {
+    for (vm, host) in [("one", "ash"), ("two", "ash"), ("three", "birch")] {
+        member(&cluster, vm, host, None).await;
+    }
+    cluster.protect("one", Some("birch"), false).await;
+    complete(&cluster, cluster.client.evacuate(&of("ash")).await).await;
+    let mut owners = [owner(&cluster, "one").await, owner(&cluster, "two").await];
+    owners.sort();
+    assert_eq!(owners, ["aspen", "beech"]);
+}
+
+async fn an_evacuation_that_would_break_a_rule_is_refused_with_that_rule(cluster: Cluster) {
+    let client = &cluster.client;
+    member(&cluster, "one", "ash", Some(ApartScope::Rack)).await;
+    member(&cluster, "two", "birch", None).await;
+    client.cordon_host(&name("aspen")).await.unwrap();
+    let cause = "in the rack where two of the group db is";
+    let dry_run = StartEvacuation {
+        dry_run: true,
+        ..of("ash")
+    };
+    let blocked = client.evacuate(&dry_run).await.unwrap().blocked;
+    assert!(blocked[0].reason.contains(cause), "{blocked:?}");
+    for prepare in [false, true] {
+        assert_refused(
+            client
+                .evacuate(&StartEvacuation {
+                    prepare,
+                    ..of("ash")
+                })
+                .await,
+            cause,
+        );
+    }
+}
+
+async fn a_failover_breaks_a_rule_and_raises_an_alert_until_the_vm_is_moved(mut cluster: Cluster) {
+    member(&cluster, "one", "ash", None).await;
+    member(&cluster, "two", "birch", None).await;
+    cluster.protect("one", Some("birch"), true).await;
+    cluster.standby_until("one", |it| it.can_promote).await;
+    assert_eq!(cluster.alert(AlertKind::RuleBroken).await, None);
+    cluster.stop_until_down("ash").await;
+    let client = &cluster.client;
+    client.promote_standby(&name("one")).await.unwrap();
+    let alert = cluster.alert(AlertKind::RuleBroken).await.unwrap();
+    assert_eq!(
+        Some(alert.message),
+        client.vm("one").await.unwrap().broken_rule
+    );
+    complete(&cluster, client.move_vm("two", &MoveVm::default()).await).await;
+    assert_eq!(cluster.alert(AlertKind::RuleBroken).await, None);
+}
+
+async fn labels_outlive_a_new_registration_and_rules_end_with_their_vm(mut cluster: Cluster) {
+    label(&cluster, "beech", "eu").await.unwrap();
+
+    cluster
+        .agent("beech")
+        .script(|it| it.registration.uplink_bytes_per_second = Some(77_000_000));
+    let uplink = async || cluster.host("beech").await.uplink_bytes_per_second;
+    until(async || uplink().await.filter(|it| *it == 77_000_000)).await;
+    member(&cluster, "one", "ash", Some(ApartScope::Rack)).await;
+    assert!(
+        require(&cluster, "one", "eu")
+            .await
+            .unwrap()
+            .broken_rule
+            .is_some()
+    );
+    assert_eq!(
+        cluster.protect("one", None, false).await.host,
+        name("beech")
+    );
+    assert!(
+        label(&cluster, "beech", "")
+            .await
+            .unwrap()
+            .labels
+            .is_empty()
+    );
+
+    cluster
+        .client
+        .set_vm(&name("one"), &SetVm { vm: None })
+        .await
+        .unwrap();
+    let again = member(&cluster, "one-again", "ash", None).await;
+    assert_eq!(again.apart.unwrap().scope, ApartScope::Host);
+    cluster.create_for(Some("one"), "new", "ash").await;
+    let vm = cluster.client.vm("one").await.unwrap();
+    assert_eq!((vm.apart, vm.require), (None, Labels::new()));
+}
+
+async fn nothing_new_is_stored_until_an_upgrade_is_finished(cluster: Cluster) {
+    cluster.create_for(Some("one"), "one", "ash").await;
+    set_cluster_version(&cluster, PREVIOUS).await;
+    assert_refused(label(&cluster, "ash", "eu").await, "upgrade finish");
+    assert_refused(require(&cluster, "one", "eu").await, "upgrade finish");
+}
