@@ -46,6 +46,12 @@ groups:
           severity: warning
         annotations:
           summary: A host is running out of space. Run `tidewater alerts` to see which, and free space or move disks away.
+      - alert: TidewaterHostOvercommitted
+        expr: max(tidewater_alerts{kind="host_overcommitted"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A host's disks add up to many times its space. Run `tidewater alerts` to see which, and move disks away.
       - alert: TidewaterHostFull
         expr: max(tidewater_alerts{kind="host_full"}) > 0
         labels:

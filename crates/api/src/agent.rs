@@ -20,7 +20,7 @@ use tidewater_ownership::{
 };
 use tidewater_version::Version;
 
-use crate::drives::{DriveList, DriveReport, Placement};
+use crate::drives::{DriveList, DriveReport, Placement, SpaceReport};
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -220,6 +220,9 @@ pub struct Report {
     /// What the host runs. An agent of version 9 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub system: Option<System>,
+    /// One entry for each drive that takes new copies. An agent of version 9 sends none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub space: Vec<SpaceReport>,
     /// The directories that the agent was started with. It is empty if the host has only ever had its
     /// data directory.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -284,6 +284,16 @@ impl Client {
         .await
     }
 
+    /// Makes a disk thin, thick or sparse.
+    pub async fn provision_disk(
+        &self,
+        disk: &DiskName,
+        request: &crate::ProvisionDisk,
+    ) -> ClientResult<Disk> {
+        let path = format!("/v1/disks/{disk}/provisioning");
+        self.send(Method::PUT, &path, request).await
+    }
+
     /// Changes the limits on a disk's I/O.
     pub async fn limit_disk(&self, disk: &DiskName, request: &LimitDisk) -> ClientResult<Disk> {
         self.send(Method::POST, &format!("/v1/disks/{disk}/limits"), request)

@@ -66,6 +66,20 @@ pub struct DriveReport {
     pub problem: Option<String>,
 }
 
+/// What the controller must know of a drive's space, beside its size and what is free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// The drive, unless the host has only its data directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drive: Option<DriveId>,
+    /// The space that the agent lets no incoming copy take: the headroom, and the reserve at its largest.
+    pub reserved_bytes: u64,
+    /// The part of that which the reserve's file has now, and which therefore is not free.
+    pub held_bytes: u64,
+    /// How much more free space the guests and standbys there want. Stale copies give way for this.
+    pub lacking_bytes: u64,
+}
+
 /// The [`DriveReport::problem`] of a drive on which the agent's check neither succeeds nor fails.
 pub const HUNG: &str = "it does not respond";
 

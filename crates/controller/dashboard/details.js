@@ -1,7 +1,7 @@
 // The top of one host's page, and of one disk's. The lists below them are other sections, narrowed to that subject.
 
 import { button } from "./actions.js";
-import { spaceCells } from "./capacity.js";
+import { SPACE_COLUMNS, spaceCells } from "./capacity.js";
 import { diskState, guestsOf, promotable, whyWaiting } from "./disks.js";
 import { badge, el, empty, fact, hostLink, picked, prose, show, table, vmLink } from "./dom.js";
 import { find } from "./feeds.js";
@@ -33,7 +33,7 @@ export async function refreshHost() {
       fact("Certificate expires", host.certificate_expires_at && moment(host.certificate_expires_at)),
       fact("Version", number(host.protocol_version)),
     ),
-    table(["Drive", "Used", ">Free", ">Size", ""], drives.map(drive)),
+    table(["Drive", ...SPACE_COLUMNS, ""], drives.map(drive)),
     part(host.safe_to_power_off ? "Safe to power off" : "Not safe to power off, because"),
     host.unsafe_reasons?.map((reason) => el("p.muted", prose(reason))),
   );
@@ -54,7 +54,7 @@ export async function refreshDisk() {
       "dl.facts",
       fact("VM", disk.vm && vmLink(disk.vm)),
       fact("Owner", hostLink(disk.owner), `, at epoch ${disk.epoch}`),
-      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated`),
+      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated, ${disk.provisioning}`),
       fact("Writing", rate(disk.write_bytes_per_second)),
       fact("Limits", limited.join(", ") || "none"),
       fact("Left to fill", filling && size(filling.bytes_remaining)),

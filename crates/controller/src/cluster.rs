@@ -30,6 +30,7 @@ pub(crate) struct State {
     pub waive_after: Option<SignedDuration>,
     /// How long a standby may be out of service before it is replaced, unless that is never.
     pub replace_standby_after: Option<SignedDuration>,
+    pub space_policy: crate::capacity::Policy,
 }
 
 impl State {
@@ -38,6 +39,7 @@ impl State {
         uses_tls: bool,
         waive_after: Option<SignedDuration>,
         replace_standby_after: Option<SignedDuration>,
+        space_policy: crate::capacity::Policy,
     ) -> Self {
         let catalog = Catalog::default();
         Self {
@@ -47,6 +49,7 @@ impl State {
             uses_tls,
             waive_after,
             replace_standby_after,
+            space_policy,
         }
     }
 
@@ -60,6 +63,7 @@ impl State {
             uses_tls: self.uses_tls,
             waive_after: self.waive_after,
             replace_standby_after: self.replace_standby_after,
+            space_policy: self.space_policy,
         }
     }
 
@@ -85,6 +89,7 @@ pub(crate) struct Cluster<'a> {
     pub uses_tls: bool,
     pub waive_after: Option<SignedDuration>,
     pub replace_standby_after: Option<SignedDuration>,
+    pub space_policy: crate::capacity::Policy,
 }
 
 impl Cluster<'_> {

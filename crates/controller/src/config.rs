@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use jiff::SignedDuration;
 use tidewater_api::units::{BadQuantity, parse_rate, parse_time_with_units};
+use tidewater_space::FillMax;
 
+use crate::capacity::Overcommit;
 use crate::fleet::UP_SECONDS;
 
 /// The options of `tidewater controller`.
@@ -21,12 +23,22 @@ pub struct Config {
     /// Where the other controllers reach this one, if not at --listen
     #[arg(long, value_name = "NAME:PORT")]
     pub advertise: Option<String>,
-    /// How long a disk's old copy is kept after a move, for a trip back or a recovery
+    /// How long a disk's old copy is kept after a move, for a trip back or a recovery, unless its space is needed
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_retention)]
     pub keep_stale: SignedDuration,
     /// How long the copy of a move that did not complete is kept, for another try
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_retention)]
     pub keep_abandoned: SignedDuration,
+    /// How full moves, standbys and new disks may make a drive. Guests may fill the rest
+    #[arg(long, value_name = "PERCENT", default_value_t)]
+    pub fill_max: FillMax,
+    // Off by default. No host is then promised more than its operator means to. There is no gain to measure. It is off
+    // because any figure would refuse disks that earlier versions made. Turn it on once you know how full your guests'
+    // disks get. See journal/capacity.md.
+    /// Refuse a new or larger disk if its host's disks would add up to more than this many times its
+    /// space. Without this, nothing is refused, and an alert fires at 20 times
+    #[arg(long, value_name = "FACTOR")]
+    pub overcommit_max: Option<Overcommit>,
     /// How long moves and evacuations are shown after they end
     #[arg(long, value_name = "DURATION", default_value = "168h", value_parser = parse_retention)]
     pub keep_history: SignedDuration,

@@ -104,6 +104,7 @@ pub(crate) struct Controller {
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
+    pub may_lack_space: crate::capacity::reclaiming::Suspects,
     pub tries: Tries,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
@@ -199,6 +200,10 @@ impl Controller {
                 security.is_tls(),
                 config.waive_after,
                 config.replace_standby_after.0,
+                crate::capacity::Policy {
+                    fill_max: config.fill_max,
+                    overcommit_max: config.overcommit_max,
+                },
             )),
             config,
             security,
@@ -221,6 +226,7 @@ impl Controller {
             verifications: Verifications::default(),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
+            may_lack_space: Default::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),
         }
     }
@@ -563,6 +569,7 @@ impl Controller {
         let order_watchers = self.order_watchers.lock();
         hosts
             .into_iter()
+            .inspect(|host| self.may_lack_space.add(host))
             .filter_map(|host| order_watchers.get(host))
             .for_each(|watcher| watcher.send_replace(()));
     }

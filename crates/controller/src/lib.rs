@@ -19,6 +19,7 @@
 //! A function that takes a `Cluster` does no I/O. Every write to the registry is conditional on the entries that it
 //! was decided from, so a decision that has become outdated fails with a conflict.
 
+mod capacity;
 mod changes;
 mod checks;
 mod clock;
@@ -58,6 +59,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
+pub use capacity::Overcommit;
 pub use config::{Config, OrNever};
 use controller::Controller;
 pub use http::openapi_json;

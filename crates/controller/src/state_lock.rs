@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_brief_reader_passes_a_writer_that_waits_for_a_scan() {
-        let lock = StateLock::new(State::new(false, None, None));
+        let lock = StateLock::new(State::new(false, None, None, Default::default()));
         thread::scope(|scope| {
             let scan = lock.read();
             scope.spawn(|| lock.write().leading = true);
@@ -165,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_writer_that_takes_turns_lets_everybody_in() {
-        let lock = StateLock::new(State::new(false, None, None));
+        let lock = StateLock::new(State::new(false, None, None, Default::default()));
         thread::scope(|scope| {
             let mut writer = lock.write();
             let others = scope.spawn(|| {

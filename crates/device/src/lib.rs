@@ -39,6 +39,11 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Returns whether every write to this device is refused.
     fn is_read_only(&self) -> bool;
 
+    /// Returns whether a request for zeroes that forbids holes must give the range's holes their space.
+    fn must_fill_holes(&self) -> bool {
+        true
+    }
+
     /// Carries out one request. Several may be in progress at once, and may finish in any order.
     ///
     /// The caller must have passed the request through [`Request::check`]. It must poll the future
@@ -86,7 +91,7 @@ pub enum Request {
         fua: bool,
     },
     /// Trims a range or writes zeroes to it. Either way the range then reads as zeroes, and takes
-    /// no space.
+    /// no space unless the disk is thick.
     Zero {
         /// Where the range starts.
         offset: u64,

@@ -11,6 +11,7 @@ use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
 use crate::backups::BackupChange;
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
+use crate::provisioning::Provisioning;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
 use crate::runs::{Process, RunId, RunName};
 
@@ -261,6 +262,15 @@ pub enum Change {
         /// The run that has ended.
         run: RunId,
     },
+
+    // The changes of a disk's provisioning.
+    /// Sets the provisioning, on an operator's order.
+    Provision(Provisioning),
+    /// Makes a disk thick while it is being imported, because its file was preallocated.
+    ImportThick {
+        /// The disk's first copy.
+        copy: CopyId,
+    },
 }
 
 impl Change {
@@ -274,6 +284,7 @@ impl Change {
             | Self::PromoteRebuilt { copy, .. }
             | Self::MarkInSync { copy, .. }
             | Self::Newcomer { copy, .. }
+            | Self::ImportThick { copy }
             | Self::Release { copy } => Some(*copy),
             _ => None,
         }

@@ -36,6 +36,7 @@ mod guest_fence;
 mod ids;
 mod io_limits;
 mod machine;
+mod provisioning;
 mod record;
 mod refusal;
 mod roll_call;
@@ -64,6 +65,7 @@ pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation
 pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
+pub use provisioning::Provisioning;
 pub use record::{
     CopyLocation, Difference, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome,
     Retired, Role, Standby, UnixSeconds,

@@ -25,18 +25,23 @@ pub struct Margins {
 impl Margins {
     /// The margins of a drive of this size, whose operator may have fixed the size of its reserve.
     pub fn new(capacity_bytes: u64, fixed_reserve_bytes: Option<u64>) -> Self {
-        let affordable_bytes = capacity_bytes / if capacity_bytes < TINY_BYTES { 64 } else { 32 };
-        let reserve_bytes = affordable_bytes.min(2 * STAGING_BYTES_MAX + capacity_bytes / 512);
+        let (reserve_share, headroom_share) = match capacity_bytes < TINY_BYTES {
+            true => (capacity_bytes / 64, capacity_bytes / 192),
+            false => (capacity_bytes / 32, capacity_bytes / 64),
+        };
+        let reserve_bytes = reserve_share.min(2 * STAGING_BYTES_MAX + capacity_bytes / 512);
         Self {
             reserve_bytes_max: fixed_reserve_bytes.unwrap_or(reserve_bytes),
-            headroom_bytes: (affordable_bytes / 2).min(BASE_BYTES.max(capacity_bytes / 1024)),
+            headroom_bytes: headroom_share.min(BASE_BYTES.max(capacity_bytes / 1024)),
             is_reserve_fixed: fixed_reserve_bytes.is_some(),
         }
     }
 
-    /// Both margins together.
+    /// The space that no plan may count on. Half as much again as the headroom is left free, because a standby
+    /// must log a write before it can apply it, and would otherwise stop as soon as the last copy had arrived.
     pub fn reserved_bytes(self) -> u64 {
-        self.reserve_bytes_max.saturating_add(self.headroom_bytes)
+        self.reserve_bytes_max
+            .saturating_add(self.headroom_bytes * 3 / 2)
     }
 
     /// The size that the reserve should have now, given the space of each disk that is owned on the drive.
@@ -75,8 +80,8 @@ mod tests {
     #[test]
     fn the_margins_are_in_proportion_on_drives_of_every_size() {
         let share = |bytes| Margins::new(bytes, None).reserved_bytes() as f64 / bytes as f64;
-        assert!((20..50).all(|shift| share(1 << shift) < 0.047));
+        assert!((20..50).all(|shift| share(1 << shift) < 0.055));
         assert!(share(74 * MIB) < 0.024);
-        assert!(share(20 * TIB) < 0.003);
+        assert!(share(20 * TIB) < 0.004);
     }
 }

@@ -89,6 +89,9 @@ impl Version {
     /// The first version whose agents serve only images of their own.
     pub const OWN_IMAGES: Self = Self(10);
 
+    /// The first version that stores whether a disk is thick, and which drives are cordoned.
+    pub const CAPACITY: Self = Self(10);
+
     /// The first version that stores which request each result belongs to.
     pub const REQUEST_DIGESTS: Self = Self(10);
 

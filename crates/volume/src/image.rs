@@ -1,6 +1,7 @@
 //! A copy's image, which is a sparse file with the disk's raw contents.
 
 mod bad_sectors;
+mod thick;
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -70,6 +71,7 @@ pub struct Image {
     /// The reserve of the file system that the image is on.
     reserve: Arc<Reserve>,
     allocation: Allocation,
+    thickness: thick::Thickness,
     /// Present if the image can be rolled back without the state file.
     sync_counter: Option<Box<SyncCounter>>,
     /// Whether the image lies outside the copy's directory.
@@ -92,6 +94,7 @@ impl Image {
             state,
             reserve: Arc::default(),
             allocation: Allocation::default(),
+            thickness: thick::Thickness::default(),
             sync_counter: None,
             is_in_place: false,
             changes: Mutex::default(),
@@ -147,9 +150,9 @@ impl Image {
         }
     }
 
-    /// Makes `blocks` a hole.
+    /// Makes `blocks` a hole, which in a thick image keeps its space.
     fn punch(&self, blocks: ByteRange) -> io::Result<()> {
-        let result = self.file.punch(blocks.clone());
+        let result = self.erase(blocks.clone());
         self.note_change(blocks);
         result
     }
@@ -539,6 +542,8 @@ impl Image {
     pub(crate) fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
         if self.allocation.hides_holes || self.allocation.copies_on_write {
             return Ok(false);
+        } else if self.is_provisioned_to(bytes.end) {
+            return Ok(!self.file.is_shared(&bytes));
         }
         for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);

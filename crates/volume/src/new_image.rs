@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::image::Image;
 use crate::replica::SnapshotReader;
-use crate::storage::{Directory, File};
+use crate::storage::{Directory, File, expect_room};
 use crate::units::{ByteRange, pieces};
 use crate::write_op::WriteOp;
 
@@ -40,7 +40,7 @@ impl NewImage {
     }
 
     /// Makes `writes`. It fails before the file system is full, when that has no more free space than
-    /// its reserve, because the guests of thin disks would get errors too.
+    /// its headroom, because the guests of thin disks would get errors too.
     pub fn write(&self, writes: &[WriteOp]) -> io::Result<()> {
         self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
         self.image.apply_in_turns(writes, &self.turns)
@@ -82,10 +82,7 @@ impl NewImage {
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        match self.directory.free_bytes()? >= self.directory.reserve().wanted_bytes() + bytes {
-            true => Ok(()),
-            false => Err(io::ErrorKind::StorageFull.into()),
-        }
+        expect_room(&*self.directory, bytes)
     }
 
     /// Makes the image durable. A later sync through another descriptor might not hear of a failure.

@@ -213,6 +213,7 @@ impl Agent {
             certificate_expires_at: None,
             capacity_bytes: 1 << 46,
             free_bytes: 1 << 45,
+            space: Vec::new(),
             drives: Vec::new(),
             guests: Default::default(),
             failing_guests: Default::default(),

@@ -117,6 +117,7 @@ impl Population {
                     host: Some(host.clone()),
                     vm: None,
                     from: None,
+                    provisioning: Default::default(),
                 });
             }
         }

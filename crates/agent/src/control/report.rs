@@ -240,7 +240,7 @@ impl Reporter {
         tidewater_api::suspension::notice();
         let now = Instant::now();
         // A capacity of zero tells the controller that the space is unknown.
-        let mut drives = context.drives.report();
+        let (mut drives, space) = context.drives.report(&context.config);
         let capacity_bytes = drives.iter().map(|drive| drive.capacity_bytes).sum();
         let free_bytes = drives.iter().map(|drive| drive.free_bytes).sum();
         let file_bytes_max = drives.iter().filter_map(|it| it.file_bytes_max).max();
@@ -283,6 +283,7 @@ impl Reporter {
             free_bytes,
             file_bytes_max,
             system: Some(tidewater_api::agent::System::read()),
+            space,
             drives,
             guests,
             foreign_disks,

@@ -65,6 +65,8 @@ pub(crate) struct LocalCopy {
     pub(super) lent: Arc<()>,
     /// How many verifications of the whole disk are under way.
     pub(super) verifications: watch::Sender<usize>,
+    /// Notified when the image may have come to lack blocks.
+    pub(super) provisioning_due: tokio::sync::Notify,
     pub in_place: InPlace,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
@@ -291,6 +293,9 @@ impl LocalCopy {
             true => Staging::OnHelper,
             false => Staging::OnThisThread,
         };
+        if request.is_write() && self.drive.pressure.has_stale_copies() {
+            return Box::pin(self.write_with_room(staging, requester, request, hung_up)).await;
+        }
         (self
             .volume
             .execute_with(staging, requester, request, hung_up))

@@ -108,8 +108,15 @@ pub(crate) async fn take_stream(
     record: &DiskRecord,
     epoch: Epoch,
     history: OwnerHistory,
-    connection: Connection,
+    mut connection: Connection,
 ) -> io::Result<()> {
+    // A thick disk must not be handed to a copy that lacks its space. A standby with a point carries on.
+    if record.provisioning.is_thick() && copy.volume.replica().point().is_none() {
+        copy.reconcile_space(copy.record_cache.record().as_deref().unwrap_or(record));
+        if let Err(error) = copy.provision().await {
+            return send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await;
+        }
+    }
     let connection = Box::new(connection);
     let registry_epoch = record.epoch;
     copy.offer(|reply| Command::TakeStream {
@@ -244,6 +251,9 @@ impl Receiver {
         self.0
             .received
             .send_modify(|received| received.last_frame_at = None);
+        if (received.as_ref()).is_err_and(tidewater_volume::storage::is_out_of_space) {
+            self.0.drive.want_refused_room(&self.0.context);
+        }
         let Some(cutover) = received? else {
             return Ok(());
         };

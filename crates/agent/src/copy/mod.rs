@@ -17,6 +17,7 @@
 //! | [`backups`] | takes and exports the instants of backups, beside the task |
 //! | [`notes`] | stores what a roll call must be told about the copy's replicas |
 //! | [`rebuild`] | rebuilds an owner's lost copy from its standby |
+//! | [`space`] | keeps a thick image thick, and offers a stale one to those who need its space |
 //! | [`attachments`] | stores and enforces which guest may write |
 
 mod attachments;
@@ -38,6 +39,7 @@ mod rebuild;
 mod reconcile;
 mod report;
 mod seed;
+mod space;
 mod standby;
 mod task;
 mod template;

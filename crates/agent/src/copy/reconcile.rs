@@ -31,6 +31,7 @@ impl CopyTask {
         if self.must_grow(record) {
             self.grow(record.size_bytes).await;
         }
+        self.copy.reconcile_space(record);
         let previous = self.record.replace(Arc::clone(record));
         let move_in = |record: &DiskRecord| record.moving.as_ref().map(|job| job.id);
         let previous_move = previous.as_deref().and_then(move_in);

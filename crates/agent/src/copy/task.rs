@@ -26,7 +26,7 @@ use super::limiter::Limiter;
 use super::operation::Operation;
 use super::outbound::Streams;
 use super::seed::SeedSlot;
-use super::{attachments, backups, rebuild, standby};
+use super::{attachments, backups, rebuild, space, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
 use crate::drives::Drive;
 use crate::peer::handshake::OwnerHistory;
@@ -133,6 +133,7 @@ pub(crate) fn start(
         backups: OpenBackups::default(),
         lent: Arc::default(),
         verifications: watch::Sender::default(),
+        provisioning_due: Default::default(),
         in_place: Default::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
@@ -184,6 +185,7 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
+                space::keep_provisioned(&copy),
                 rebuild::rebuild_if_asked(&copy)
             )
         });

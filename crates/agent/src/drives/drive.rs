@@ -20,6 +20,7 @@ use tidewater_volume::storage::{
 use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use tokio::sync::Semaphore;
 
+use super::pressure::Pressure;
 use super::space::{Space, file_bytes_max};
 use crate::host::import::taken;
 
@@ -90,6 +91,7 @@ pub(crate) struct Drive {
     pub file_bytes_max: Option<u64>,
     /// The space that is set aside on the drive.
     pub reserve: Arc<Reserve>,
+    pub pressure: Pressure,
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
@@ -243,6 +245,7 @@ impl Candidate {
             device: self.directory.metadata()?.dev(),
             file_bytes_max: file_bytes_max(&root),
             reserve,
+            pressure: Pressure::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
             making: Arc::default(),
@@ -284,6 +287,7 @@ impl Drive {
         } else {
             copies.remove(&copy);
             self.known.lock().remove(&copy);
+            self.pressure.set_stale(copy, false);
         }
     }
 

@@ -19,16 +19,19 @@
 
 pub(crate) mod drive;
 pub(crate) mod index;
+mod pressure;
 pub(crate) mod space;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_api::drives::{DriveList, DriveReport, Placement};
+use tidewater_api::drives::{DriveList, DriveReport, Placement, SpaceReport};
 use tidewater_mirror::DriveShare;
 use tidewater_ownership::{CopyId, DriveId};
+use tidewater_space::{Margins, copy_bytes};
 use tidewater_volume::Identity;
 use tokio::sync::watch;
 
@@ -317,9 +320,10 @@ impl Drives {
         preferred: Option<(&Arc<Drive>, u64)>,
     ) -> Result<Arc<Drive>, DriveError> {
         let placement = self.state.lock().placements.get(&copy).copied();
-        let bytes = placement.map_or(bytes, |placement| placement.bytes);
+        let bytes = placement.map_or(copy_bytes(bytes), |placement| placement.bytes);
         let merit = |drive: &Arc<Drive>| {
-            let free_bytes = drive.space().free_bytes;
+            let free_bytes =
+                (drive.space().free_bytes).saturating_sub(drive.reserve.headroom_bytes());
             let is_preferred = preferred.is_some_and(|(preferred, present_bytes)| {
                 Arc::ptr_eq(preferred, drive) && free_bytes + present_bytes >= bytes
             });
@@ -342,13 +346,15 @@ impl Drives {
         Arc::clone(self.state.lock().shares.entry(device).or_default())
     }
 
-    /// Describes each path in the flags.
-    pub(crate) fn report(&self) -> Vec<DriveReport> {
+    /// Describes each path in the flags, and the space of those that take new copies.
+    pub(crate) fn report(&self, config: &Config) -> (Vec<DriveReport>, Vec<SpaceReport>) {
         let state = self.state.lock();
+        let mut spaces = Vec::new();
         let describe = |mount: &Mount| {
             let problem = state.problem(mount);
             let usable = mount.drive.as_ref().filter(|_| problem.is_none());
             let space = usable.map(|drive| drive.space()).unwrap_or_default();
+            spaces.extend(usable.map(|drive| describe_space(config, drive, &space)));
             DriveReport {
                 path: mount.path.clone(),
                 id: mount.drive.as_ref().and_then(|drive| drive.id()),
@@ -358,6 +364,19 @@ impl Drives {
                 problem,
             }
         };
-        state.mounts.iter().map(describe).collect()
+        (state.mounts.iter().map(describe).collect(), spaces)
+    }
+}
+
+fn describe_space(config: &Config, drive: &Drive, space: &space::Space) -> SpaceReport {
+    let held_bytes = drive.reserve.held_bytes();
+    // Space that becomes free goes to the reserve first.
+    let wanted = (drive.pressure.wanted_bytes(Instant::now()))
+        .map(|bytes| bytes + drive.reserve.wanted_bytes());
+    SpaceReport {
+        drive: drive.id(),
+        reserved_bytes: Margins::new(space.capacity_bytes, config.reserve).reserved_bytes(),
+        held_bytes,
+        lacking_bytes: wanted.map_or(0, |it| it.saturating_sub(space.free_bytes + held_bytes)),
     }
 }

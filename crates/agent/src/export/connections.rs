@@ -303,6 +303,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.is_read_only()
     }
 
+    fn must_fill_holes(&self) -> bool {
+        self.device.must_fill_holes()
+    }
+
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         if self.client.numbers.get().is_none()
             && (request.is_write() || matches!(request, Request::Read { .. }))

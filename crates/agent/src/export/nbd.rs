@@ -44,7 +44,7 @@ pub(crate) struct Export {
     kind: Kind,
     thread_group: u64,
     guest: GuestEntry,
-    _counted: GuestConnection,
+    counted: GuestConnection,
     _presence: Option<Presence>,
 }
 
@@ -122,7 +122,7 @@ impl tidewater_nbd::Exports for Exports {
             kind,
             thread_group,
             guest: self.0.context.guests.add(disk, &name),
-            _counted: self.0.count_guest(disk, &name),
+            counted: self.0.count_guest(disk, &name),
             _presence: presence,
         };
         let ordered = self.0.connections.add(disk, requester, export);
@@ -397,6 +397,10 @@ impl BlockDevice for Export {
 
     fn is_read_only(&self) -> bool {
         on_any!(self, device => device.is_read_only())
+    }
+
+    fn must_fill_holes(&self) -> bool {
+        self.counted.has_thin_disk()
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {

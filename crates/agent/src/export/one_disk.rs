@@ -108,6 +108,10 @@ impl BlockDevice for Device {
         matches!(self, Self::Serving { is_plain: true, .. })
     }
 
+    fn must_fill_holes(&self) -> bool {
+        matches!(self, Self::Serving { export, .. } if export.must_fill_holes())
+    }
+
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         match self {
             Self::Serving { export, .. } => export.execute(request).await,

@@ -462,6 +462,7 @@ impl Disk {
     ) -> Result<Stored, StoreError> {
         let drives = &self.context.drives;
         match record.origin.clone() {
+            Origin::Zeroes if record.provisioning.is_thick() => self.make_thick(record).await,
             Origin::Zeroes => {
                 let drive = drives.choose(id, record.size_bytes, record.size_bytes, None)?;
                 let make = move |store: CopyStore| Ok(store.create_empty(&record, id)?);
@@ -550,6 +551,8 @@ impl Disk {
             return false;
         }
         self.forget_found(id);
+        // The leader may be waiting for this space.
+        self.context.report_due.notify_one();
         let context = Arc::clone(&self.context);
         let disk = record.id;
         tokio::spawn(async move {

@@ -1,10 +1,14 @@
 //! Sizes the reserve: the space that the host sets aside on each drive, so that the disks there can
-//! still be served and moved away after its file system has filled up.
+//! still be served and moved away after its file system has filled up. The sizes come from
+//! [`tidewater_space::Margins`], by which the controller plans too.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_ownership::CopyId;
+use tidewater_space::Margins;
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::unblock;
 
@@ -15,32 +19,12 @@ use crate::host::Host;
 
 /// How often the reserve is topped up. A guest's write that needs space does not wait for this.
 const INTERVAL: Duration = Duration::from_secs(1);
-/// On a full file system, the logs of a tracked disk took 2.7 MiB under the longest writes.
-const LOG_BYTES: u64 = 4 << 20;
-/// Two disks move at a time, and a host may own them before its reserve is next resized.
-const BASE_BYTES: u64 = 2 * LOG_BYTES;
-/// A host stages at most 128 MiB of writes, and their reservations may take half of the reserve.
-const STAGING_BYTES_MAX: u64 = 256 << 20;
 /// A disk that is moved makes about this many files: its logs, its notes, and those of a retired copy.
 const SPARES_PER_DISK: usize = 8;
 /// Two disks move at a time.
 const SPARES_MIN: usize = 2 * SPARES_PER_DISK;
 /// With their blocks these take 272 MiB. Each disk that has left frees more, once it is discarded.
 const SPARES_MAX: usize = 256;
-
-/// The size of the reserve, given the space that is taken by each disk which the host owns.
-fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
-    let owned_bytes: u64 = disks.iter().sum();
-    // Any disk may have a standby. On a full host its guest can only overwrite what it has.
-    let log_bytes: u64 = disks.iter().map(|bytes| LOG_BYTES.min(*bytes)).sum();
-    // With less than this, fast writers would often have to allocate their blocks one at a time.
-    let staging_bytes = (owned_bytes / 16).min(STAGING_BYTES_MAX);
-    // At worst an intent log lists every other 4 KiB block of a disk, in about ten bytes each.
-    let intent_bytes = owned_bytes / 1024;
-    // A small file system gives up a sixteenth, or an eighth if the base would not fit otherwise.
-    let affordable_bytes = (capacity_bytes / 16).max(BASE_BYTES.min(capacity_bytes / 8));
-    (BASE_BYTES + log_bytes + staging_bytes + intent_bytes).min(affordable_bytes)
-}
 
 /// Sets the least amount aside before any copy is opened, unless an earlier run has left more.
 pub(crate) fn prepare(config: &Config, drive: &Drive) -> io::Result<()> {
@@ -52,9 +36,16 @@ pub(crate) fn prepare(config: &Config, drive: &Drive) -> io::Result<()> {
              tracked writes to new blocks are slower. The guide says how to prevent that"
         );
     }
-    let least_bytes = (config.reserve).unwrap_or(wanted_bytes(&[], space.capacity_bytes));
+    let least_bytes = apply_margins(config, drive, &space).reserve_bytes(&[]);
     let resized = (drive.reserve).resize(least_bytes.max(drive.reserve.held_bytes()));
     resized.and(keep_spares(drive, &space, 0))
+}
+
+/// Sets the drive's headroom, and returns its margins. A file system may have grown since the last call.
+fn apply_margins(config: &Config, drive: &Drive, space: &Space) -> Margins {
+    let margins = Margins::new(space.capacity_bytes, config.reserve);
+    drive.reserve.set_headroom(margins.headroom_bytes);
+    margins
 }
 
 /// Whether the blocks that the agent frees could go to root's share, and so be lost to it.
@@ -79,13 +70,16 @@ fn keep_spares(drive: &Drive, space: &Space, disks: usize) -> io::Result<()> {
 /// owns there.
 pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
     let mut was_short = false;
+    let mut sizes = HashMap::new();
     loop {
         tokio::time::sleep(INTERVAL).await;
         let Some(drive) = host.context.drives.attached_at(mount) else {
             continue;
         };
         let (host, path) = (Arc::clone(&host), drive.path.clone());
-        let result = unblock(move || resize(&host, &drive)).await;
+        let result;
+        (result, sizes) =
+            unblock(move || (resize(&host, &drive), watch_growth(&host, &drive, &sizes))).await;
         match (&result, was_short) {
             (Err(error), false) if is_out_of_space(error) => tracing::warn!(
                 ?path,
@@ -111,8 +105,7 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
         .map(|copy| copy.volume.image().allocated_bytes())
         .collect();
     let space = Space::of(&drive.path)?;
-    let in_proportion = wanted_bytes(&disks, space.capacity_bytes);
-    let mut bytes = config.reserve.unwrap_or(in_proportion);
+    let mut bytes = apply_margins(config, drive, &space).reserve_bytes(&disks);
     // Until every copy knows whether it owns its disk, the list above may be far too short.
     let is_opening = host.disks().iter().any(|disk| !disk.opened.is_cancelled());
     if is_opening || host.copies().iter().any(|copy| copy.is_undecided()) {
@@ -121,22 +114,23 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
     (reserve.resize(bytes)).and(keep_spares(drive, &space, disks.len()))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MIB: u64 = 1 << 20;
-    const TIB: u64 = 1 << 40;
-
-    #[test]
-    fn the_reserve_grows_with_what_a_host_owns_and_spares_a_small_file_system() {
-        assert_eq!(wanted_bytes(&[], 20 * TIB), 8 * MIB);
-        assert_eq!(
-            wanted_bytes(&[2 * TIB], 20 * TIB),
-            (8 + 4 + 256 + 2048) * MIB
-        );
-        assert_eq!(wanted_bytes(&[200 * MIB], 256 * MIB), 16 * MIB);
-        assert_eq!(wanted_bytes(&[40 * MIB], 64 * MIB), 8 * MIB);
-        assert_eq!(wanted_bytes(&[8 * MIB], 16 * MIB), 2 * MIB);
+/// Asks for room if an owner or a standby has grown since it had the space `before`. Stale copies then give
+/// way a little before the drive is full, so that no guest has to wait. Returns the space that each has now.
+fn watch_growth(
+    host: &Host,
+    drive: &Arc<Drive>,
+    before: &HashMap<CopyId, u64>,
+) -> HashMap<CopyId, u64> {
+    if !drive.pressure.has_stale_copies() {
+        return HashMap::new();
     }
+    let mut copies = host.copies();
+    copies.retain(|copy| Arc::ptr_eq(&copy.drive, drive) && !copy.volume.gate().is_refusing());
+    copies.retain(|copy| copy.may_own() || copy.volume.replica().point().is_some());
+    let sizes = (copies.iter()).map(|copy| (copy.id(), copy.volume.image().allocated_bytes()));
+    let sizes = HashMap::from_iter(sizes);
+    if (before.iter()).any(|(copy, bytes)| sizes.get(copy) > Some(bytes)) {
+        drive.want_room(&host.context, 0);
+    }
+    sizes
 }

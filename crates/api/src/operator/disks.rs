@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskId, DiskName, Epoch, HostName, IoLimits, Mode, MoveId};
+use tidewater_ownership::{
+    DiskId, DiskName, Epoch, HostName, IoLimits, Mode, MoveId, Provisioning,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::AttachmentState;
@@ -70,6 +72,10 @@ pub struct Disk {
     pub waiting: Option<Waiting>,
     /// The space that the owner's sparse image takes up.
     pub allocated_bytes: u64,
+    /// `thin`, `thick` or `sparse`. Every copy of a thick disk takes the disk's whole size.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub provisioning: Provisioning,
     /// How fast the guest writes.
     pub write_bytes_per_second: u64,
     /// The limits on its guests' I/O: `iops` and `bytes_per_second`, each of which may be null.
@@ -303,7 +309,7 @@ pub struct DiskFilter {
     pub prefix: Option<String>,
 }
 
-/// A request to make a thin disk of zeroes, or a copy of another disk.
+/// A request to make a disk of zeroes, or a copy of another disk.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateDisk {
@@ -323,6 +329,10 @@ pub struct CreateDisk {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub from: Option<DiskName>,
+    /// `thin`, which is the default, `thick` or `sparse`.
+    #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
+    #[schema(value_type = String, required = false)]
+    pub provisioning: Provisioning,
 }
 
 /// A request to make a disk of an existing image. The file is copied, unless it `is_moved`.
@@ -369,6 +379,15 @@ pub struct RecoverDisk {
 pub struct ResizeDisk {
     /// The new size: a multiple of 512, up to 64 TiB, and no less than the present size.
     pub size_bytes: u64,
+}
+
+/// A request to change whether a disk's copies take their space ahead of time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProvisionDisk {
+    /// `thin`, `thick` or `sparse`.
+    #[schema(value_type = String)]
+    pub provisioning: Provisioning,
 }
 
 /// A request to give a disk a standby.

@@ -54,6 +54,9 @@ pub struct Host {
     pub capacity_bytes: u64,
     /// The free space there. A disk needs room on a single drive.
     pub free_bytes: u64,
+    /// What that space is used for.
+    #[serde(default)]
+    pub space: Space,
     /// The host's drives, as last reported. It is empty if the host has only its data directory.
     #[serde(default)]
     pub drives: Vec<Drive>,
@@ -69,6 +72,23 @@ pub struct Host {
     /// When the agent's certificate expires.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub certificate_expires_at: Option<Timestamp>,
+}
+
+/// The space of a drive, or of all of a host's, as the planner counts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Space {
+    /// What every file but the agent's reserve takes, other programs' too.
+    pub used_bytes: u64,
+    /// The part of that which stale copies give up when it is needed.
+    pub reclaimable_bytes: u64,
+    /// What moves, new standbys and new disks have yet to take.
+    pub promised_bytes: u64,
+    /// What the agent lets no incoming copy take.
+    pub reserved_bytes: u64,
+    /// What further copies may take, within the controller's `--fill-max`.
+    pub room_bytes: u64,
+    /// The sum of the sizes of the disks that have a live copy there.
+    pub provisioned_bytes: u64,
 }
 
 /// A directory that an agent was started with, or a drive that it lacks.
@@ -88,6 +108,9 @@ pub struct Drive {
     pub capacity_bytes: u64,
     /// The free space on that file system, or zero likewise.
     pub free_bytes: u64,
+    /// What the drive's space is used for.
+    #[serde(default)]
+    pub space: Space,
     /// Why the drive takes no new copies.
     pub problem: Option<String>,
 }

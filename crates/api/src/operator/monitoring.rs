@@ -94,6 +94,8 @@ pub enum AlertKind {
     StandbySharesRack,
     /// A VM is beside another member of its group, or on a host that lacks a label which it requires.
     RuleBroken,
+    /// The sizes of a host's disks add up to many times its space.
+    HostOvercommitted,
     /// A disk is still attached to a host that its guest has left, or never reached.
     AttachmentLeftBehind,
     /// A copy is still in the file that an earlier version imported, and cannot make an image of its own.
@@ -128,6 +130,7 @@ impl AlertKind {
         Self::HandoverPending,
         Self::StandbySharesRack,
         Self::RuleBroken,
+        Self::HostOvercommitted,
         Self::AttachmentLeftBehind,
         Self::ImageInPlace,
     ];

@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Needs, Seat};
 use crate::reconciler::sites;
-use crate::{planner, vms};
+use crate::{capacity, planner, upgrades, vms};
 
 /// What a request to create a disk has left open.
 #[derive(Debug)]
@@ -30,7 +30,14 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
     let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
         .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
     let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
-    let data_bytes = template.map_or(0, |it| cluster.allocated_bytes(&it.owner));
+    if !request.provisioning.is_thin() {
+        upgrades::expect_version(cluster, Version::CAPACITY, "a disk that is not thin")?;
+    }
+    let is_thick = request.provisioning.is_thick();
+    let data_bytes = match is_thick {
+        true => size_bytes,
+        false => template.map_or(0, |it| cluster.allocated_bytes(&it.owner)),
+    };
 
     let name = &request.name;
     let of_vm = (request.vm.as_ref()).map(|vm| placement::needs_of_vm(cluster, vm));
@@ -39,7 +46,12 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
         ..of_vm.unwrap_or_default()
     };
     let wants = placement::wants(cluster, needs);
-    let place = |sites| planner::place_new(&sites, &wants, data_bytes);
+    let place = |sites: planner::Sites| {
+        let mut within = sites.clone();
+        (within.hosts).retain(|host, _| !capacity::is_overcommitted_by(cluster, host, size_bytes));
+        let among = |sites| planner::place_new(sites, &wants, data_bytes);
+        among(&within).or_else(|_| among(&sites))
+    };
     let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
     let host = match request.host.as_ref().or_else(with_vm) {
         Some(host) => host.clone(),
@@ -51,14 +63,10 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
     (sites.check_seat(&host, &wants, Seat::Disks))
         .map_err(|why| placement::refusal(name, &host, &why))?;
     // On the template's own host the copy may share its blocks, and so need no space.
-    let needs_room = template.is_some_and(|template| template.owner.host != host);
-    let has_room = || sites.hosts.values().all(|it| it.has_room_for(data_bytes));
-    if needs_room && !has_room() {
-        return Err(ApiError::conflict(format!(
-            "{host} has no room for {name}, which needs {data_bytes} bytes. Free some space, or \
-             choose another host"
-        )));
+    if is_thick || template.is_some_and(|template| template.owner.host != host) {
+        capacity::expect_room(cluster, &host, name, &[data_bytes])?;
     }
+    capacity::expect_may_provision(cluster, &host, size_bytes)?;
     Ok(NewDisk {
         size_bytes,
         origin,

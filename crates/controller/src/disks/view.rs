@@ -69,6 +69,7 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         write_bytes_per_second: owner
             .filter(|_| cluster.is_up(&record.owner.host))
             .map_or(0, |copy| copy.write_bytes_per_second),
+        provisioning: record.provisioning,
         limits: record.io_limits,
         filling: cluster.filling(record).cloned(),
         recovered_from: None,

@@ -8,7 +8,7 @@ use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, RegistryMark, Report,
     StandbyReport, System,
 };
-use tidewater_api::drives::DriveReport;
+use tidewater_api::drives::{DriveReport, SpaceReport};
 use tidewater_ownership::{
     AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId,
 };
@@ -53,6 +53,7 @@ pub(crate) struct HostStatus {
     pub lost_revocation: Option<tidewater_api::Revocation>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    pub space: Vec<SpaceReport>,
     pub drives: Vec<DriveReport>,
     pub file_bytes_max: Option<u64>,
     pub system: Option<System>,
@@ -156,6 +157,7 @@ impl HostStatus {
             lost_revocation: report.lost_revocation,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
+            space: report.space,
             drives: report.drives,
             file_bytes_max: report.file_bytes_max,
             system: report.system.filter(is_plausible),

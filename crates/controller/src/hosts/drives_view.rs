@@ -1,10 +1,9 @@
 //! A host's drives as operators see them, and the alerts about them.
 
-use tidewater_api::units::show_size;
-use tidewater_api::{AlertKind, Drive};
+use tidewater_api::Drive;
 use tidewater_ownership::{DriveId, HostName};
 
-use super::space::shortage;
+use crate::capacity;
 use crate::cluster::Cluster;
 use crate::hosts;
 
@@ -16,6 +15,7 @@ pub(crate) fn drives(cluster: &Cluster, host: &HostName) -> Vec<Drive> {
         copies.filter(|copy| copy.drive == Some(id)).count() as u64
     };
     let reported = hosts::reported_drives(cluster, host).iter();
+    let spaces = capacity::drive_spaces(cluster, host);
     let reported = reported.map(|drive| Drive {
         id: drive.id,
         path: drive.path.clone(),
@@ -23,6 +23,7 @@ pub(crate) fn drives(cluster: &Cluster, host: &HostName) -> Vec<Drive> {
         copies: drive.id.map_or(0, copies_on),
         capacity_bytes: drive.capacity_bytes,
         free_bytes: drive.free_bytes,
+        space: spaces.get(&drive.id).copied().unwrap_or_default(),
         problem: drive.problem.clone(),
     });
     let missing = hosts::missing_drives(cluster, host).map(|(id, path)| Drive {
@@ -32,6 +33,7 @@ pub(crate) fn drives(cluster: &Cluster, host: &HostName) -> Vec<Drive> {
         copies: 0,
         capacity_bytes: 0,
         free_bytes: 0,
+        space: Default::default(),
         problem: Some("it is missing".to_owned()),
     });
     reported.chain(missing).collect()
@@ -56,48 +58,4 @@ pub(crate) fn drive_alert(cluster: &Cluster, host: &HostName) -> Option<String> 
     };
     let sentences = drives(cluster, host).into_iter().rev().filter_map(describe);
     Some(Vec::from_iter(sentences).join(". "))
-}
-
-/// The alert about the free space of `host`, and its message, if one is due. Of several drives, it is
-/// about the fullest.
-pub(crate) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKind, String)> {
-    let status = cluster
-        .host_status(host)
-        .filter(|_| !cluster.is_known_down(host))?;
-    let is_firing = |kind| {
-        cluster
-            .fleet
-            .alerts
-            .contains_key(&(kind, None, Some(host.clone())))
-    };
-    let was_short = is_firing(AlertKind::HostFull) || is_firing(AlertKind::HostSpaceLow);
-    let whole = (status.free_bytes, status.capacity_bytes, None);
-    let drives = status.drives.iter();
-    let (kind, free_bytes, capacity_bytes, drive) = drives
-        .map(|drive| (drive.free_bytes, drive.capacity_bytes, Some(&drive.path)))
-        .chain(status.drives.is_empty().then_some(whole))
-        .filter_map(|(free, all, drive)| Some((shortage(free, all, was_short)?, free, all, drive)))
-        .min()?;
-    let place = match drive {
-        Some(path) => format!("the drive {} of {host}", path.display()),
-        None => host.to_string(),
-    };
-    let problem = if kind == AlertKind::HostFull {
-        format!(
-            "the file system of {place} is full, or out of inodes. Guests' writes that need new \
-             space fail, and standbys and moves to {place} wait"
-        )
-    } else {
-        format!(
-            "{place} is running out of space, with {} of {} free",
-            show_size(free_bytes),
-            show_size(capacity_bytes)
-        )
-    };
-    let advice = format!(
-        "Free space there, or move disks away with `tidewater move start DISK` or `tidewater \
-         evacuate --host {host}`. A moved disk frees its space with `tidewater disk \
-         discard-copy DISK --host {host}`"
-    );
-    Some((kind, format!("{problem}. {advice}")))
 }

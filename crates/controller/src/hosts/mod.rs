@@ -1,4 +1,4 @@
-//! Hosts: their drives and space, their cordons and removal, their orders, and when they may be powered off.
+//! Hosts: their drives, their cordons and removal, their orders, and when they may be powered off.
 
 mod cordons;
 mod drives;
@@ -6,7 +6,6 @@ mod drives_view;
 mod orders;
 mod power_off;
 mod removal;
-mod space;
 mod view;
 
 pub(crate) use cordons::{cordoned, note_guests};
@@ -14,9 +13,8 @@ pub(crate) use drives::{
     has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
     may_be_on_missing_drive, missing_drives, reported_drives,
 };
-pub(crate) use drives_view::{drive_alert, drives, space_alert};
+pub(crate) use drives_view::{drive_alert, drives};
 pub(crate) use orders::orders;
 pub(crate) use power_off::{has_awaited_retired_standby, has_libvirt, power_off_obstacles};
 pub(crate) use removal::{removal_steps, removed_hosts};
-pub(crate) use space::{is_nearly_full, is_short_of_space};
 pub(crate) use view::{host, racks, status, unsafe_reasons};

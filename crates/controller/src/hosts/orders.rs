@@ -8,7 +8,7 @@ use tidewater_api::agent::{CopyReport, CopyState, Deletion, Orders};
 use tidewater_ownership::{CopyId, DiskRecord, HostName, Position};
 
 use crate::cluster::Cluster;
-use crate::{hosts, moves, reconciler, roll_call};
+use crate::{capacity, hosts, moves, roll_call};
 
 /// The current orders of `host`.
 ///
@@ -60,7 +60,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         drives: (cluster.catalog.hosts.get(host))
             .map(|entry| entry.drives.clone())
             .unwrap_or_default(),
-        placements: reconciler::placements(cluster, host),
+        placements: capacity::placements(cluster, host),
         peers_with_drives: (peers.keys().filter(|peer| hosts::has_drives(cluster, peer)))
             .cloned()
             .collect(),

@@ -53,6 +53,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         guests,
         capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
         free_bytes: status.map_or(0, |status| status.free_bytes),
+        space: crate::capacity::host_space(cluster, name),
         drives: hosts::drives(cluster, name),
         uplink_bytes_per_second: registration.uplink_bytes_per_second,
         peer_address: registration.peer_address.clone(),

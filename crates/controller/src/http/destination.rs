@@ -9,7 +9,7 @@ use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Unfit};
 use crate::planner::{self, Purpose};
-use crate::{checks, reconciler};
+use crate::{capacity, checks, reconciler};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -23,12 +23,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
         let Some(record) = cluster.catalog.named(disk) else {
             return true;
         };
-        let fits = |host| {
-            cluster.host_status(host).is_none_or(|status| {
-                let on_one_drive = status.drives.iter().map(|drive| drive.free_bytes).max();
-                on_one_drive.unwrap_or(status.free_bytes) >= record.size_bytes
-            })
-        };
+        let fits = |host| capacity::has_plenty(cluster, host, record.size_bytes);
         let owner = cluster
             .host_status(&record.owner.host)
             .filter(|_| cluster.is_up(&record.owner.host));
@@ -77,14 +72,10 @@ pub(super) fn choose(
         Ok(()) | Err(Unfit::Full) => return Ok(to.clone()),
         Err(why) => return Err(placement::refusal(name, to, &why)),
     }
-    let site = &sites.hosts[to];
-    let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());
-    let room = match site.drives {
-        Some(_) => "none of its drives has that much".to_owned(),
-        None => format!("{room} are"),
-    };
-    Err(ApiError::conflict(format!(
-        "{to} has no room for {name}: it needs {needed} bytes, and {room} free and not promised. \
-         Free some space, or choose another host"
-    )))
+    Err(capacity::no_room(
+        &sites.hosts[to].space,
+        to,
+        name,
+        capacity::copy_bytes(cluster, record),
+    ))
 }

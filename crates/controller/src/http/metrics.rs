@@ -9,7 +9,7 @@ use crate::fleet::UP_SECONDS;
 use crate::{moves, standbys};
 
 /// Encodes the metrics. A follower has no reports, so it gives only those about itself.
-pub(super) fn render(cluster: &Cluster) -> String {
+pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> String {
     let mut scrape = Scrape::new("tidewater");
     scrape.gauge(
         "controller_leader",
@@ -24,6 +24,7 @@ pub(super) fn render(cluster: &Cluster) -> String {
     );
     if cluster.leading {
         fleet(cluster, &mut scrape);
+        space.add_to(&mut scrape);
         moves(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }

@@ -52,9 +52,10 @@ async fn health(State(controller): Shared) -> ApiResult<&'static str> {
 /// This controller's metrics. Only the leader's cover the cluster.
 #[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((status = OK, body = String)))]
 async fn metrics(State(controller): Shared) -> impl IntoResponse {
+    let space = crate::capacity::FleetSpace::measure(&controller);
     (
         [("content-type", tidewater_api::metrics::CONTENT_TYPE)],
-        controller.read(super::metrics::render),
+        controller.read(|cluster| super::metrics::render(cluster, space)),
     )
 }
 

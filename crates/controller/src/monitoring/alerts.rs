@@ -16,9 +16,9 @@ use crate::cluster::Cluster;
 use crate::disks::{self, explain, explain_wait};
 use crate::failover::held_back_alert;
 use crate::fleet::{AlertKey, HEARING_SECONDS, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED};
-use crate::hosts::{self, drive_alert, space_alert};
+use crate::hosts::{self, drive_alert};
 use crate::standbys::{self, lag_seconds};
-use crate::{clock, moves, roll_call};
+use crate::{capacity, clock, moves, roll_call};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
@@ -460,7 +460,7 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
         }
         firing.about_host(AlertKind::HostDown, Some(host), message);
     }
-    if let Some((kind, message)) = space_alert(cluster, host) {
+    for (kind, message) in capacity::alerts(cluster, host) {
         firing.about_host(kind, Some(host), message);
     }
     if let Some(message) = drive_alert(cluster, host) {
@@ -555,7 +555,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
                 copy: copy.copy,
             };
             if !hosts::may_be_on_missing_drive(cluster, &location)
-                && hosts::is_short_of_space(cluster, &location)
+                && capacity::is_short_of_space(cluster, &location)
             {
                 message += &format!("first free some space on {host}");
             } else {

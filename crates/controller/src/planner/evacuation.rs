@@ -435,12 +435,12 @@ impl Round {
     pub(super) fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
         group
             .iter()
-            .for_each(|index| self.reserve(*index, u64::saturating_sub));
+            .for_each(|index| self.sites.release(&self.disks[*index]));
         let disks: Vec<_> = group.iter().map(|index| &self.disks[*index]).collect();
         let choice = place_together(&self.sites, &disks, Purpose::Move, &self.links);
         group
             .iter()
-            .for_each(|index| self.reserve(*index, u64::saturating_add));
+            .for_each(|index| self.sites.promise(&self.disks[*index]));
         choice
     }
 
@@ -466,17 +466,6 @@ impl Round {
             {
                 self.apply(index, Step::Redirect(to.clone()));
             }
-        }
-    }
-
-    /// Adds the space that a disk's move still needs to its destination's incoming bytes, or
-    /// subtracts it, according to `adjust`.
-    fn reserve(&mut self, index: usize, adjust: fn(u64, u64) -> u64) {
-        let disk = &self.disks[index];
-        if let Some(job) = &disk.job
-            && let Some(site) = self.sites.hosts.get_mut(&job.to)
-        {
-            site.incoming_bytes = adjust(site.incoming_bytes, disk.bytes_incoming());
         }
     }
 
@@ -529,8 +518,7 @@ impl Round {
             (Step::DropReplacement, _) => disk.replacement = None,
             (Step::RehomeStandby(to) | Step::PrepareReplacement(to), _) => {
                 if let Some(site) = self.sites.hosts.get_mut(to) {
-                    site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
-                    site.expect_on_drives(to, disk);
+                    site.promise(to, disk);
                 }
                 disk.background_replacement = matches!(step, Step::PrepareReplacement(_));
                 self.links.count_seeding(disk, to);
@@ -539,13 +527,8 @@ impl Round {
                 unreachable!("{step:?} for a disk with no move")
             }
         }
-        if let Some(job) = &disk.job
-            && let Some(site) = self.sites.hosts.get_mut(&job.to)
-        {
-            site.expect_on_drives(&job.to, disk);
-        }
+        self.sites.promise(disk);
         self.sites.expect_vm_of(disk);
-        self.reserve(index, u64::saturating_add);
         self.steps[index].push(step);
     }
 }

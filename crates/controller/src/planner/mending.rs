@@ -1,14 +1,15 @@
 //! Chooses hosts for the new standbys of disks that have lost theirs.
 
 use tidewater_ownership::HostName;
+use tidewater_space::FillMax;
 
 use super::fitness::NoPlace;
 use super::model::{Disk, Sites};
 use super::placement::{place_standbys, place_standbys_on};
 
-/// A host keeps this fraction of its space free of new standbys that no operator has asked for. It is the
+/// New standbys that no operator has asked for make a drive no fuller than this. It is the
 /// level of `host_space_low`, and leaves room for the host's own thin disks to grow.
-const RESERVE_DIVISOR: u64 = 10;
+const UNASKED_FILL_MAX: FillMax = FillMax::new(90).expect("it is a percentage");
 
 /// Places groups of standbys one after another, so that each choice sees the earlier ones.
 #[derive(Debug)]
@@ -18,13 +19,7 @@ impl StandbyPlacer {
     /// Starts from `sites`, which must include the space that is promised already.
     pub fn new(mut sites: Sites) -> Self {
         for site in sites.hosts.values_mut() {
-            let reserve = site.capacity_bytes / RESERVE_DIVISOR;
-            site.free_bytes = site.free_bytes.saturating_sub(reserve);
-            if let Some(drives) = &mut site.drives {
-                let share = reserve / drives.free_bytes.len().max(1) as u64;
-                (drives.free_bytes.values_mut())
-                    .for_each(|free| *free = free.saturating_sub(share));
-            }
+            site.space.fill_max = site.space.fill_max.min(UNASKED_FILL_MAX);
         }
         Self(sites)
     }
@@ -58,9 +53,8 @@ impl StandbyPlacer {
         };
         for disk in lacking(&host) {
             let site = (self.0.hosts.get_mut(&host)).expect("it was chosen from these");
-            site.incoming_bytes = (site.incoming_bytes).saturating_add(disk.bytes_needed_on(&host));
             site.copies += 1;
-            site.expect_on_drives(&host, disk);
+            site.promise(&host, disk);
         }
         Ok(host)
     }

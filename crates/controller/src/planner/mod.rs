@@ -6,11 +6,11 @@
 //! same planner in virtual time. journal/admission.md gives the reasoning and the figures.
 
 mod admission;
-mod drives;
 mod estimate;
 mod evacuation;
 mod fitness;
 mod grants;
+mod ledger;
 mod machines;
 mod mending;
 mod model;
@@ -20,11 +20,11 @@ mod preparation;
 mod standbys;
 mod transfers;
 
-pub use drives::{Drives, Holding, Need};
 pub use estimate::seconds_left;
 pub use evacuation::plan;
 pub use fitness::{NoPlace, Wants};
 pub use grants::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
+pub use ledger::{DriveKey, Holding, Ledger, Need};
 pub use machines::{Departure, Machine, MachineWait, Transit, plan_migrations};
 pub use mending::StandbyPlacer;
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};

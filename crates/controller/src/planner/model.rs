@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidewater_ownership::{DiskId, DriveId, HostName};
 
-use super::drives::{Drives, Holding, Need};
 use super::fitness::Wants;
+use super::ledger::{Ledger, Need};
 use crate::placement::{Compute, Presence, Traits};
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
@@ -39,14 +39,8 @@ pub struct Site {
     pub evacuating: bool,
     /// The id of the evacuation that is being prepared for the host, if there is one.
     pub preparation: Option<String>,
-    /// The size of the host's file system.
-    pub capacity_bytes: u64,
-    /// The free space on that file system.
-    pub free_bytes: u64,
-    /// The space that moves and new standbys have yet to fill on the host.
-    pub incoming_bytes: u64,
-    /// The host's drives, if it has several. They then decide what fits, and the totals above do not.
-    pub drives: Option<Drives>,
+    /// The host's drives, and what is promised on them.
+    pub space: Ledger,
     /// How many copies the host has.
     pub copies: u64,
     /// How fast the host may send, in bytes per second, if that is configured.
@@ -74,8 +68,8 @@ pub struct Disk {
     pub owner: HostName,
     /// The drive that holds the owner's copy, if its host has several.
     pub drive: Option<DriveId>,
-    /// The images of the disk on other hosts that have several drives.
-    pub holdings: BTreeMap<HostName, Holding>,
+    /// The disk's size if it is thick, and otherwise zero.
+    pub thick_bytes: u64,
     /// Whether the owner's copy serves. If it does not, the disk cannot move to any destination.
     pub is_served: bool,
     /// How much data the disk holds, and so how much a move must copy.
@@ -306,31 +300,30 @@ impl Site {
         self.up && !self.cordoned && !self.evacuating
     }
 
-    /// The free space that is not yet promised to a move or a standby.
+    /// How much further copies may take on the host.
     pub fn room_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.incoming_bytes)
+        self.space.room_bytes()
     }
 
-    /// Whether a new image of `bytes` fits on one of this host's drives.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        let fits_on_one = |drives: &Drives| drives.free_bytes.values().any(|free| *free > bytes);
-        self.room_bytes() > bytes && self.drives.as_ref().is_none_or(fits_on_one)
+    /// Whether a new disk's image of `data_bytes` fits on one of this host's drives.
+    pub fn has_room_for(&self, data_bytes: u64) -> bool {
+        let need = Need {
+            data_bytes,
+            is_active: true,
+        };
+        self.space.can_take(std::iter::once((DiskId::nil(), need)))
     }
 
     /// Whether this host, whose name is `host`, has room for copies of all of `disks`.
     pub fn can_take(&self, host: &HostName, disks: &[&Disk]) -> bool {
-        let Some(drives) = &self.drives else {
-            let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
-            return needed.fold(0, u64::saturating_add) <= self.room_bytes();
-        };
         let coming = disks.iter().filter(|it| it.standby.as_ref() != Some(host));
-        drives.can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
+        (self.space).can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
     }
 
-    /// Records on the drives of this host, whose name is `host`, that a copy of `disk` is coming.
-    pub fn expect_on_drives(&mut self, host: &HostName, disk: &Disk) {
-        if let Some(drives) = &mut self.drives {
-            drives.needs.insert(disk.id, disk.need_on(host));
+    /// Records on this host, whose name is `host`, that a copy of `disk` is coming. A standby there needs nothing.
+    pub fn promise(&mut self, host: &HostName, disk: &Disk) {
+        if disk.standby.as_ref() != Some(host) {
+            self.space.promise(disk.id, disk.need_on(host));
         }
     }
 }
@@ -344,10 +337,16 @@ impl Sites {
     /// Frees the space that is promised to the move of `disk`.
     pub fn release(&mut self, disk: &Disk) {
         if let Some(site) = (disk.job.as_ref()).and_then(|job| self.hosts.get_mut(&job.to)) {
-            site.incoming_bytes = site.incoming_bytes.saturating_sub(disk.bytes_incoming());
-            if let Some(drives) = &mut site.drives {
-                drives.needs.remove(&disk.id);
-            }
+            site.space.release(disk.id);
+        }
+    }
+
+    /// Promises the move of `disk` its space.
+    pub fn promise(&mut self, disk: &Disk) {
+        if let Some(job) = &disk.job
+            && let Some(site) = self.hosts.get_mut(&job.to)
+        {
+            site.promise(&job.to, disk);
         }
     }
 
@@ -392,7 +391,7 @@ impl Disk {
         self.vm.as_deref().zip(self.machine_memory)
     }
 
-    /// How much more space `host` would need for a copy of the disk.
+    /// How much more data the disk has than any copy of it on `host`.
     pub fn bytes_needed_on(&self, host: &HostName) -> u64 {
         if self.standby.as_ref() == Some(host) {
             return 0;
@@ -406,17 +405,9 @@ impl Disk {
     pub fn need_on(&self, host: &HostName) -> Need {
         let is_queued = |job: &Job| job.to == *host && job.stage == MoveStage::Queued;
         Need {
-            bytes: self.allocated_bytes,
+            data_bytes: self.allocated_bytes.max(self.thick_bytes),
             is_active: !self.job.as_ref().is_some_and(is_queued),
-            holding: self.holdings.get(host).copied(),
         }
-    }
-
-    /// How much more space the disk's move will take on its destination.
-    pub fn bytes_incoming(&self) -> u64 {
-        self.job.as_ref().map_or(0, |job| {
-            job.bytes_remaining.min(self.bytes_needed_on(&job.to))
-        })
     }
 
     /// Whether the disk's move goes to its standby, which is on the owner's host afterwards.

@@ -101,9 +101,11 @@ pub fn place_new(sites: &Sites, wants: &Wants, data_bytes: u64) -> Result<HostNa
         verdict.map_err(|why| no_place.count(host, why)).is_ok()
     };
     let cost = |(_, site): &(&HostName, &Site)| {
-        let taken_bytes = site.capacity_bytes.saturating_sub(site.room_bytes());
-        let tenths_full = taken_bytes / (site.capacity_bytes / 10).max(1);
-        (site.preparation.is_some(), tenths_full, site.copies)
+        (
+            site.preparation.is_some(),
+            site.space.tenths_full(),
+            site.copies,
+        )
     };
     let best = sites.hosts.iter().filter(is_candidate).min_by_key(cost);
     best.map(|(host, _)| host.clone()).ok_or(no_place)
@@ -133,8 +135,7 @@ pub(super) fn place_standbys_on(
     place_standbys(sites, &Vec::from_iter(&disks))
 }
 
-/// Chooses one host for all of `disks`. The caller must first subtract the space that these disks
-/// have reserved from [`Site::incoming_bytes`].
+/// Chooses one host for all of `disks`. The caller must first release the space that is promised to them.
 pub(super) fn place_together(
     sites: &Sites,
     disks: &[&Disk],
@@ -315,9 +316,8 @@ impl<'a> Constraints<'a> {
             crosses_capped_uplink: self.capped_rack.is_some_and(|rack| *rack != site.rack),
             other_senders: traffic.other_senders(&disk.owner, host),
             departs_from_plan: self.planned != Some(host),
-            incoming_bytes: site.incoming_bytes,
-            tenths_full: site.capacity_bytes.saturating_sub(site.free_bytes)
-                / (site.capacity_bytes / 10).max(1),
+            incoming_bytes: site.space.total().promised_bytes,
+            tenths_full: site.space.tenths_full(),
             copies: site.copies,
             scatter: fastrand::Rng::with_seed(high ^ low ^ number).u64(..),
         }

@@ -4,7 +4,5 @@ mod planner_input;
 pub(crate) mod planning;
 mod reconcile;
 
-pub(crate) use planner_input::{
-    PlannerInput, bare_sites, placements, planner_disk, planner_input, sites,
-};
+pub(crate) use planner_input::{PlannerInput, bare_sites, planner_disk, planner_input, sites};
 pub(crate) use planning::{forecast, plan_once};

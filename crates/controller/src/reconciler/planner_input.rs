@@ -4,134 +4,30 @@
 use std::collections::{BTreeMap, HashMap};
 
 use tidewater_api::MoveState;
-use tidewater_api::drives::Placement;
-use tidewater_ownership::{CopyId, DiskId, DiskRecord, HostName, Role};
+use tidewater_ownership::{DiskId, DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::fleet::Steering;
 use crate::intents::add_orders;
 use crate::placement;
-use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Site, Sites};
+use crate::planner::{Disk, Job, MoveStage, Site, Sites};
 use crate::store::EvacuationEntry;
-use crate::{hosts, moves, standbys, vms};
+use crate::{capacity, moves, standbys, vms};
 
-/// The planner's view of `hosts`, including the bytes that moves and seeding standbys have yet to
-/// bring them, and whether they are being evacuated.
+/// The planner's view of `hosts`, including whether they are being evacuated.
 pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
     with_commitments(cluster, bare_sites(cluster, hosts))
 }
 
 /// Adds to `sites` what [`bare_sites`] leaves out.
 fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
-    let mut expect = |host: &HostName, record: &DiskRecord, bytes: &dyn Fn() -> u64| {
-        if let Some(site) = sites.hosts.get_mut(host) {
-            site.incoming_bytes = site.incoming_bytes.saturating_add(bytes());
-            if site.drives.is_some() {
-                site.expect_on_drives(host, &planner_disk(cluster, record));
-            }
-        }
-    };
-    for (record, job) in cluster.moves_under_way() {
-        let bytes = || planner_disk(cluster, record).bytes_incoming();
-        expect(&job.to.host, record, &bytes);
-    }
-    for (copy, disk) in &cluster.fleet.seeding {
-        let Some(record) = cluster.catalog.disks.get(disk) else {
-            continue;
-        };
-        for location in record
-            .standby_locations()
-            .filter(|location| location.copy == *copy)
-        {
-            let lacking = cluster
-                .allocated_bytes(&record.owner)
-                .saturating_sub(cluster.allocated_bytes(location));
-            expect(&location.host, record, &|| lacking);
-        }
-    }
-    for record in cluster
-        .catalog
-        .records(&cluster.catalog.index.uninitialized)
-    {
-        if let Some(filling) = cluster.filling(record) {
-            expect(&record.owner.host, record, &|| filling.bytes_remaining);
-        }
-    }
     for evacuation in cluster.catalog.active_evacuations() {
         mark_hosts(&mut sites, evacuation);
     }
     sites
 }
 
-/// Chooses a drive for each replica that `host` has yet to make, so that queued moves still fit too.
-pub(crate) fn placements(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Placement> {
-    if !hosts::has_drives(cluster, host) {
-        return BTreeMap::new();
-    }
-    let unmade = cluster.catalog.on_host(host).filter_map(|record| {
-        let mut replicas = record.replicas().chain(&record.rebuilding);
-        let replica = replicas.find(|replica| replica.host == *host)?;
-        let report = cluster.copy_report(replica);
-        (report.is_none_or(|copy| copy.drive.is_none())).then_some((record, replica.copy))
-    });
-    let unmade: Vec<_> = unmade.collect();
-    let site = (!unmade.is_empty()).then(|| sites(cluster, [host].into_iter()).hosts.remove(host));
-    let mut drives = site.flatten().and_then(|it| it.drives).unwrap_or_default();
-    for (record, _) in &unmade {
-        let mut need = planner_disk(cluster, record).need_on(host);
-        // An owner that is being rebuilt reports no size.
-        let standbys = record.standby_locations();
-        need.bytes = (standbys.map(|at| cluster.allocated_bytes(at))).fold(need.bytes, u64::max);
-        drives.needs.insert(record.id, need);
-    }
-    let mut assigned = drives.assign();
-    if assigned.is_empty() {
-        // Disks have grown since the host was promised them. Those that are queued can still go elsewhere.
-        drives.needs.retain(|_, need| need.is_active);
-        assigned = drives.assign();
-    }
-    let placed = unmade.into_iter().filter_map(|(record, copy)| {
-        let (drive, bytes) = (*assigned.get(&record.id)?, drives.needs[&record.id].bytes);
-        Some((copy, Placement { drive, bytes }))
-    });
-    placed.collect()
-}
-
-/// The drives of `host` with nothing promised on them, if it has several.
-fn bare_drives(cluster: &Cluster, host: &HostName) -> Option<Drives> {
-    let in_use = &cluster.catalog.hosts.get(host)?.drives.in_use;
-    let reported = hosts::reported_drives(cluster, host).iter();
-    let sound = reported.filter(|drive| drive.problem.is_none());
-    let free = sound.filter_map(|drive| Some((drive.id?, drive.free_bytes)));
-    (!in_use.is_empty()).then(|| Drives {
-        free_bytes: free.filter(|(id, _)| in_use.contains_key(id)).collect(),
-        needs: BTreeMap::new(),
-    })
-}
-
-/// For each host that has several drives, the image there that a copy of the disk has or would take over.
-fn holdings(cluster: &Cluster, record: &DiskRecord) -> BTreeMap<HostName, Holding> {
-    let holdings = record.copies().filter_map(|(location, role)| {
-        let copy = cluster.copy_report(location)?;
-        let is_fixed = matches!(role, Role::Incoming | Role::Standby);
-        let is_reusable = matches!(role, Role::Retired | Role::Discarded)
-            && record.keep_reason(location.copy).is_none()
-            && copy.imported_path.is_none();
-        let holding = Holding {
-            drive: copy.drive.filter(|_| is_fixed || is_reusable)?,
-            bytes: copy.allocated_bytes,
-            is_fixed,
-        };
-        Some((location.host.clone(), holding))
-    });
-    let mut holdings = Vec::from_iter(holdings);
-    // Of several images on one host, the last is the one that counts.
-    holdings.sort_by_key(|(_, holding)| holding.is_fixed);
-    holdings.into_iter().collect()
-}
-
-/// The planner's view of `hosts` without incoming bytes or evacuations, which is cheaper to build
-/// than [`sites`].
+/// The planner's view of `hosts` without evacuations. It looks at no other host, so it can be built in slices.
 pub(crate) fn bare_sites<'a>(
     cluster: &Cluster,
     hosts: impl Iterator<Item = &'a HostName>,
@@ -154,10 +50,7 @@ pub(crate) fn bare_sites<'a>(
             cordoned: entry.cordoned,
             evacuating: false,
             preparation: None,
-            capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
-            free_bytes: status.map_or(0, |status| status.free_bytes),
-            incoming_bytes: 0,
-            drives: bare_drives(cluster, host),
+            space: capacity::ledger(cluster, host),
             copies: cluster.catalog.count_on(host) as u64,
             uplink: entry.registration.uplink_bytes_per_second,
             other_traffic,
@@ -221,7 +114,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         // While there was no leader, the destination may have had no orders.
         silent_seconds: moves::silent_seconds(cluster, record, job)
             .min(cluster.seconds_listening()),
-        waits_for_space: hosts::is_short_of_space(cluster, &job.to)
+        waits_for_space: capacity::is_short_of_space(cluster, &job.to)
             && cluster
                 .move_report(record, job)
                 .is_some_and(|report| report.error.is_some()),
@@ -233,7 +126,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         is_in_unit: record.needs_common_point(),
         owner: record.owner.host.clone(),
         drive: owner.and_then(|copy| copy.drive),
-        holdings: holdings(cluster, record),
+        thick_bytes: capacity::thick_bytes(record),
         is_served: cluster.is_serving(record),
         allocated_bytes: cluster.allocated_bytes(&record.owner),
         write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),

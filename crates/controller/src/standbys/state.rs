@@ -8,10 +8,10 @@ use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
 use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 
+use crate::capacity::is_nearly_full;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
-use crate::hosts::is_nearly_full;
 
 /// How long a former owner gets to report that it has become the standby. Agents report at least
 /// once a second, and the rest is a margin.

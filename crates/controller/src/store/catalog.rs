@@ -62,6 +62,7 @@ pub(crate) struct Index {
     racks: HashMap<HostName, String>,
     by_generation: HashMap<u64, BTreeSet<DiskId>>,
     by_vm: BTreeMap<String, BTreeSet<DiskId>>,
+    pub loads: super::loads::Loads,
     /// Disks whose first owner has yet to claim them.
     pub uninitialized: BTreeSet<DiskId>,
     /// Disks with a copy that may be using an imported file in place.
@@ -490,6 +491,7 @@ impl Catalog {
 impl Index {
     /// Enters `record` in every index that it belongs in, or takes it out of them.
     fn enter(&mut self, record: &DiskRecord, present: bool) {
+        self.loads.enter(record, present);
         for host in record.hosts() {
             enter_under(&mut self.by_host, host, record.id, present);
         }

@@ -15,6 +15,7 @@ mod compatibility;
 mod edit;
 mod entries;
 mod failovers;
+mod loads;
 mod machines;
 mod rules;
 

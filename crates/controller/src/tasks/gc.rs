@@ -10,18 +10,17 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::{Change, HostName, Position, Retired};
+use tidewater_ownership::{HostName, Position};
 use tidewater_registry::Transaction;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, State};
-use crate::config::Config;
 use crate::controller::Controller;
 use crate::store::{
     Entry, EvacuationEntry, FailoverEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate,
     RequestEntry, ScrubEntry, Tombstone,
 };
-use crate::{clock, disks, moves, standbys, vms};
+use crate::{capacity, clock, moves, standbys, vms};
 
 /// The period of the loop. It and the multiples below are judgements, and were not measured.
 const TICK: Duration = Duration::from_millis(500);
@@ -50,7 +49,7 @@ pub(super) async fn run(controller: &Controller) {
         let mut updates = controller.read(|cluster| {
             let mut updates = moves::store_late_stats(cluster);
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
-                updates.extend(expired_copies(cluster, &controller.config));
+                updates.extend(capacity::expired_copies(cluster, &controller.config));
                 updates.extend(expired_results(cluster));
             }
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
@@ -110,35 +109,6 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Registry
     let stored = cluster.catalog.stored_high_water_marks.get(host);
     let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
     (!is_same).then(|| cluster.new_update().replace(host, stored, &entry))
-}
-
-/// The updates that discard retired copies whose retention has ended. Nothing is discarded while
-/// the owner is not serving, because a retired copy may then be all that is left of the disk.
-fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
-    let now = clock::unix_seconds();
-    let is_expired = |retired: &&Retired| {
-        let keep = if retired.is_abandoned() {
-            config.keep_abandoned
-        } else {
-            config.keep_stale
-        };
-        retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
-    };
-    let discards = cluster
-        .catalog
-        .records(&cluster.catalog.index.retaining)
-        .filter_map(|record| {
-            // A move that is queued for that host will take the copy over.
-            let destination = record.moving.as_ref().map(|job| &job.to.host);
-            let mut expired = (record.retired.iter().filter(is_expired))
-                .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired));
-            let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
-            let copy = unwanted.location.copy;
-            cluster
-                .is_serving(record)
-                .then(|| disks::revise(cluster, record, &[Change::Discard { copy }]).ok())?
-        });
-    discards.collect()
 }
 
 /// The updates that delete the old results of requests. A result is deleted only once the registry has stored

@@ -84,6 +84,9 @@ fn receive(
         if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {
             return IngestResult::Returned(Box::new(report));
         }
+        if report.space.iter().any(|drive| drive.lacking_bytes > 0) {
+            controller.may_lack_space.add(host);
+        }
         if !fleet.has_heard(host) {
             controller.notify([host]);
         }

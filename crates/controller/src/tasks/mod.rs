@@ -34,6 +34,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
             failover::task::run(controller),
             standbys::mending_task::run(controller),
             standbys::scrubbing_task::run(controller),
+            crate::capacity::reclaiming::run(controller),
             monitoring::alerting::run(controller),
             gc::run(controller)
         );

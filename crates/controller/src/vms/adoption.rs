@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::libvirt::{Definition, LocalDisk};
-use tidewater_api::units::show_size;
 use tidewater_ownership::{AttachMode, Change, DiskId, DiskRecord, Epoch, HostName, Origin};
 
 use super::store;
@@ -78,7 +77,11 @@ pub(crate) fn begin_adoption(
             .iter()
             .filter(|(target, _)| !disks.contains_key(*target)),
     );
-    expect_room(cluster, host, new.iter().map(|(_, disk)| *disk))?;
+    // The originals are kept, so they give no space back.
+    let sizes = new
+        .iter()
+        .map(|(_, disk)| disk.allocated_bytes.min(disk.size_bytes));
+    crate::capacity::expect_room(cluster, host, vm, &Vec::from_iter(sizes))?;
     let mut update = cluster.new_update();
     for (target, disk) in new {
         let (creation, id) = create(target, disk.size_bytes)?;
@@ -259,6 +262,7 @@ fn create_anew(
     );
     let new = DiskRecord {
         generation: cluster.catalog.mark().generation,
+        provisioning: old.provisioning,
         ..new.ok()?
     };
     let mut entry = entry.clone();
@@ -283,25 +287,4 @@ fn end(
         adoption.result = Some(result);
     }
     store(cluster, vm, &ended).note(note)
-}
-
-/// Refuses copies that would fill the host. The originals are kept, so they give no space back.
-fn expect_room<'a>(
-    cluster: &Cluster,
-    host: &HostName,
-    disks: impl Iterator<Item = &'a LocalDisk>,
-) -> ApiResult<()> {
-    let needed = disks.fold(0u64, |sum, disk| {
-        sum.saturating_add(disk.allocated_bytes.min(disk.size_bytes))
-    });
-    match cluster.host_status(host) {
-        Some(status) if status.capacity_bytes > 0 && status.free_bytes < needed => {
-            Err(ApiError::conflict(format!(
-                "the copies need {}, and {host} has {} free",
-                show_size(needed),
-                show_size(status.free_bytes)
-            )))
-        }
-        _ => Ok(()),
-    }
 }

@@ -480,6 +480,7 @@ impl State {
             certificate_expires_at: None,
             capacity_bytes: 1 << 40,
             free_bytes: 1 << 40,
+            space: vec![Default::default()],
             drives: Vec::new(),
             guests: BTreeMap::new(),
             fillings: BTreeMap::new(),

@@ -246,6 +246,7 @@ impl Cluster {
             host: Some(name(host)),
             vm,
             from: None,
+            provisioning: Default::default(),
         };
         self.client.create_disk(&request).await.unwrap();
         self.disk_until(disk, |disk| disk.serving).await

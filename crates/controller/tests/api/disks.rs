@@ -33,6 +33,7 @@ fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
         host: Some(name(host)),
         vm: None,
         from: None,
+        provisioning: Default::default(),
     }
 }
 

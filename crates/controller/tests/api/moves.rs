@@ -259,7 +259,11 @@ async fn a_move_needs_a_destination_with_room(cluster: Cluster) {
         ("birch", 1),
         ("beech", ALLOCATED_BYTES * 3 / 2),
     ] {
-        cluster.agents[host].script(move |report| report.free_bytes = free_bytes);
+        cluster.agents[host].script(move |report| {
+            let used_bytes = report.copies.iter().map(|it| it.allocated_bytes).sum();
+            report.capacity_bytes = free_bytes;
+            report.free_bytes = free_bytes.saturating_sub(used_bytes);
+        });
         until(async || (cluster.host(host).await.free_bytes == free_bytes).then_some(())).await;
     }
     cluster.decline_handoffs(true);

@@ -104,6 +104,7 @@ async fn a_new_disk_does_not_join_its_vm_on_a_cordoned_host(cluster: Cluster) {
             host: None,
             vm: Some("web".to_owned()),
             from: None,
+            provisioning: Default::default(),
         };
         let owner = cluster.client.create_disk(&request).await.unwrap().owner;
         assert!(!cluster.host(owner.as_str()).await.cordoned, "{owner}");
@@ -363,7 +364,8 @@ async fn a_dry_run_adds_up_the_standbys_that_leave_after_their_disks(cluster: Cl
     };
     // Each disk needs a copy on both of the other hosts.
     for (room, blocked) in [(5 * ALLOCATED_BYTES / 2, 0), (3 * ALLOCATED_BYTES / 2, 1)] {
-        cluster.agents["beech"].script(move |report| report.free_bytes = room);
+        cluster.agents["beech"]
+            .script(move |report| (report.capacity_bytes, report.free_bytes) = (room, room));
         until(async || (cluster.host("beech").await.free_bytes == room).then_some(())).await;
         let plan = cluster.client.evacuate(&request).await.unwrap();
         assert_eq!(plan.blocked.len(), blocked, "{:?}", plan.blocked);

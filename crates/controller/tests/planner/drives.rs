@@ -1,24 +1,27 @@
 //! Hosts that have several drives.
 
-use std::collections::BTreeMap;
-
-use tidewater_controller::planner::{Drives, Holding, MoveStage, Need, Plan, Sites, plan};
+use tidewater_controller::planner::{Holding, Ledger, MoveStage, Need, Plan, Sites, plan};
 use tidewater_ownership::{DiskId, DriveId};
+use tidewater_space::{Account, FillMax};
 
 use crate::{TERABYTE, disks, host, sites};
 
-fn drives(free_terabytes: &[u64]) -> Drives {
-    let free_bytes = free_terabytes.iter().map(|free| free * TERABYTE);
-    Drives {
-        free_bytes: (0..).map(DriveId).zip(free_bytes).collect(),
-        needs: BTreeMap::new(),
-    }
+/// Drives that each have room for this much data, and a little for the copies' other files.
+fn drives(free_terabytes: &[u64]) -> Ledger {
+    let accounts = free_terabytes.iter().map(|free| Account {
+        capacity_bytes: free * TERABYTE + TERABYTE / 100,
+        ..Account::default()
+    });
+    Ledger::new(
+        (0..).map(|id| Some(DriveId(id))).zip(accounts).collect(),
+        FillMax::FULL,
+    )
 }
 
 /// The source `s`, and the destination `a` with these drives.
 fn with_destination(free_terabytes: &[u64]) -> Sites {
     let mut sites = sites(["s", "a"]);
-    sites.hosts.get_mut(&host("a")).unwrap().drives = Some(drives(free_terabytes));
+    sites.hosts.get_mut(&host("a")).unwrap().space = drives(free_terabytes);
     sites
 }
 
@@ -32,16 +35,22 @@ fn count_moves(free_terabytes: &[u64], disk_terabytes: &[u64]) -> usize {
 }
 
 /// Returns the drive of each need, which is given as terabytes and whether it is active.
-fn assign(mut drives: Drives, needs: &[(u64, bool)], holding: Option<Holding>) -> Vec<u64> {
+fn assign(mut drives: Ledger, needs: &[(u64, bool)], holding: Option<Holding>) -> Vec<u64> {
+    drives
+        .holdings
+        .extend(holding.map(|it| (DiskId::nil(), it)));
     for (id, &(terabytes, is_active)) in (0..).zip(needs) {
         let need = Need {
-            bytes: terabytes * TERABYTE,
+            data_bytes: terabytes * TERABYTE,
             is_active,
-            holding: holding.filter(|_| id == 0),
         };
-        drives.needs.insert(DiskId::from_u128(id), need);
+        drives.promise(DiskId::from_u128(id), need);
     }
-    drives.assign().into_values().map(|drive| drive.0).collect()
+    drives
+        .assign()
+        .into_values()
+        .map(|drive| drive.unwrap().0)
+        .collect()
 }
 
 #[test]
@@ -63,7 +72,7 @@ fn copies_that_are_filled_together_are_spread_unless_a_queued_one_needs_the_room
 #[test]
 fn an_old_image_is_taken_over_if_the_rest_of_the_disk_fits_on_its_drive() {
     let old = Some(Holding {
-        drive: DriveId(0),
+        drive: Some(DriveId(0)),
         bytes: 3 * TERABYTE,
         is_fixed: false,
     });

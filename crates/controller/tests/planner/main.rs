@@ -3,14 +3,16 @@
 mod drives;
 mod evacuations;
 mod fluid;
+mod ledger;
 mod machines;
 mod precedence;
 mod preparations;
 mod rounds;
 mod standbys;
 
-use tidewater_controller::planner::{Disk, Order, Site, Sites};
+use tidewater_controller::planner::{Disk, Ledger, Order, Site, Sites};
 use tidewater_ownership::{DiskId, HostName};
+use tidewater_space::{Account, FillMax};
 
 /// 25 Gb/s.
 const LINK: u64 = 3_125_000_000;
@@ -20,14 +22,24 @@ fn host(name: &str) -> HostName {
     name.parse().unwrap()
 }
 
+/// One empty drive, of which nothing is reserved.
+fn space(capacity_bytes: u64) -> Ledger {
+    Ledger::of_one(
+        Account {
+            capacity_bytes,
+            ..Account::default()
+        },
+        FillMax::FULL,
+    )
+}
+
 /// A host's rack is the first letter of its name, and rack `s` is being evacuated.
 fn sites<S: AsRef<str>>(names: impl IntoIterator<Item = S>) -> Sites {
     let site = |name: &str| Site {
         rack: name[..1].to_owned(),
         up: true,
         evacuating: name.starts_with('s'),
-        capacity_bytes: 1000 * TERABYTE,
-        free_bytes: 1000 * TERABYTE,
+        space: space(1000 * TERABYTE),
         uplink: Some(LINK),
         ..Site::default()
     };
@@ -50,7 +62,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         is_in_unit: false,
         owner: host(owner),
         drive: None,
-        holdings: Default::default(),
+        thick_bytes: 0,
         is_served: true,
         allocated_bytes: TERABYTE,
         write_bytes_per_second: 0,

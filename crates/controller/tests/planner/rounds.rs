@@ -168,7 +168,8 @@ fn a_silent_move_waits_longer_for_a_destination_that_is_up_while_other_moves_fil
 #[test]
 fn no_host_is_promised_more_than_it_has_room_for() {
     let mut sites = sites(["s", "a"]);
-    sites.hosts.get_mut(&host("a")).unwrap().free_bytes = 3 * TERABYTE;
+    sites.hosts.get_mut(&host("a")).unwrap().space =
+        crate::space(3 * tidewater_space::copy_bytes(TERABYTE));
     let plan = plan(sites, disks("s", 0..5));
     assert_eq!(
         plan.disks.iter().filter(|disk| disk.job.is_some()).count(),

@@ -1,7 +1,6 @@
-//! Writes zeroes without freeing any space, for a client that sets `NO_HOLE`.
+//! Writes zeroes for a client that sets `NO_HOLE`, so that a later write to them needs no space.
 //!
-//! A range that is a hole already stays one. QEMU sets the flag on every zeroing of a disk that has no
-//! `discard=unmap`, so filling holes would make an adopted disk take its whole size.
+//! Holes are filled too, unless [`BlockDevice::must_fill_holes`] says otherwise.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -18,7 +17,7 @@ static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
     buffer.freeze()
 });
 
-/// Makes `bytes` read as zeroes, by overwriting the parts that hold data.
+/// Makes `bytes` read as zeroes, by writing them.
 ///
 /// A refusal would tell the client that nothing has changed, so after the first step it closes the connection.
 pub(super) async fn zero_in_place(
@@ -40,7 +39,7 @@ async fn zero_in_steps(
     fua: bool,
     has_begun: &mut bool,
 ) -> Result<Reply, Error> {
-    let mut offset = bytes.start;
+    let (mut offset, must_fill) = (bytes.start, device.must_fill_holes());
     while offset < bytes.end {
         let length = bytes.end - offset;
         let Reply::Extents(extents) = device.execute(Request::Extents { offset, length }).await?
@@ -57,7 +56,7 @@ async fn zero_in_steps(
                     length,
                     fua,
                 };
-                if !hole {
+                if must_fill || !hole {
                     let part = usize::try_from(length).unwrap_or(usize::MAX);
                     let data = ZEROES.slice(..part.min(ZEROES.len()));
                     length = data.len() as u64;

@@ -27,6 +27,7 @@ pub(crate) struct Disk(Arc<State>);
 #[derive(Default)]
 pub(crate) struct State {
     read_only: bool,
+    pub is_sparse: std::sync::atomic::AtomicBool,
     sectors: Mutex<BTreeMap<u64, Bytes>>,
     /// Requests at these offsets fail.
     pub faults: Mutex<HashMap<u64, Error>>,
@@ -121,6 +122,10 @@ impl Disk {
 impl BlockDevice for Disk {
     fn size_bytes(&self) -> u64 {
         DISK_BYTES
+    }
+
+    fn must_fill_holes(&self) -> bool {
+        !self.is_sparse.load(Ordering::SeqCst)
     }
 
     fn is_read_only(&self) -> bool {

@@ -239,13 +239,23 @@ async fn requests_survive_arriving_and_leaving_a_byte_at_a_time() {
 }
 
 #[tokio::test]
-async fn zeroes_that_may_make_no_hole_overwrite_data_and_leave_holes() {
+async fn zeroes_that_may_make_no_hole_overwrite_data_and_fill_holes() {
+    zero_without_holes(false, &[(4096 + (2 << 20), false)]).await;
+}
+
+#[tokio::test]
+async fn zeroes_that_may_make_no_hole_leave_the_holes_of_a_sparse_disk() {
+    zero_without_holes(true, &[(4096, true), (2 << 20, false)]).await;
+}
+
+async fn zero_without_holes(is_sparse: bool, extents: &[(u64, bool)]) {
     use tidewater_device::{BlockDevice, Extent};
     use tokio::io::AsyncReadExt;
     const WRITE_ZEROES: u16 = 6;
     const FUA_AND_NO_HOLE: u8 = 3;
 
     let disk = Disk::default();
+    (disk.is_sparse).store(is_sparse, std::sync::atomic::Ordering::SeqCst);
     let (offset, data, fua) = (4096, vec![7; 2 << 20].into(), false);
     (disk.execute(Request::Write { offset, data, fua }).await).unwrap();
     let mut served = serve_disk(&disk);
@@ -259,9 +269,11 @@ async fn zeroes_that_may_make_no_hole_overwrite_data_and_leave_holes() {
     assert_eq!(disk.read(0, 2 << 20), vec![0; 2 << 20]);
     assert_eq!(disk.read(2 << 20, 4096), vec![7; 4096]);
     let (offset, length) = (0, 4096 + (2 << 20));
-    let extents = [(4096, true), (2 << 20, false)].map(|(length, hole)| Extent { length, hole });
+    let extents = extents
+        .iter()
+        .map(|&(length, hole)| Extent { length, hole });
     let found = disk.execute(Request::Extents { offset, length }).await;
-    assert_eq!(found.unwrap(), Reply::Extents(extents.into()));
+    assert_eq!(found.unwrap(), Reply::Extents(extents.collect()));
 }
 
 #[tokio::test]

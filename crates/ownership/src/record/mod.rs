@@ -17,6 +17,7 @@ use crate::backups::Backup;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
+use crate::provisioning::Provisioning;
 use crate::roll_call::RecordMark;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
@@ -91,6 +92,9 @@ pub struct DiskRecord {
     /// The limits on guests' I/O, which every owner enforces.
     #[serde(default, skip_serializing_if = "IoLimits::is_unlimited")]
     pub io_limits: IoLimits,
+    /// Whether the disk's copies take their space ahead of time.
+    #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
+    pub provisioning: Provisioning,
     /// The backups that are open or that a later one may be based on, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<Backup>,
@@ -278,6 +282,7 @@ impl DiskRecord {
             attached: Vec::new(),
             attachments: Attachments::default(),
             io_limits: IoLimits::default(),
+            provisioning: Provisioning::Thin,
             backups: Vec::new(),
             deleted: false,
             known_owner: None,

@@ -166,6 +166,12 @@ impl DiskRecord {
                 self.protected_with.clear();
             }
             Change::SetIoLimits(limits) => self.io_limits = *limits,
+            Change::Provision(provisioning) => self.provisioning = *provisioning,
+            Change::ImportThick { copy } => {
+                let is_importing = self.owner.copy == *copy && self.is_being_filled();
+                require(is_importing, Refusal::Copy(*copy))?;
+                self.provisioning = crate::Provisioning::Thick;
+            }
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Resume(host, saved) => self.resume(host, *saved)?,
             Change::TrustMemory => self.attachments.trust_memory(),

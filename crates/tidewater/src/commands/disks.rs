@@ -6,10 +6,10 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
 use tidewater_api::{
-    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, RecoverDisk, SetVm,
-    VerifyOptions,
+    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, ProvisionDisk, RecoverDisk,
+    SetVm, VerifyOptions,
 };
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_ownership::{DiskName, HostName, Provisioning};
 
 use super::{attachments, disk_io};
 use crate::output::Output;
@@ -32,6 +32,8 @@ pub(crate) enum DiskCommand {
         /// Copy this disk as it is at one instant. It may be in use, and on another host
         #[arg(long, value_name = "DISK")]
         from: Option<DiskName>,
+        #[command(flatten)]
+        provisioning: ProvisioningFlags,
     },
     /// Make a disk of a raw or qcow2 image that is on a host, by copying it
     Import {
@@ -103,6 +105,14 @@ pub(crate) enum DiskCommand {
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
+    /// Make a disk thick, thin or sparse, also while it is in use
+    #[command(mut_group("provisioning", |group| group.required(true)))]
+    Provision {
+        /// The disk's name
+        disk: DiskName,
+        #[command(flatten)]
+        provisioning: ProvisioningFlags,
+    },
     /// Limit a disk's IOPS or bandwidth, also while it is in use. The limits follow the disk
     Limit(disk_io::Limit),
     /// Show the reads, writes and flushes that a disk has served, and their latency
@@ -171,6 +181,35 @@ pub(crate) struct VmLabel {
     vm: Option<String>,
 }
 
+#[derive(Debug, Args)]
+#[group(id = "provisioning", multiple = false)]
+// The flags that `disk create` and `disk provision` share.
+pub(crate) struct ProvisioningFlags {
+    /// Take space as the guest writes. This is a new disk's default
+    #[arg(long)]
+    thin: bool,
+    // Off by default. The guest then never meets a full drive. It is off because space that is never written is lost
+    // to other disks. Turn it on for a disk whose writes must not fail. See journal/thick-disks.md.
+    /// Take the disk's whole size on every copy, and free none of it
+    #[arg(long)]
+    thick: bool,
+    // Off by default. It saves the space and the time of writing zeroes. It is off because NBD's specification asks for
+    // that space. Turn it on under a QEMU without `discard=unmap`. See journal/thick-disks.md.
+    /// Like --thin, but zeroing takes no space even if the client asks for that
+    #[arg(long)]
+    sparse: bool,
+}
+
+impl From<ProvisioningFlags> for Provisioning {
+    fn from(flags: ProvisioningFlags) -> Self {
+        match flags {
+            ProvisioningFlags { thick: true, .. } => Self::Thick,
+            ProvisioningFlags { sparse: true, .. } => Self::Sparse,
+            _ => Self::Thin,
+        }
+    }
+}
+
 impl DiskCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
@@ -180,6 +219,7 @@ impl DiskCommand {
                 host,
                 label: VmLabel { vm },
                 from,
+                provisioning,
             } => {
                 let request = CreateDisk {
                     name: disk,
@@ -187,6 +227,7 @@ impl DiskCommand {
                     host,
                     vm,
                     from,
+                    provisioning: provisioning.into(),
                 };
                 let creation = client.create_disk(&request);
                 output.show(&until_created(client, &request.name, creation).await?)
@@ -239,6 +280,12 @@ impl DiskCommand {
             Self::Handover(command) => command.run(client, output).await,
             Self::Detach(command) => command.run(client, output).await,
             Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
+            Self::Provision { disk, provisioning } => {
+                let request = ProvisionDisk {
+                    provisioning: provisioning.into(),
+                };
+                output.show(&client.provision_disk(&disk, &request).await?)
+            }
             Self::Limit(command) => command.run(client, output).await,
             Self::Stats(command) => command.run(client, output).await,
             Self::Delete { disk, force } => {

@@ -149,6 +149,7 @@ async fn boot(
         host: Some(host),
         vm: None,
         from: None,
+        provisioning: Default::default(),
     };
     let uri = client.create_disk(&request).await?.attach_uri;
     let security = Security::load(cluster.issue(Role::Guest, name)?)?;

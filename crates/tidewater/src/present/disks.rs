@@ -4,6 +4,7 @@ use tidewater_api::units::{show_seconds, show_size};
 use tidewater_api::{
     AttachmentState, Disk, Filling, RecoveredFrom, Standby, StandbyState, Verification, Waiting,
 };
+use tidewater_ownership::Provisioning;
 use tidewater_ownership::{HostName, Mode};
 
 use super::disk_io::limits;
@@ -56,7 +57,11 @@ impl ForPeople for Disk {
             ("Disk", Some(format!("{}, {}", self.name, disk_state(self)))),
             (
                 "Size",
-                Some(format!("{size}, of which {used} is allocated")),
+                Some(match self.provisioning {
+                    Provisioning::Thin => format!("{size}, of which {used} is allocated"),
+                    Provisioning::Sparse => format!("{size}, sparse, of which {used} is allocated"),
+                    Provisioning::Thick => format!("{size}, thick, of which {used} is allocated"),
+                }),
             ),
             (
                 "Owner",

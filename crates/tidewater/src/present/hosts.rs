@@ -15,6 +15,9 @@ impl Row for Host {
         "STANDBYS",
         "GUESTS",
         "FREE",
+        "STALE",
+        "ROOM",
+        "PROVISIONED",
         "UPLINK",
         "VERSION",
         "KERNEL",
@@ -22,7 +25,16 @@ impl Row for Host {
         "POWER OFF",
         "LABELS",
     ];
-    const MINOR: &[&str] = &["VERSION", "UPLINK", "BOOTED", "KERNEL", "LABELS"];
+    const MINOR: &[&str] = &[
+        "VERSION",
+        "UPLINK",
+        "BOOTED",
+        "KERNEL",
+        "LABELS",
+        "STALE",
+        "PROVISIONED",
+        "ROOM",
+    ];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
 
     fn cells(&self) -> Vec<String> {
@@ -46,6 +58,9 @@ impl Row for Host {
                 [] => show_size(self.free_bytes),
                 drives => Vec::from_iter(drives.iter().map(free_on)).join(" + "),
             },
+            show_size(self.space.reclaimable_bytes),
+            show_size(self.space.room_bytes),
+            show_size(self.space.provisioned_bytes),
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
             self.protocol_version,
             or_dash(self.kernel.as_ref()),
@@ -73,7 +88,11 @@ impl ForPeople for Host {
 }
 
 impl Row for Drive {
-    const HEADINGS: &[&str] = &["DRIVE", "PATH", "COPIES", "SIZE", "FREE", "PROBLEM"];
+    const HEADINGS: &[&str] = &[
+        "DRIVE", "PATH", "COPIES", "SIZE", "FREE", "STALE", "PROMISED", "RESERVED", "ROOM",
+        "PROBLEM",
+    ];
+    const MINOR: &[&str] = &["RESERVED", "PROMISED", "STALE"];
     const WHEN_NONE: &str = "The host has reported no drive beside its --data.";
 
     fn cells(&self) -> Vec<String> {
@@ -84,6 +103,10 @@ impl Row for Drive {
             or_dash((!self.is_missing).then_some(self.copies)),
             size(self.capacity_bytes),
             size(self.free_bytes),
+            size(self.space.reclaimable_bytes),
+            size(self.space.promised_bytes),
+            size(self.space.reserved_bytes),
+            size(self.space.room_bytes),
             or_dash(self.problem.as_ref()),
         ]
     }

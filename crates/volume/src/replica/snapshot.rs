@@ -27,9 +27,6 @@ use crate::write_op::WriteOp;
 const SAVE_BYTES: u64 = 4 << 20;
 /// At most this many pieces are read at a time. That keeps a drive busy, and each needs a buffer of its own.
 const SAVE_PIECES: usize = 128;
-/// A reader is disconnected when its file system has less free space than this, or than the host's
-/// reserve. That is what a replica leaves free too.
-const HEADROOM_BYTES_MIN: u64 = 8 << 20;
 /// How long a request for a reader's space waits for a save, whose image may be on a volume that hangs.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader lists at most about this many pieces, which take 1 MiB of memory.
@@ -486,7 +483,7 @@ impl SnapshotReader {
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let headroom_bytes = (self.directory.reserve().wanted_bytes()).max(HEADROOM_BYTES_MIN);
+        let headroom_bytes = self.directory.reserve().headroom_bytes();
         match self.directory.free_bytes()? >= bytes + headroom_bytes {
             true => Ok(()),
             false => Err(VolumeError::SnapshotWithoutRoom.into()),

@@ -46,6 +46,21 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Shortens the logs on a drive so small that one of them would take more than its `headroom_bytes`.
+    pub(crate) fn within(self, headroom_bytes: u64) -> Self {
+        if headroom_bytes >= 2 << 20 {
+            return self;
+        }
+        Self {
+            commit_batch_bytes: self.commit_batch_bytes / 32,
+            commit_log_bytes: self.commit_log_bytes / 128,
+            log_step_bytes: self.log_step_bytes / 32,
+            log_slack_bytes: self.log_slack_bytes / 256,
+            segment_bytes: self.segment_bytes / 128,
+            ..self
+        }
+    }
+
     /// A guest's other requests wait for about this much old data to be saved for one of its trims. It is what
     /// its writes can overwrite at a time.
     pub(crate) fn saved_bytes(&self) -> u64 {

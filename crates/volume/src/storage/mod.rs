@@ -47,7 +47,7 @@ pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ri
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};
-pub(crate) use reserve::{Borrower, Reservation};
+pub(crate) use reserve::{Borrower, Reservation, expect_room};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
@@ -113,6 +113,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Makes `bytes` read as zeroes, and frees their space.
     fn punch(&self, bytes: ByteRange) -> io::Result<()>;
+
+    /// Makes `bytes` read as zeroes, and keeps the space that they have.
+    fn zero_in_place(&self, bytes: ByteRange) -> io::Result<()> {
+        self.punch(bytes.clone())?;
+        self.allocate(bytes)
+    }
 
     /// Gives `bytes` their blocks, so that a later write to them needs no free space. Neither the
     /// file's content nor its length changes.

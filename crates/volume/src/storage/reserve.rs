@@ -10,6 +10,7 @@ use parking_lot::{Mutex, ReentrantMutex};
 use super::catch_ups::CrowdedCatchUps;
 use super::local::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
+use crate::error::VolumeError;
 use crate::replica::UnreadableTimes;
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
@@ -24,6 +25,8 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// How often space is freed for one operation. This bounds what is lost to a process that takes
 /// every block as soon as it is free.
 const ATTEMPTS_MAX: usize = 8;
+/// The headroom on a file system whose size is not known.
+const DEFAULT_HEADROOM_BYTES: u64 = 8 << 20;
 
 /// A file of allocated blocks that holds no data. All copies on one file system share it.
 ///
@@ -49,6 +52,10 @@ pub struct Reserve {
     resizing: ReentrantMutex<()>,
     wanted_bytes: AtomicU64,
     held_bytes: AtomicU64,
+    /// Zero until [`Reserve::set_headroom`] is called.
+    headroom_bytes: AtomicU64,
+    /// The free space that the last write which [`expect_room`] refused would have needed.
+    refused_bytes: AtomicU64,
     /// The sum of all live [`Reservation`]s.
     reserved_bytes: AtomicU64,
     /// Empty until [`Reserve::keep_spares`] is first called. Only the holder of `resizing` locks it.
@@ -107,6 +114,24 @@ impl Reserve {
     /// How much is set aside when the reserve is whole. This never waits.
     pub fn wanted_bytes(&self) -> u64 {
         self.wanted_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The free space that every writer but a guest must leave beside the reserve. This never waits.
+    pub fn headroom_bytes(&self) -> u64 {
+        match self.headroom_bytes.load(Ordering::Relaxed) {
+            0 => DEFAULT_HEADROOM_BYTES,
+            bytes => bytes,
+        }
+    }
+
+    /// Sets [`Reserve::headroom_bytes`].
+    pub fn set_headroom(&self, bytes: u64) {
+        self.headroom_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// The free space that would have let in the last write which the headroom has kept out.
+    pub fn last_refused_bytes(&self) -> u64 {
+        self.refused_bytes.load(Ordering::Relaxed)
     }
 
     /// Whether the reserve has its full size. This never waits.
@@ -333,6 +358,22 @@ impl Reserve {
     }
 }
 
+/// Fails unless `bytes` more can be written in `directory`, and leave the headroom free. A copy that is being
+/// made or kept current can wait for space, but the guests of the disks that its host owns cannot.
+pub(crate) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
+    let (free_bytes, reserve) = (directory.free_bytes()?, directory.reserve());
+    let needed_bytes = bytes + reserve.headroom_bytes();
+    if free_bytes < needed_bytes {
+        reserve.refused_bytes.store(needed_bytes, Ordering::Relaxed);
+        return Err(VolumeError::NoHeadroom {
+            needed_bytes,
+            free_bytes,
+        }
+        .into());
+    }
+    Ok(())
+}
+
 fn whole_blocks(bytes: u64) -> u64 {
     bytes - bytes % BLOCK_BYTES
 }
@@ -396,6 +437,8 @@ impl<D: Directory> Directory for WithReserve<D> {
     }
 
     fn limits(&self) -> Limits {
-        self.directory.limits()
+        self.directory
+            .limits()
+            .within(self.reserve.headroom_bytes())
     }
 }

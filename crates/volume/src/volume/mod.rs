@@ -557,6 +557,19 @@ impl Volume {
         })
     }
 
+    /// Gives a thick image the blocks that it lacks. Guests and streams may go on. It blocks.
+    pub fn provision(&self) -> io::Result<()> {
+        while self.image.awaits_blocks() {
+            let switching = self.switching.lock();
+            self.state.check_open()?;
+            if self.image.awaits_blocks() {
+                self.image.provision_step(&*self.directory)?;
+            }
+            parking_lot::MutexGuard::unlock_fair(switching);
+        }
+        Ok(())
+    }
+
     /// Answers every request with an error from now on, including those that are waiting.
     pub fn refuse(&self) {
         self.gate.refuse();

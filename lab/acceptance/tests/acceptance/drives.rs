@@ -126,7 +126,7 @@ fn a_disk_needs_room_on_one_drive_and_goes_to_the_drive_that_has_it() -> Result<
         let birch = cluster.node("birch");
         let fillers = [birch.data_dir().join("filler"), drive.join("filler")];
         for filler in &fillers {
-            fs::write(filler, vec![1; 50 << 20])?;
+            fs::write(filler, vec![1; 58 << 20])?;
             fs::File::open(filler)?.sync_all()?;
         }
         let guest = cluster.disk_with("db", "ash", Layout::scattered(GIB, 64 * MIB))?;

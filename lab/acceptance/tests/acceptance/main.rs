@@ -23,6 +23,7 @@ mod attachments;
 mod backups;
 mod bad_input;
 mod calm;
+mod capacity;
 mod clients;
 mod clocks;
 mod command_line;

@@ -15,9 +15,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_api::Filling;
 use tidewater_ownership::{DiskName, DiskRecord};
-use tidewater_volume::Volume;
 use tidewater_volume::storage::is_out_of_space;
+use tidewater_volume::{NewImage, Volume, crash, unblock};
 
+use crate::context::Context;
 use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
 use crate::host::disk::{Disk, Stored};
@@ -50,6 +51,7 @@ impl From<io::Error> for FillError {
 
 /// What the thread that fills one image works with.
 struct Filler {
+    context: Arc<Context>,
     record: Arc<DiskRecord>,
     store: CopyStore,
     progress: Arc<Mutex<Option<Filling>>>,
@@ -59,9 +61,44 @@ impl Filler {
     fn update_progress(&self, update: impl FnOnce(&mut Filling)) {
         update(self.progress.lock().get_or_insert_default());
     }
+
+    async fn begin_image(&self, size_bytes: u64) -> io::Result<Arc<NewImage>> {
+        let (store, copy) = (self.store.clone(), self.record.owner.copy);
+        unblock(move || store.begin_filling(copy, size_bytes).map(Arc::new)).await
+    }
+
+    /// Makes `image` durable, with all of its blocks if it `is_thick`.
+    async fn end_image(&self, image: Arc<NewImage>, is_thick: bool) -> io::Result<()> {
+        if is_thick {
+            let image = Arc::clone(&image);
+            self.with_room(move || image.allocate()).await?;
+        }
+        crash::point("filled-before-sync");
+        unblock(move || image.sync()).await
+    }
+
+    async fn with_room(
+        &self,
+        work: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        self.store.drive.with_room(&self.context, work).await
+    }
 }
 
 impl Disk {
+    /// Makes the first copy of a thick disk of zeroes.
+    pub(super) async fn make_thick(&self, record: Arc<DiskRecord>) -> Result<Stored, StoreError> {
+        let size_bytes = record.size_bytes;
+        let drive =
+            (self.context.drives).choose(record.owner.copy, size_bytes, size_bytes, None)?;
+        let allocate = async move |filler: &Filler| {
+            let image = filler.begin_image(size_bytes).await?;
+            (filler.end_image(image, true).await).map_err(FillError::from)?;
+            Ok(size_bytes)
+        };
+        self.fill(record, drive, allocate).await
+    }
+
     /// Makes the disk's first copy on `drive`. `fill` runs on another thread, and returns the size of
     /// the image that it has filled. It is given up if the disk is deleted meanwhile.
     async fn fill(
@@ -83,6 +120,7 @@ impl Disk {
         create: impl FnOnce(CopyStore, &DiskRecord, u64) -> Result<Volume, StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
         let filler = Filler {
+            context: Arc::clone(&self.context),
             record: Arc::clone(&record),
             store: CopyStore::new(&self.context, &drive),
             progress: Arc::clone(&self.filling),

@@ -9,9 +9,9 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use tidewater_device::{Buffer, Extent};
-use tidewater_ownership::{DiskRecord, Epoch, Origin};
+use tidewater_ownership::{Change, DiskRecord, Epoch, Origin, Position};
 use tidewater_volume::storage::{File, data_in};
-use tidewater_volume::{BLOCK_BYTES, ByteRange, NewImage, extents, unblock};
+use tidewater_volume::{BLOCK_BYTES, ByteRange, NewImage, WriteOp, extents, unblock};
 
 use super::transfer::Source;
 use super::{FillError, Filler};
@@ -39,7 +39,6 @@ impl Disk {
         let beside = beside.as_ref().map(|drive| (drive, present_bytes));
         let drive = drives.choose(record.owner.copy, size_bytes, data_bytes, beside)?;
 
-        let new = Arc::clone(&record);
         let open = move |store: CopyStore| {
             let check = |policy: &ImportPolicy| {
                 let file = policy.open_raw(&path, disk, is_declared_raw)?;
@@ -47,14 +46,27 @@ impl Disk {
                 Ok(file)
             };
             let file = store.check_import(&path, check)?;
-            // A writer that cannot be seen would go on writing to the disk, so such a file is copied.
-            let taken = match is_moved && file.shows_writers {
-                true => store.create_by_taking(&new, &file)?,
-                false => None,
-            };
-            Ok::<_, StoreError>((Arc::new(file), taken))
+            let is_thick = data_bytes >= file.size_bytes && has_unused_blocks(&file)?;
+            Ok::<_, StoreError>((Arc::new(file), is_thick))
         };
-        let (file, taken) = self.work_on(&drive, open).await?;
+        let (file, is_thick) = self.work_on(&drive, open).await?;
+        // Only a cluster that can store a disk's provisioning has records with this origin.
+        if is_thick && matches!(record.origin, Origin::Raw { .. }) {
+            let change = Change::ImportThick {
+                copy: record.owner.copy,
+            };
+            (self
+                .context
+                .compare_and_swap(disk, change, Position::default(), false))
+            .await;
+        }
+        let (new, source) = (Arc::clone(&record), Arc::clone(&file));
+        // A writer that cannot be seen would go on writing to the disk, so such a file is copied.
+        let take = move |store: CopyStore| match is_moved && source.shows_writers {
+            true => store.create_by_taking(&new, &source),
+            false => Ok(None),
+        };
+        let taken = self.work_on(&drive, take).await?;
         if let Some(volume) = taken {
             return Ok(Stored { volume, drive });
         }
@@ -100,6 +112,22 @@ impl Disk {
         }
         self.has_kept_taken_file.store(has_kept, Ordering::Relaxed);
     }
+}
+
+/// Whether `raw` has blocks that were never written, or blocks of zeroes near one of its ends. If such a file
+/// has no holes it was preallocated, whereas any other is merely full.
+fn has_unused_blocks(raw: &RawFile) -> io::Result<bool> {
+    /// A partition table, a file system's superblock or a LUKS header is followed by zeroes within this.
+    const END_BYTES: u64 = 4 << 20;
+    let file = raw.file.opened().as_source()?;
+    let mut is_found = file.seek_hole(0)? < raw.size_bytes;
+    let length = END_BYTES.min(raw.size_bytes);
+    for offset in [0, raw.size_bytes - length] {
+        let mut data = vec![0; usize::try_from(length).expect("an end fits in memory")];
+        file.read_at(&mut data, offset)?;
+        is_found |= WriteOp::sparse(offset, &data.into()).any(|run| run.data().is_none());
+    }
+    Ok(is_found)
 }
 
 struct RawSource {
@@ -149,8 +177,7 @@ impl Source for RawSource {
 
     async fn share(&self, bytes: ByteRange, image: &Arc<NewImage>) -> Result<bool, FillError> {
         let is_aligned = (bytes.start | bytes.end).is_multiple_of(BLOCK_BYTES);
-        // A write to a shared block needs free space, which a thick disk must not depend on.
-        if !self.can_share.get() || !is_aligned || self.is_thick {
+        if !self.can_share.get() || !is_aligned {
             return Ok(false);
         }
         let (image, data) = (Arc::clone(image), Arc::clone(&self.data));

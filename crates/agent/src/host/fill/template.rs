@@ -142,11 +142,16 @@ impl Template {
     /// Has the template's present owner take an instant, for the disk of `new`. Returns the template's record too.
     async fn freeze(&self, new: &DiskRecord) -> Result<(Arc<DiskRecord>, Frozen), FillError> {
         let template = self.locate().await?;
-        let frozen = self.freeze_on(&template.owner, new).await?;
+        let frozen = self.freeze_on(&template, new).await?;
         Ok((template, frozen))
     }
 
-    async fn freeze_on(&self, owner: &CopyLocation, new: &DiskRecord) -> Result<Frozen, FillError> {
+    async fn freeze_on(
+        &self,
+        template: &DiskRecord,
+        new: &DiskRecord,
+    ) -> Result<Frozen, FillError> {
+        let owner = &template.owner;
         if owner.host == *self.context.name() {
             let copy = self
                 .find
@@ -154,7 +159,8 @@ impl Template {
                 .ok_or_else(|| unreadable("its copy is not open"))?;
             return Ok(Frozen::Local {
                 frozen: FrozenTemplate::take(copy).await.map_err(unreadable)?,
-                can_share: true.into(),
+                // A thick template must keep its blocks to itself.
+                can_share: (!template.provisioning.is_thick()).into(),
             });
         }
         let hello = PeerHello {

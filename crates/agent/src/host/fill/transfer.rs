@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater_api::Filling;
 use tidewater_device::Extent;
-use tidewater_volume::{ByteRange, NewImage, WriteOp, crash, pieces, unblock};
+use tidewater_volume::{ByteRange, NewImage, WriteOp, crash, pieces};
 
 use super::{FillError, Filler};
 
@@ -54,10 +54,11 @@ impl Filler {
         data_in(source).try_for_each(count).await?;
 
         let size_bytes = source.size_bytes().max(self.record.size_bytes);
-        let (store, copy) = (self.store.clone(), self.record.owner.copy);
-        let image = Arc::new(unblock(move || store.begin_filling(copy, size_bytes)).await?);
+        let image = self.begin_image(size_bytes).await?;
+        let is_thick = source.is_thick() || self.record.provisioning.is_thick();
         let share = async |bytes: ByteRange| {
-            if !source.share(bytes.clone(), &image).await? {
+            // A write to a shared block needs free space, which a thick disk must not depend on.
+            if is_thick || !source.share(bytes.clone(), &image).await? {
                 return Ok(Some(bytes));
             }
             self.count_copied(bytes.end - bytes.start);
@@ -65,15 +66,7 @@ impl Filler {
         };
         let unshared = cut(data_in(source), SHARED_BYTES_MAX).try_filter_map(share);
         self.copy(source, unshared, &image).await?;
-        let is_thick = source.is_thick();
-        let sync = move || {
-            if is_thick {
-                image.allocate()?;
-            }
-            crash::point("filled-before-sync");
-            image.sync()
-        };
-        unblock(sync).await?;
+        self.end_image(image, is_thick).await?;
         Ok(size_bytes)
     }
 
@@ -94,7 +87,7 @@ impl Filler {
             let batch = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
             let batch_bytes = batch.iter().map(|(_, data)| data.len() as u64).sum();
             let image = Arc::clone(image);
-            unblock(move || write_data(&image, &batch)).await?;
+            self.with_room(move || write_data(&image, &batch)).await?;
             self.count_copied(batch_bytes);
         }
         Ok(())

@@ -38,7 +38,7 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(import_disk))
 }
 
-/// Makes a thin disk of zeroes or a copy of a template, and waits until its owner has claimed it. While
+/// Makes a disk of zeroes or a copy of a template, and waits until its owner has claimed it. While
 /// the answer is awaited, the disk's `filling` shows the progress of a copy.
 #[utoipa::path(post, path = "/v1/disks", tag = "disks", responses((status = OK, body = Disk)))]
 async fn create_disk(
@@ -48,8 +48,13 @@ async fn create_disk(
 ) -> Reply<Disk> {
     request.size_bytes.map(check_size).transpose()?;
     controller.await_hosts().await;
-    // Two disks of one VM that are made at once must not each be placed as if it were the first.
-    let placing = OptionFuture::from(request.host.is_none().then(|| controller.planning.lock()));
+    // Two disks of one VM that are made at once must not each be placed as if it were the first, and no two
+    // disks may count on the same room.
+    let needs_turn = request.host.is_none()
+        || request.from.is_some()
+        || request.provisioning.is_thick()
+        || controller.config.overcommit_max.is_some();
+    let placing = OptionFuture::from(needs_turn.then(|| controller.planning.lock()));
     let placing = placing.await;
     let id = controller.decide(&caller, |cluster| {
         let NewDisk {
@@ -58,7 +63,8 @@ async fn create_disk(
             host,
         } = disks::new_disk(cluster, &request)?;
         let (name, vm) = (request.name.clone(), request.vm.clone());
-        let record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
+        let mut record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
+        record.provisioning = request.provisioning;
         placed(cluster, &record)
     });
     let id = id.await?;
@@ -97,6 +103,7 @@ async fn import_disk(
         let (origin, vm) = (origin_of(cluster, &request, &owner)?, request.vm.clone());
         let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
         checks::expect_usable(cluster, host)?;
+        crate::capacity::expect_may_provision(cluster, host, 0)?;
         placed(cluster, &record)
     });
     await_created(&controller, id.await?, name).await.map(Json)
@@ -189,7 +196,7 @@ pub(in crate::http) async fn await_created(
             .or_else(|| hosts::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {
                 let is_raw = matches!(record.origin, Origin::Import { .. } | Origin::Raw { .. });
-                let is_quick = record.origin == Origin::Zeroes
+                let is_quick = (record.origin == Origin::Zeroes && !record.provisioning.is_thick())
                     || (is_raw && cluster.filling(record).is_none());
                 (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;
                 hosts::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)

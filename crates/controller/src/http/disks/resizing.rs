@@ -1,11 +1,12 @@
-//! Grows a disk. The record changes once, and each copy then grows when its agent sees the new
-//! size.
+//! Changes the space of a disk: its size, and whether it is thick. The record changes once, and each copy
+//! follows when its agent sees that.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
-use tidewater_api::{Disk, ResizeDisk, StandbyState};
+use tidewater_api::{Disk, ProvisionDisk, ResizeDisk, StandbyState};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::check_size;
@@ -14,10 +15,12 @@ use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::{checks, disks, standbys};
+use crate::{capacity, checks, disks, standbys, upgrades};
 
 pub(in crate::http) fn routes() -> Routes {
-    Routes::new().routes(routes!(resize_disk))
+    Routes::new()
+        .routes(routes!(resize_disk))
+        .routes(routes!(provision_disk))
 }
 
 /// Grows a disk, and waits until new connections see that. Open NBD connections keep the size that
@@ -42,19 +45,18 @@ async fn resize_disk(
         false => Ok(()),
     };
     let grow = |cluster: &Cluster| {
-        let edit = disks::revise(
-            cluster,
-            cluster.record(&disk)?,
-            &[Change::Grow { size_bytes }],
-        )?;
+        let edit = revise_within_room(cluster, &disk, Change::Grow { size_bytes })?;
         fit.clone().map(|()| (edit, ()))
     };
+    let planning = controller.planning.lock().await;
     controller.decide(&caller, grow).await?;
+    drop(planning);
 
     let has_grown = |cluster: &Cluster, location: &CopyLocation| {
-        cluster
-            .copy_report(location)
-            .is_some_and(|copy| copy.size_bytes >= size_bytes)
+        cluster.copy_report(location).is_some_and(|copy| {
+            copy.size_bytes >= size_bytes
+                && (!before.provisioning.is_thick() || copy.allocated_bytes >= size_bytes)
+        })
     };
     let owner_has_grown = controller.until(|cluster| {
         let Some(record) = cluster.catalog.named(&disk) else {
@@ -95,6 +97,52 @@ async fn resize_disk(
         .wait_at_most(REPORT_TIMEOUT, standby_has_grown)
         .await;
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+}
+
+/// Makes a disk thin, thick or sparse. A disk that becomes thick takes its space at once, and one that ceases
+/// to be gives space back as its guest trims.
+#[utoipa::path(put, path = "/v1/disks/{disk}/provisioning", tag = "disks", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn provision_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+    Json(ProvisionDisk { provisioning }): Json<ProvisionDisk>,
+) -> Reply<Disk> {
+    controller.await_hosts().await;
+    let change = |cluster: &Cluster| {
+        upgrades::expect_version(cluster, Version::CAPACITY, "`disk provision`")?;
+        Ok((
+            revise_within_room(cluster, &disk, Change::Provision(provisioning))?,
+            (),
+        ))
+    };
+    let planning = controller.planning.lock().await;
+    controller.decide(&caller, change).await?;
+    drop(planning);
+    let has_its_space = |cluster: &Cluster| {
+        (cluster.catalog.named(&disk))
+            .is_none_or(|it| cluster.allocated_bytes(&it.owner) >= capacity::thick_bytes(it))
+    };
+    if !controller.wait_at_most(REPORT_TIMEOUT, has_its_space).await {
+        return Err(ApiError::unavailable(format!(
+            "{disk} is to be thick, but its host has yet to confirm that it has taken the space"
+        )));
+    }
+    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+}
+
+/// The update that makes `change` to `disk`, if its hosts have room for the result.
+fn revise_within_room(
+    cluster: &Cluster,
+    disk: &DiskName,
+    change: Change,
+) -> ApiResult<crate::store::RegistryUpdate> {
+    let record = cluster.record(disk)?;
+    if let Ok(after) = record.apply(&change, 0) {
+        capacity::expect_room_to_become(cluster, record, &after.record)?;
+    }
+    disks::revise(cluster, record, &[change])
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {

@@ -54,7 +54,7 @@ async fn adopt_vm(
                 .parse()
                 .map_err(ApiError::invalid)?;
             let owner = new_copy_on(&host);
-            let record = disks::new_record(
+            let mut record = disks::new_record(
                 cluster,
                 name,
                 size_bytes,
@@ -62,6 +62,9 @@ async fn adopt_vm(
                 owner,
                 Some(vm.into()),
             )?;
+            if cluster.catalog.cluster_version() >= tidewater_version::Version::CAPACITY {
+                record.provisioning = tidewater_ownership::Provisioning::Sparse;
+            }
             Ok((insertion(cluster, &record)?, record.id))
         };
         Ok((vms::begin_adoption(cluster, vm, &host, &local, create)?, ()))

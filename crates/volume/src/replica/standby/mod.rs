@@ -32,14 +32,12 @@ use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
+pub(super) use crate::storage::expect_room;
 use crate::storage::{Directory, Place};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
-/// A replica stops at least this far short of a full file system, so that it can finish applying a
-/// recovery point. The value is a judgement, and was not measured.
-const HEADROOM_BYTES_MIN: u64 = 8 << 20;
-/// The free space is looked up once for this much data, which is small beside the headroom.
+/// The free space is looked up once for this much data, or for a quarter of the headroom if that is less.
 const ROOM_CHECK_BYTES: u64 = 1 << 20;
 
 /// The interface through which an owner's stream writes to a copy.
@@ -554,8 +552,13 @@ impl Replica {
                 StagingArea::Journal(journal) => journal.unfolded_bytes(),
                 _ => 0,
             };
-            self.expect_room_to_fold(bytes, foldable_bytes)?;
-            inner.unchecked_bytes_left = bytes.max(ROOM_CHECK_BYTES);
+            match self.point() {
+                Some(_) => self.expect_room_to_fold(bytes, foldable_bytes)?,
+                // The write goes straight to the image, where only holes need space.
+                None => self.expect_room_to_fold(0, bytes + foldable_bytes)?,
+            }
+            let headroom_bytes = self.directory.reserve().headroom_bytes();
+            inner.unchecked_bytes_left = bytes.max(ROOM_CHECK_BYTES.min(headroom_bytes / 4));
         }
         inner.unchecked_bytes_left -= bytes;
         Ok(())
@@ -568,24 +571,4 @@ impl Replica {
             expect_room(&*self.directory, bytes + unfolded_bytes.min(hole_bytes))
         })
     }
-}
-
-/// Fails unless `bytes` more can be written in `directory`. A replica can wait for space, but the guests
-/// of the disks that its host owns cannot. So it leaves them as much free space as the reserve has,
-/// which grows with what the host owns.
-pub(super) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
-    let free_bytes = directory.free_bytes()?;
-    let needed_bytes = bytes + headroom_bytes(directory);
-    if free_bytes < needed_bytes {
-        return Err(VolumeError::NoHeadroom {
-            needed_bytes,
-            free_bytes,
-        }
-        .into());
-    }
-    Ok(())
-}
-
-fn headroom_bytes(directory: &dyn Directory) -> u64 {
-    directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN)
 }

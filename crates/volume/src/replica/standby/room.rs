@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 use std::time::Instant;
 
-use super::{Folder, Replica, StagingArea, expect_room, headroom_bytes};
+use super::{Folder, Replica, StagingArea, expect_room};
 use crate::crash;
 use crate::error::VolumeError;
 use crate::replica::journal::Journal;
@@ -90,7 +90,8 @@ impl Replica {
             all.note_waiter(now);
             return false;
         }
-        let had_bytes = staged_bytes + free_bytes.saturating_sub(headroom_bytes(&*self.directory));
+        let had_bytes =
+            staged_bytes + free_bytes.saturating_sub(self.directory.reserve().headroom_bytes());
         let mut place = self.place.lock();
         place.must_give_way(all, staged_bytes, free_bytes, now)
             || place.must_step_aside(all, had_bytes + self.spill_step_bytes(), now)
@@ -125,7 +126,7 @@ impl Replica {
             }
             _ => return false,
         };
-        let needed_bytes = headroom_bytes(&*self.directory) + 2 * self.spill_step_bytes();
+        let needed_bytes = self.directory.reserve().headroom_bytes() + 2 * self.spill_step_bytes();
         free_bytes + waste_bytes >= needed_bytes + bytes
     }
 
@@ -171,7 +172,7 @@ impl Replica {
     }
 
     fn has_room(&self, bytes: u64) -> io::Result<bool> {
-        Ok(self.directory.free_bytes()? >= bytes + headroom_bytes(&*self.directory))
+        Ok(self.directory.free_bytes()? >= bytes + self.directory.reserve().headroom_bytes())
     }
 
     /// Finds out whether the file system can punch holes.

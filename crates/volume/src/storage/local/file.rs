@@ -210,7 +210,19 @@ impl LocalFile {
         self.unsynced.sync(|| self.write_out(), flush)
     }
 
-    /// Zeroes `bytes` on a file system that cannot punch holes. What reads as zeroes already is left
+    /// Makes `bytes` read as zeroes, by the `mode` of `fallocate` if the file system has that.
+    fn zero(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
+        let guard = self.direct()?.lock(&bytes, Access::Write);
+        block_on(guard.granted());
+        let _write = self.unsynced.begin_write();
+        let flags = mode | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
+            Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
+            result => Ok(result?),
+        }
+    }
+
+    /// Zeroes `bytes` on a file system that has no faster way. What reads as zeroes already is left
     /// alone, because it may be a hole that the file system does not report, for which there is no room.
     fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
         let zeroes = vec![0; 1 << 20];
@@ -271,14 +283,11 @@ impl File for LocalFile {
     }
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
-        let guard = self.direct()?.lock(&bytes, Access::Write);
-        block_on(guard.granted());
-        let _write = self.unsynced.begin_write();
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
-            Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
-            result => Ok(result?),
-        }
+        self.zero(bytes, FallocateFlags::PUNCH_HOLE)
+    }
+
+    fn zero_in_place(&self, bytes: ByteRange) -> io::Result<()> {
+        self.zero(bytes, FallocateFlags::ZERO_RANGE)
     }
 
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {

@@ -55,7 +55,7 @@ impl Migration {
         // An earlier migration may have crashed just before its end.
         directory.remove(name)?;
         let data_bytes = volume.image.allocated_bytes();
-        let needed_bytes = data_bytes + spare_bytes + directory.reserve().wanted_bytes();
+        let needed_bytes = data_bytes + spare_bytes + directory.reserve().headroom_bytes();
         let free_bytes = directory.free_bytes()?;
         if free_bytes < needed_bytes {
             return Err(VolumeError::NoRoomForImage {

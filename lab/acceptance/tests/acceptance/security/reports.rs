@@ -39,6 +39,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         certificate_expires_at: Some(u64::MAX),
         capacity_bytes: u64::MAX,
         free_bytes: u64::MAX,
+        space: Vec::new(),
         drives: Vec::new(),
         guests: Default::default(),
         attachments: Default::default(),

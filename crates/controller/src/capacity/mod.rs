@@ -1,0 +1,20 @@
+//! The hosts' space: how it is counted, what may be promised of it, and when stale copies give it up.
+//!
+//! The rules themselves are in [`tidewater_space`], which the agents enforce, and in
+//! [`crate::planner::Ledger`]. Every question about space is asked of a host's [`ledger`].
+
+mod accounts;
+mod admission;
+pub(crate) mod reclaiming;
+mod shortage;
+mod stale;
+mod view;
+
+pub(crate) use accounts::{copy_bytes, has_plenty, ledger, placements, thick_bytes};
+pub use admission::Overcommit;
+pub(crate) use admission::{
+    Policy, expect_may_provision, expect_room, expect_room_to_become, is_overcommitted_by, no_room,
+};
+pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space};
+pub(crate) use stale::expired_copies;
+pub(crate) use view::{FleetSpace, drive_spaces, host_space};
