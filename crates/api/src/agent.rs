@@ -20,7 +20,7 @@ use tidewater_ownership::{
 };
 use tidewater_version::Version;
 
-use crate::drives::{DriveList, DriveReport, Placement};
+use crate::drives::{DriveList, DriveReport, Placement, SpaceReport};
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -85,6 +85,28 @@ impl AgentId {
             machine: hash_of_id(&machine),
             cards: cards.iter().filter_map(|card| hash_of_id(card)).collect(),
             lock: lock.and_then(|lock| hash_of_id(lock.as_flattened())),
+        }
+    }
+}
+
+/// The operating system that a host is running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct System {
+    /// The kernel's release, as `uname -r` prints it.
+    pub kernel: String,
+    /// When the host booted, in seconds of Unix time by its own clock.
+    pub booted_at: u64,
+}
+
+impl System {
+    /// Describes the machine that this process runs on. A service's sandbox may hide /proc/stat, so the time
+    /// comes from the clocks, as that file's does.
+    pub fn read() -> Self {
+        use rustix::time::{ClockId, clock_gettime};
+        let booted_at = clock_gettime(ClockId::Realtime) - clock_gettime(ClockId::Boottime);
+        Self {
+            kernel: rustix::system::uname().release().to_string_lossy().into(),
+            booted_at: booted_at.tv_sec.try_into().unwrap_or(0),
         }
     }
 }
@@ -192,6 +214,15 @@ pub struct Report {
     pub capacity_bytes: u64,
     /// The free space there.
     pub free_bytes: u64,
+    /// The largest [`DriveReport::file_bytes_max`] of the host's directories.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes_max: Option<u64>,
+    /// What the host runs. An agent of version 9 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub system: Option<System>,
+    /// One entry for each drive that takes new copies. An agent of version 9 sends none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub space: Vec<SpaceReport>,
     /// The directories that the agent was started with. It is empty if the host has only ever had its
     /// data directory.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -207,6 +238,9 @@ pub struct Report {
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub absent_guests: BTreeSet<DiskName>,
+    /// The disks whose sockets an earlier agent has left since the host booted, and that no orders have attached since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub found_sockets: BTreeSet<DiskName>,
     /// For each name in `guests` that this host has no record for, the disks that those guests have opened.
     /// Such a disk may have been deleted, and another may have its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

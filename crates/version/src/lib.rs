@@ -89,11 +89,20 @@ impl Version {
     /// The first version whose agents serve only images of their own.
     pub const OWN_IMAGES: Self = Self(10);
 
+    /// The first version that stores whether a disk is thick, and which drives are cordoned.
+    pub const CAPACITY: Self = Self(10);
+
     /// The first version that stores which request each result belongs to.
     pub const REQUEST_DIGESTS: Self = Self(10);
 
     /// The first version that stores how much an evacuation has given to new standbys.
     pub const SEEDED_BYTES: Self = Self(10);
+
+    /// The first version that stores hosts' labels, and rules for where VMs may go.
+    pub const PLACEMENT: Self = Self(10);
+
+    /// The first version that stores events.
+    pub const STORED_EVENTS: Self = Self(10);
 
     /// The version of this build.
     pub const CURRENT: Self = Self(10);

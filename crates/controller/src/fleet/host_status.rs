@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use tidewater_api::Filling;
 use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, RegistryMark, Report,
-    StandbyReport,
+    StandbyReport, System,
 };
-use tidewater_api::drives::DriveReport;
+use tidewater_api::drives::{DriveReport, SpaceReport};
 use tidewater_ownership::{
     AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId,
 };
@@ -53,11 +53,15 @@ pub(crate) struct HostStatus {
     pub lost_revocation: Option<tidewater_api::Revocation>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    pub space: Vec<SpaceReport>,
     pub drives: Vec<DriveReport>,
+    pub file_bytes_max: Option<u64>,
+    pub system: Option<System>,
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
     pub absent_guests: BTreeSet<DiskName>,
+    pub found_sockets: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived. A new attachment begins that time anew, because its guest has yet to come.
@@ -80,6 +84,11 @@ pub(crate) struct HostStatus {
     pub differing: Vec<DifferingReplica>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
+}
+
+/// Whether the kernel's name is one that Linux could have, and is safe in a terminal and in a metric's label.
+fn is_plausible(System { kernel, .. }: &System) -> bool {
+    kernel.len() <= 64 && (kernel.chars()).all(|it| it.is_ascii_graphic() && !"\"\\".contains(it))
 }
 
 impl HostStatus {
@@ -148,11 +157,15 @@ impl HostStatus {
             lost_revocation: report.lost_revocation,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
+            space: report.space,
             drives: report.drives,
+            file_bytes_max: report.file_bytes_max,
+            system: report.system.filter(is_plausible),
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
             absent_guests: report.absent_guests,
+            found_sockets: report.found_sockets,
             foreign_disks: report.foreign_disks,
             awaiting_since,
             vacant_since,

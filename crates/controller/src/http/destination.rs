@@ -6,9 +6,10 @@ use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::decide;
 use crate::failure::{ApiError, ApiResult};
+use crate::placement::{self, Unfit};
 use crate::planner::{self, Purpose};
+use crate::{capacity, checks, reconciler};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -22,12 +23,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
         let Some(record) = cluster.catalog.named(disk) else {
             return true;
         };
-        let fits = |host| {
-            cluster.host_status(host).is_none_or(|status| {
-                let on_one_drive = status.drives.iter().map(|drive| drive.free_bytes).max();
-                on_one_drive.unwrap_or(status.free_bytes) >= record.size_bytes
-            })
-        };
+        let fits = |host| capacity::has_plenty(cluster, host, record.size_bytes);
         let owner = cluster
             .host_status(&record.owner.host)
             .filter(|_| cluster.is_up(&record.owner.host));
@@ -46,18 +42,21 @@ pub(super) fn choose(
     purpose: Purpose,
 ) -> ApiResult<HostName> {
     let name = &record.name;
-    let mut disk = decide::planner_disk(cluster, record);
+    let disk = reconciler::planner_disk(cluster, record);
     let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
-        let mut sites = decide::sites(cluster, cluster.catalog.hosts.keys());
-        if is_replaced {
-            sites.release(&disk);
-            disk.job = None;
-        }
-        let mut place = planner::place(&sites, &disk, purpose);
-        if place.is_err() && disk.job.take_if(|job| job.background).is_some() {
-            place = planner::place(&sites, &disk, purpose);
-        }
+        let place = placement::among_sample(cluster, &disk.wants, &[&disk], |mut sites| {
+            let mut disk = disk.clone();
+            if is_replaced {
+                sites.release(&disk);
+                disk.job = None;
+            }
+            let place = planner::place(&sites, &disk, purpose);
+            match place.is_err() && disk.job.take_if(|job| job.background).is_some() {
+                true => planner::place(&sites, &disk, purpose),
+                false => place,
+            }
+        });
         return place.map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
@@ -65,20 +64,18 @@ pub(super) fn choose(
             "{name} is already on {to}. Choose another host"
         )));
     }
-    decide::expect_usable(cluster, to)?;
-    let site = decide::sites(cluster, [to].into_iter()).hosts.remove(to);
-    let site = site.unwrap_or_default();
+    checks::expect_usable(cluster, to)?;
+    let sites = reconciler::sites(cluster, [to].into_iter());
     let has_promise = |job: &planner::Job| (job.background || is_replaced) && job.to == *to;
-    if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(has_promise) {
-        return Ok(to.clone());
+    match sites.check_named(to, &[&disk], purpose) {
+        Err(Unfit::Full) if !disk.job.as_ref().is_some_and(has_promise) => {}
+        Ok(()) | Err(Unfit::Full) => return Ok(to.clone()),
+        Err(why) => return Err(placement::refusal(name, to, &why)),
     }
-    let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());
-    let room = match site.drives {
-        Some(_) => "none of its drives has that much".to_owned(),
-        None => format!("{room} are"),
-    };
-    Err(ApiError::conflict(format!(
-        "{to} has no room for {name}: it needs {needed} bytes, and {room} free and not promised. \
-         Free some space, or choose another host"
-    )))
+    Err(capacity::no_room(
+        &sites.hosts[to].space,
+        to,
+        name,
+        capacity::copy_bytes(cluster, record),
+    ))
 }

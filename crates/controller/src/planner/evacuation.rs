@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use tidewater_ownership::{DiskId, HostName, Refusal};
 
 use super::admission::{ASSUMED_UPLINK, AllLinks};
+use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
-use super::placement::{NoPlace, Purpose, place_together};
+use super::placement::{Purpose, place_together};
+use crate::placement::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
 const FIRST_RANK: u64 = 1 << 62;
@@ -50,7 +52,7 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = AllLinks::default();
     for disk in &disks {
         links.count(&sites, disk);
-        sites.promise_memory(disk);
+        sites.expect_vm_of(disk);
         if let Some(replacement) = &disk.replacement {
             links.count_seeding(disk, replacement);
         }
@@ -208,7 +210,7 @@ impl Round {
         }
     }
 
-    /// Redirects a group if its destination is gone, is being evacuated or no longer has the memory for
+    /// Redirects a group if its destination is gone, is being evacuated or no longer suits
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     fn redirect_if_lost(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
@@ -234,9 +236,9 @@ impl Round {
             let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
-                || self.sites.hosts.get(&job.to).is_none_or(|site| {
-                    site.evacuating || (site.memory.is_some() && !site.can_run(&[disk]))
-                })
+                || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
+                || (self.sites.check_suitable(&job.to, disk))
+                    .is_err_and(|it| it != Unfit::NoLibvirt)
         };
         if (self.is_parted(group) || group.iter().any(|index| is_lost(&self.disks[*index])))
             && let Ok(to) = self.choose(group)
@@ -433,12 +435,12 @@ impl Round {
     pub(super) fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
         group
             .iter()
-            .for_each(|index| self.reserve(*index, u64::saturating_sub));
+            .for_each(|index| self.sites.release(&self.disks[*index]));
         let disks: Vec<_> = group.iter().map(|index| &self.disks[*index]).collect();
         let choice = place_together(&self.sites, &disks, Purpose::Move, &self.links);
         group
             .iter()
-            .for_each(|index| self.reserve(*index, u64::saturating_add));
+            .for_each(|index| self.sites.promise(&self.disks[*index]));
         choice
     }
 
@@ -467,17 +469,6 @@ impl Round {
         }
     }
 
-    /// Adds the space that a disk's move still needs to its destination's incoming bytes, or
-    /// subtracts it, according to `adjust`.
-    fn reserve(&mut self, index: usize, adjust: fn(u64, u64) -> u64) {
-        let disk = &self.disks[index];
-        if let Some(job) = &disk.job
-            && let Some(site) = self.sites.hosts.get_mut(&job.to)
-        {
-            site.incoming_bytes = adjust(site.incoming_bytes, disk.bytes_incoming());
-        }
-    }
-
     /// Records a step, and makes the rest of the round see its effect.
     pub(super) fn apply(&mut self, index: usize, step: Step) {
         if let Step::Start { to, .. } | Step::Redirect(to) = &step {
@@ -485,7 +476,7 @@ impl Round {
         }
         let disk = &mut self.disks[index];
         self.sites.release(disk);
-        self.sites.withdraw_memory(disk);
+        self.sites.withdraw_vm_of(disk);
         let is_preparing = disk.order.is_some_and(|order| order.is_preparing);
         let queued = |disk: &Disk, to: &HostName, rank, held, background| Job {
             to: to.clone(),
@@ -527,8 +518,7 @@ impl Round {
             (Step::DropReplacement, _) => disk.replacement = None,
             (Step::RehomeStandby(to) | Step::PrepareReplacement(to), _) => {
                 if let Some(site) = self.sites.hosts.get_mut(to) {
-                    site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
-                    site.expect_on_drives(to, disk);
+                    site.promise(to, disk);
                 }
                 disk.background_replacement = matches!(step, Step::PrepareReplacement(_));
                 self.links.count_seeding(disk, to);
@@ -537,13 +527,8 @@ impl Round {
                 unreachable!("{step:?} for a disk with no move")
             }
         }
-        if let Some(job) = &disk.job
-            && let Some(site) = self.sites.hosts.get_mut(&job.to)
-        {
-            site.expect_on_drives(&job.to, disk);
-        }
-        self.sites.promise_memory(disk);
-        self.reserve(index, u64::saturating_add);
+        self.sites.promise(disk);
+        self.sites.expect_vm_of(disk);
         self.steps[index].push(step);
     }
 }
