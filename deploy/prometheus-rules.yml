@@ -17,7 +17,7 @@ groups:
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
       - alert: TidewaterNeedsAttention
-        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|image_in_place|host_down|move_stuck|vm_stuck|certificate_expiry"}) > 0
+        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|move_stuck|vm_stuck|certificate_expiry"}) > 0
         labels:
           severity: warning
         annotations:
@@ -46,6 +46,12 @@ groups:
           severity: warning
         annotations:
           summary: A host is running out of space. Run `tidewater alerts` to see which, and free space or move disks away.
+      - alert: TidewaterHostOvercommitted
+        expr: max(tidewater_alerts{kind="host_overcommitted"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A host's disks add up to many times its space. Run `tidewater alerts` to see which, and move disks away.
       - alert: TidewaterHostFull
         expr: max(tidewater_alerts{kind="host_full"}) > 0
         labels:

@@ -3,6 +3,7 @@
 mod attachments;
 mod backups;
 mod libvirt;
+mod placement;
 mod protection;
 mod vms;
 
@@ -281,6 +282,16 @@ impl Client {
             &ResizeDisk { size_bytes },
         )
         .await
+    }
+
+    /// Makes a disk thin, thick or sparse.
+    pub async fn provision_disk(
+        &self,
+        disk: &DiskName,
+        request: &crate::ProvisionDisk,
+    ) -> ClientResult<Disk> {
+        let path = format!("/v1/disks/{disk}/provisioning");
+        self.send(Method::PUT, &path, request).await
     }
 
     /// Changes the limits on a disk's I/O.

@@ -443,7 +443,7 @@ impl Disk {
         let drives = &self.context.drives;
         let image =
             (seed.as_ref()).map(|seed| (&seed.drive, seed.volume.image().allocated_bytes()));
-        let drive = drives.choose(id, 0, image)?;
+        let drive = drives.choose(id, record.size_bytes, 0, image)?;
         let Some(seed) = seed.filter(|seed| Arc::ptr_eq(&seed.drive, &drive)) else {
             let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
             return self.make(drive, make).await;
@@ -462,8 +462,9 @@ impl Disk {
     ) -> Result<Stored, StoreError> {
         let drives = &self.context.drives;
         match record.origin.clone() {
+            Origin::Zeroes if record.provisioning.is_thick() => self.make_thick(record).await,
             Origin::Zeroes => {
-                let drive = drives.choose(id, record.size_bytes, None)?;
+                let drive = drives.choose(id, record.size_bytes, record.size_bytes, None)?;
                 let make = move |store: CopyStore| Ok(store.create_empty(&record, id)?);
                 self.make(drive, make).await
             }
@@ -493,7 +494,12 @@ impl Disk {
                     );
                     held = Some(reader.ok_or(StoreError::CommonPointGone)?);
                 }
-                let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;
+                let drive = drives.choose(
+                    id,
+                    record.size_bytes,
+                    source.volume.image().allocated_bytes(),
+                    None,
+                )?;
                 let make = move |store: CopyStore| store.recover(&record, id, &source.volume, held);
                 self.make(drive, make).await
             }
@@ -545,6 +551,8 @@ impl Disk {
             return false;
         }
         self.forget_found(id);
+        // The leader may be waiting for this space.
+        self.context.report_due.notify_one();
         let context = Arc::clone(&self.context);
         let disk = record.id;
         tokio::spawn(async move {

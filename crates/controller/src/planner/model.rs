@@ -1,11 +1,13 @@
 //! The planner's input, which describes hosts and disks, and its output, which is a list of steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewater_ownership::{DiskId, DriveId, HostName};
 
-use super::drives::{Drives, Holding, Need};
-use super::machines::Memory;
+use super::fitness::Wants;
+use super::ledger::{Ledger, Need};
+use crate::placement::{Compute, Presence, Traits};
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
 /// This is a guess (journal/admission.md).
@@ -20,6 +22,8 @@ pub struct Sites {
     pub hosts: BTreeMap<HostName, Site>,
     /// What each capped rack may send to the others, in bytes per second.
     pub rack_uplinks: BTreeMap<String, u64>,
+    /// Where this round of planning is sending the VMs that are kept apart.
+    pub arrivals: Presence,
 }
 
 /// One host, as the planner sees it.
@@ -35,22 +39,18 @@ pub struct Site {
     pub evacuating: bool,
     /// The id of the evacuation that is being prepared for the host, if there is one.
     pub preparation: Option<String>,
-    /// The size of the host's file system.
-    pub capacity_bytes: u64,
-    /// The free space on that file system.
-    pub free_bytes: u64,
-    /// The space that moves and new standbys have yet to fill on the host.
-    pub incoming_bytes: u64,
-    /// The host's drives, if it has several. They then decide what fits, and the totals above do not.
-    pub drives: Option<Drives>,
+    /// The host's drives, and what is promised on them.
+    pub space: Ledger,
     /// How many copies the host has.
     pub copies: u64,
     /// How fast the host may send, in bytes per second, if that is configured.
     pub uplink: Option<u64>,
     /// The bytes per second that the host sends for standbys, forwarded guests and migrations.
     pub other_traffic: u64,
-    /// The memory for VMs, if the host's libvirt service reports. Otherwise no machine can go there.
-    pub memory: Option<Memory>,
+    /// What the host has for machines, if its libvirt service reports. Otherwise no machine can go there.
+    pub compute: Option<Compute>,
+    /// The host's labels, and its largest file.
+    pub traits: Traits,
 }
 
 /// A disk that is moving, or has a copy on a host under evacuation.
@@ -60,14 +60,16 @@ pub struct Disk {
     pub id: DiskId,
     /// The VM label. Disks that share one go to one host, and hand over together.
     pub vm: Option<String>,
+    /// What it asks of a host, apart from space.
+    pub wants: Wants,
     /// Whether its VM is protected as a unit, so that their standbys must stay on one host.
     pub is_in_unit: bool,
     /// The owner's host, which is the source of any move.
     pub owner: HostName,
     /// The drive that holds the owner's copy, if its host has several.
     pub drive: Option<DriveId>,
-    /// The images of the disk on other hosts that have several drives.
-    pub holdings: BTreeMap<HostName, Holding>,
+    /// The disk's size if it is thick, and otherwise zero.
+    pub thick_bytes: u64,
     /// Whether the owner's copy serves. If it does not, the disk cannot move to any destination.
     pub is_served: bool,
     /// How much data the disk holds, and so how much a move must copy.
@@ -107,6 +109,8 @@ pub struct Disk {
     pub standby_must_leave: bool,
     /// The only host that the disk may go to, if its evacuation is a return.
     pub home: Option<HostName>,
+    /// The hosts that the disk or its standby may be evacuated to. If there are none, any host will do.
+    pub only_to: Arc<BTreeSet<HostName>>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
     /// Set while the machine of the disk's VM has yet to go where the disk goes. The value is the memory
@@ -296,37 +300,30 @@ impl Site {
         self.up && !self.cordoned && !self.evacuating
     }
 
-    /// The free space that is not yet promised to a move or a standby.
+    /// How much further copies may take on the host.
     pub fn room_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.incoming_bytes)
+        self.space.room_bytes()
     }
 
-    /// Whether a new image of `bytes` fits on one of this host's drives.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        let fits_on_one = |drives: &Drives| drives.free_bytes.values().any(|free| *free > bytes);
-        self.room_bytes() > bytes && self.drives.as_ref().is_none_or(fits_on_one)
+    /// Whether a new disk's image of `data_bytes` fits on one of this host's drives.
+    pub fn has_room_for(&self, data_bytes: u64) -> bool {
+        let need = Need {
+            data_bytes,
+            is_active: true,
+        };
+        self.space.can_take(std::iter::once((DiskId::nil(), need)))
     }
 
     /// Whether this host, whose name is `host`, has room for copies of all of `disks`.
     pub fn can_take(&self, host: &HostName, disks: &[&Disk]) -> bool {
-        let Some(drives) = &self.drives else {
-            let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
-            return needed.fold(0, u64::saturating_add) <= self.room_bytes();
-        };
         let coming = disks.iter().filter(|it| it.standby.as_ref() != Some(host));
-        drives.can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
+        (self.space).can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
     }
 
-    /// Whether the host can run the machines that go with `disks`.
-    pub fn can_run(&self, disks: &[&Disk]) -> bool {
-        let mut machines = disks.iter().filter_map(|disk| disk.machine());
-        machines.all(|(vm, bytes)| self.memory.as_ref().is_some_and(|it| it.fits(vm, bytes)))
-    }
-
-    /// Records on the drives of this host, whose name is `host`, that a copy of `disk` is coming.
-    pub fn expect_on_drives(&mut self, host: &HostName, disk: &Disk) {
-        if let Some(drives) = &mut self.drives {
-            drives.needs.insert(disk.id, disk.need_on(host));
+    /// Records on this host, whose name is `host`, that a copy of `disk` is coming. A standby there needs nothing.
+    pub fn promise(&mut self, host: &HostName, disk: &Disk) {
+        if disk.standby.as_ref() != Some(host) {
+            self.space.promise(disk.id, disk.need_on(host));
         }
     }
 }
@@ -340,10 +337,16 @@ impl Sites {
     /// Frees the space that is promised to the move of `disk`.
     pub fn release(&mut self, disk: &Disk) {
         if let Some(site) = (disk.job.as_ref()).and_then(|job| self.hosts.get_mut(&job.to)) {
-            site.incoming_bytes = site.incoming_bytes.saturating_sub(disk.bytes_incoming());
-            if let Some(drives) = &mut site.drives {
-                drives.needs.remove(&disk.id);
-            }
+            site.space.release(disk.id);
+        }
+    }
+
+    /// Promises the move of `disk` its space.
+    pub fn promise(&mut self, disk: &Disk) {
+        if let Some(job) = &disk.job
+            && let Some(site) = self.hosts.get_mut(&job.to)
+        {
+            site.promise(&job.to, disk);
         }
     }
 
@@ -363,6 +366,18 @@ impl Disk {
         home.is_some_and(|home| home == host || self.standby.as_ref() == Some(host))
     }
 
+    /// The hosts that the cost of a place for the disk depends on.
+    pub fn related_hosts(&self) -> impl Iterator<Item = &HostName> {
+        let copies = [&self.owner].into_iter().chain(&self.standby);
+        copies.chain(self.preferred_hosts())
+    }
+
+    /// The hosts that have a stale copy, a disk of the same VM or the planned move.
+    pub(super) fn preferred_hosts(&self) -> impl Iterator<Item = &HostName> {
+        let seeds = self.seeds.iter().map(|(host, _)| host);
+        (seeds.chain(&self.siblings)).chain(self.job.iter().map(|job| &job.to))
+    }
+
     /// The load that the guest puts on its host's device, expressed as the bytes per second of a
     /// plain copy that would cost the same.
     pub fn load(&self) -> f64 {
@@ -376,7 +391,7 @@ impl Disk {
         self.vm.as_deref().zip(self.machine_memory)
     }
 
-    /// How much more space `host` would need for a copy of the disk.
+    /// How much more data the disk has than any copy of it on `host`.
     pub fn bytes_needed_on(&self, host: &HostName) -> u64 {
         if self.standby.as_ref() == Some(host) {
             return 0;
@@ -390,17 +405,9 @@ impl Disk {
     pub fn need_on(&self, host: &HostName) -> Need {
         let is_queued = |job: &Job| job.to == *host && job.stage == MoveStage::Queued;
         Need {
-            bytes: self.allocated_bytes,
+            data_bytes: self.allocated_bytes.max(self.thick_bytes),
             is_active: !self.job.as_ref().is_some_and(is_queued),
-            holding: self.holdings.get(host).copied(),
         }
-    }
-
-    /// How much more space the disk's move will take on its destination.
-    pub fn bytes_incoming(&self) -> u64 {
-        self.job.as_ref().map_or(0, |job| {
-            job.bytes_remaining.min(self.bytes_needed_on(&job.to))
-        })
     }
 
     /// Whether the disk's move goes to its standby, which is on the owner's host afterwards.

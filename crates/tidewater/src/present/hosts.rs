@@ -1,9 +1,9 @@
 //! Hosts and racks.
 
 use tidewater_api::units::{show_link_rate, show_size};
-use tidewater_api::{Drive, Host, Rack};
+use tidewater_api::{Drive, Host, Labels, Rack};
 
-use super::layout::{Row, cells, or_dash, table};
+use super::layout::{Row, cells, moment, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Host {
@@ -15,11 +15,26 @@ impl Row for Host {
         "STANDBYS",
         "GUESTS",
         "FREE",
+        "STALE",
+        "ROOM",
+        "PROVISIONED",
         "UPLINK",
         "VERSION",
+        "KERNEL",
+        "BOOTED",
         "POWER OFF",
+        "LABELS",
     ];
-    const MINOR: &[&str] = &["VERSION", "UPLINK"];
+    const MINOR: &[&str] = &[
+        "VERSION",
+        "UPLINK",
+        "BOOTED",
+        "KERNEL",
+        "LABELS",
+        "STALE",
+        "PROVISIONED",
+        "ROOM",
+    ];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
 
     fn cells(&self) -> Vec<String> {
@@ -43,15 +58,27 @@ impl Row for Host {
                 [] => show_size(self.free_bytes),
                 drives => Vec::from_iter(drives.iter().map(free_on)).join(" + "),
             },
+            show_size(self.space.reclaimable_bytes),
+            show_size(self.space.room_bytes),
+            show_size(self.space.provisioned_bytes),
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
             self.protocol_version,
+            or_dash(self.kernel.as_ref()),
+            or_dash(self.booted_at.map(moment)),
             if self.safe_to_power_off {
                 "safe"
             } else {
                 "not safe"
             },
+            or_dash(labels(&self.labels)),
         ]
     }
+}
+
+/// The labels as an operator writes them, if there are any.
+pub(super) fn labels(labels: &Labels) -> Option<String> {
+    let each = labels.iter().map(|(key, value)| format!("{key}={value}"));
+    each.reduce(|text, next| format!("{text}, {next}"))
 }
 
 impl ForPeople for Host {
@@ -61,7 +88,11 @@ impl ForPeople for Host {
 }
 
 impl Row for Drive {
-    const HEADINGS: &[&str] = &["DRIVE", "PATH", "COPIES", "SIZE", "FREE", "PROBLEM"];
+    const HEADINGS: &[&str] = &[
+        "DRIVE", "PATH", "COPIES", "SIZE", "FREE", "STALE", "PROMISED", "RESERVED", "ROOM",
+        "PROBLEM",
+    ];
+    const MINOR: &[&str] = &["RESERVED", "PROMISED", "STALE"];
     const WHEN_NONE: &str = "The host has reported no drive beside its --data.";
 
     fn cells(&self) -> Vec<String> {
@@ -72,6 +103,10 @@ impl Row for Drive {
             or_dash((!self.is_missing).then_some(self.copies)),
             size(self.capacity_bytes),
             size(self.free_bytes),
+            size(self.space.reclaimable_bytes),
+            size(self.space.promised_bytes),
+            size(self.space.reserved_bytes),
+            size(self.space.room_bytes),
             or_dash(self.problem.as_ref()),
         ]
     }

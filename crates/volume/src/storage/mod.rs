@@ -13,6 +13,7 @@ mod catch_ups;
 mod drive_cache;
 mod limits;
 mod local;
+mod memory;
 mod queue;
 mod range_lock;
 mod records;
@@ -42,12 +43,13 @@ pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes}
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
-pub use local::{forget_earlier_flushes, record_flushes};
+pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
+pub use memory::{Mapping, Memory};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};
-pub(crate) use reserve::{Borrower, Reservation};
+pub(crate) use reserve::{Borrower, Reservation, expect_room};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
@@ -113,6 +115,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Makes `bytes` read as zeroes, and frees their space.
     fn punch(&self, bytes: ByteRange) -> io::Result<()>;
+
+    /// Makes `bytes` read as zeroes, and keeps the space that they have.
+    fn zero_in_place(&self, bytes: ByteRange) -> io::Result<()> {
+        self.punch(bytes.clone())?;
+        self.allocate(bytes)
+    }
 
     /// Gives `bytes` their blocks, so that a later write to them needs no free space. Neither the
     /// file's content nor its length changes.
@@ -290,6 +298,9 @@ pub trait Directory: Debug + Send + Sync {
 
     /// Returns the space on the file system that is available to this process.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Returns the shared memory of the copy in this directory.
+    fn memory(&self) -> &dyn Memory;
 
     /// The space that is set aside for the files in this directory. By default there is none.
     fn reserve(&self) -> Arc<Reserve> {

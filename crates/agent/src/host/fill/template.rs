@@ -67,7 +67,10 @@ impl Disk {
         // Blocks can be shared only within one file system.
         let local = located.and_then(|template| find.copy(template.record.owner.copy));
         let beside = local.as_ref().map(|copy| (&copy.drive, 0));
-        let drive = self.context.drives.choose(record.owner.copy, 0, beside)?;
+        let drive = self
+            .context
+            .drives
+            .choose(record.owner.copy, record.size_bytes, 0, beside)?;
         let template = Template {
             disk,
             name,
@@ -139,11 +142,16 @@ impl Template {
     /// Has the template's present owner take an instant, for the disk of `new`. Returns the template's record too.
     async fn freeze(&self, new: &DiskRecord) -> Result<(Arc<DiskRecord>, Frozen), FillError> {
         let template = self.locate().await?;
-        let frozen = self.freeze_on(&template.owner, new).await?;
+        let frozen = self.freeze_on(&template, new).await?;
         Ok((template, frozen))
     }
 
-    async fn freeze_on(&self, owner: &CopyLocation, new: &DiskRecord) -> Result<Frozen, FillError> {
+    async fn freeze_on(
+        &self,
+        template: &DiskRecord,
+        new: &DiskRecord,
+    ) -> Result<Frozen, FillError> {
+        let owner = &template.owner;
         if owner.host == *self.context.name() {
             let copy = self
                 .find
@@ -151,7 +159,8 @@ impl Template {
                 .ok_or_else(|| unreadable("its copy is not open"))?;
             return Ok(Frozen::Local {
                 frozen: FrozenTemplate::take(copy).await.map_err(unreadable)?,
-                can_share: true.into(),
+                // A thick template must keep its blocks to itself.
+                can_share: (!template.provisioning.is_thick()).into(),
             });
         }
         let hello = PeerHello {

@@ -30,7 +30,7 @@ use crate::storage::{Directory, File, Limits};
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
-pub(super) const LOG_FILES: [&str; 2] = ["log.0", "log.1"];
+pub(super) const LOG_FILES: [&str; 2] = ["standby.0", "standby.1"];
 
 /// Bounds the space that one recovery point can take, unless it is a catch-up. It is four times the
 /// limit of a sender's mirror queue, so only a faulty sender exceeds it.
@@ -272,7 +272,10 @@ impl StandbyLog {
     }
 
     fn unwritten_bytes(&self) -> u64 {
-        self.unwritten.iter().map(WriteOp::cost_bytes).sum()
+        self.unwritten
+            .iter()
+            .map(|it| it.payload().len() as u64)
+            .sum()
     }
 
     /// Returns the tail of the newest recovery point, which must be durable, and forgets it.
@@ -341,7 +344,7 @@ impl StandbyLog {
 
     /// Returns the space that the writes since the last recovery point take.
     pub(super) fn unsealed_bytes(&self) -> u64 {
-        self.end.offset - self.sealed_bytes
+        self.end.offset - self.sealed_bytes + self.unwritten_bytes()
     }
 
     /// Whether most of a long catch-up consists of data that it has since overwritten.
@@ -355,9 +358,12 @@ impl StandbyLog {
             writes.iter().for_each(|write| touched.set(write.blocks()));
         }
         self.unwritten.extend(writes);
-        let fills_record = self.unwritten.len() > RECORD_WRITES_MAX
-            || self.unwritten_bytes() > self.limits.fold_bytes;
-        if self.is_catching_up() || fills_record {
+        // A catch-up's small writes share records too, or their frames would take several times their room.
+        let is_enough = match self.is_catching_up() {
+            true => self.unwritten_bytes() >= RECORD_BYTES_MAX.min(self.limits.fold_bytes),
+            false => self.unwritten_bytes() > self.limits.fold_bytes,
+        };
+        if is_enough || self.unwritten.len() >= RECORD_WRITES_MAX {
             self.write_unsealed()?;
         }
         match self.unsealed_bytes() {
@@ -368,7 +374,8 @@ impl StandbyLog {
         }
     }
 
-    fn write_unsealed(&mut self) -> io::Result<()> {
+    /// Writes the newest writes without waiting for their recovery point.
+    pub(super) fn write_unsealed(&mut self) -> io::Result<()> {
         if self.unwritten.is_empty() {
             return Ok(());
         }
@@ -458,8 +465,8 @@ impl StandbyLog {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
-        self.prepare_for_small_syncs()?;
         self.current.file.file.sync()?;
+        self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {
             return Ok(());
@@ -496,7 +503,7 @@ impl StandbyLog {
     /// and ends with a durable recovery point.
     fn rotate_if_due(&mut self) {
         let is_full = self.end.offset >= self.limits.segment_bytes;
-        let is_at_point = self.unsealed_bytes() == 0 && self.unsynced_point.is_none();
+        let is_at_point = self.end.offset == self.sealed_bytes && self.unsynced_point.is_none();
         if is_full && is_at_point && self.older.is_none() {
             let next = self.next_segment();
             self.older = Some(std::mem::replace(&mut self.current, next));
@@ -510,6 +517,7 @@ impl StandbyLog {
 
     /// Makes the catch-up so far durable. It survives a restart once [`StandbyLog::staging`] is stored.
     pub(super) fn save_catch_up(&mut self) -> io::Result<()> {
+        self.write_unsealed()?;
         self.sync()?;
         self.saved = Some(self.current.place(self.end.offset));
         Ok(())

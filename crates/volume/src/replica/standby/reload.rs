@@ -124,6 +124,7 @@ impl Replica {
         let StagingArea::Log(log) = &mut inner.area else {
             return Ok(());
         };
+        log.write_unsealed()?;
         self.move_tail_out_of(log)?;
         Self::move_pins_out_of(folder, log)?;
         // An attempt that was interrupted may have left files that take up the room.
