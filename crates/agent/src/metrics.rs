@@ -87,6 +87,20 @@ fn render(host: &Host, report: &Report) -> String {
         "Whether a controller has just taken a report",
         is_in_touch,
     );
+    if let Some(system) = &report.system {
+        let kernel = [(&system.kernel, 1.0)];
+        scrape.family(
+            "kernel_info",
+            "The kernel that the host runs",
+            "kernel",
+            kernel,
+        );
+        scrape.gauge(
+            "boot_time_seconds",
+            "When the host booted",
+            system.booted_at as f64,
+        );
+    }
     scrape.gauge(
         "capacity_bytes",
         "The size of the file systems under --data and each usable --drive",

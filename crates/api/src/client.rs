@@ -487,6 +487,11 @@ impl Client {
             .await
     }
 
+    /// The events of a period that have outlived their leaders or will, oldest first.
+    pub async fn past_events(&self, period: &EventPeriod) -> ClientResult<Vec<Event>> {
+        self.list("/v1/events/past", period).await
+    }
+
     /// The cluster's version, and that of each controller and host.
     pub async fn upgrade(&self) -> ClientResult<Upgrade> {
         self.send_without_body(Method::GET, "/v1/upgrade").await

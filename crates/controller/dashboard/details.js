@@ -5,7 +5,7 @@ import { SPACE_COLUMNS, spaceCells } from "./capacity.js";
 import { diskState, guestsOf, promotable, whyWaiting } from "./disks.js";
 import { badge, el, empty, fact, hostLink, picked, prose, show, table, vmLink } from "./dom.js";
 import { find } from "./feeds.js";
-import { duration, moment, number, rate, size } from "./format.js";
+import { duration, labels, moment, number, rate, size } from "./format.js";
 import { hostState } from "./hosts.js";
 
 const title = (name, ...notes) => el("h2.title", name, el("small", notes));
@@ -23,6 +23,9 @@ export async function refreshHost() {
     el(
       "dl.facts",
       fact("Rack", host.rack),
+      fact("Labels", labels(host.labels)),
+      fact("Kernel", host.kernel),
+      fact("Booted", host.booted_at && moment(host.booted_at)),
       fact("VMs", number(host.vms)),
       fact("Guest connections", number(host.guests)),
       fact("Disks owned", number(host.disks), host.incoming > 0 && `, and ${number(host.incoming)} arriving`),

@@ -2,7 +2,7 @@
 
 import { badge, diskLink, el, empty, heading, hostLink, pager, picked, prose, separated, show, table } from "./dom.js";
 import { get } from "./feeds.js";
-import { size } from "./format.js";
+import { labels, size } from "./format.js";
 
 const VMS_SHOWN = 50;
 const TONES = { running: "good", migrating: "accent", restarting: "warn", paused: "warn", unknown: "bad" };
@@ -14,12 +14,12 @@ export async function refreshVms() {
   show(
     "vms",
     heading("VMs", pager("vms-after", next)),
-    items.length ? table(["Name", "Host", "State", ">Memory", "Disks", "Disks on", ">Size", "Standbys", ""], items.map(row)) : empty(nothing),
+    items.length ? table(["Name", "Host", "State", ">Memory", "Disks", "Disks on", ">Size", "Standbys", "Rules", ""], items.map(row)) : empty(nothing),
   );
 }
 
 function row({ machine, protection, adoption, ...vm }) {
-  const problem = machine?.error ?? (adoption?.state === "failed" && adoption.note);
+  const problem = machine?.error ?? vm.broken_rule ?? (adoption?.state === "failed" && adoption.note);
   const note = machine?.note ?? adoption?.note;
   return el(
     "tr",
@@ -31,6 +31,7 @@ function row({ machine, protection, adoption, ...vm }) {
     el("td", separated(vm.disk_hosts.map(hostLink))),
     el("td.number", size(vm.size_bytes)),
     el("td", protection ? [protection.host && [hostLink(protection.host), ", "], protection.state] : el("span.muted", "not as a unit")),
+    el("td", separated([vm.apart && `apart by ${vm.apart.scope} in ${vm.apart.group}`, labels(vm.require)].filter(Boolean))),
     el("td.text", problem ? el("span.bad", prose(problem)) : note && el("span.muted", prose(note))),
   );
 }

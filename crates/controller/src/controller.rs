@@ -7,6 +7,7 @@
 //! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, State};
 use crate::config::Config;
+use crate::events::Order;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
@@ -146,6 +148,10 @@ pub(crate) struct Caller {
     pub has_lost_result: Arc<OnceLock<()>>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
+    /// Without TLS, the address that the request came from, before any controller forwarded it.
+    pub address: Option<IpAddr>,
+    /// What the log of events is to say, if the request is an operator's change.
+    pub order: Option<Arc<Order>>,
 }
 
 impl Caller {
@@ -361,6 +367,10 @@ impl Controller {
                 };
                 (mark, cluster.catalog.cluster_version(), decided)
             };
+            let order = (caller.order.as_ref()).filter(|_| version >= Version::STORED_EVENTS);
+            if let (Some(order), Ok(result)) = (order, &outcome) {
+                update = order.add_to(update, &serde_json::to_value(result).unwrap_or_default());
+            }
             if let Some(id) = &caller.request {
                 let outcome = match &outcome {
                     Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
@@ -378,6 +388,7 @@ impl Controller {
                 );
             }
             if let Some(revision) = self.store.commit(update, &caller.name).await? {
+                caller.order.iter().for_each(|order| order.set_recorded());
                 caller.decided_at.get_or_init(|| mark);
                 caller.has_result.get_or_init(|| ());
                 self.reach(revision).await?;

@@ -28,6 +28,7 @@ mod config;
 mod controller;
 mod disks;
 mod domains;
+mod events;
 mod failover;
 mod failure;
 mod fleet;

@@ -136,7 +136,7 @@ impl AlertKind {
     ];
 }
 
-/// A change in the state of a disk, move, evacuation, host or alert.
+/// An operator's order, or a change in the state of a disk, move, evacuation, host or alert.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     /// When the leader saw the change.
@@ -160,6 +160,9 @@ pub struct Event {
     pub vm: Option<String>,
     /// The evacuation that the event concerns.
     pub evacuation: Option<String>,
+    /// Who gave the order: the role and the name in the certificate or, without TLS, the address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     /// The change, for a person to read.
     pub message: String,
 }
@@ -180,6 +183,8 @@ pub enum EventKind {
     Alert,
     /// A VM's machine has begun or ended a migration, or has been started on another host.
     Vm,
+    /// An operator has asked for a change, and was not refused. The message is the request.
+    Order,
 }
 
 /// The events that follow a cursor.
@@ -215,6 +220,19 @@ pub struct EventFilter {
     pub host: Option<HostName>,
     /// Only events whose disk or VM has a name that starts with this.
     pub prefix: Option<String>,
+    /// Only events from before this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub before: Option<Timestamp>,
+}
+
+/// The query of a request for past events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventPeriod {
+    /// Only events from this time on.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
 }
 
 /// The holder of the certificate that a request was made with.

@@ -4,7 +4,6 @@
 //! None of it is written to the registry with each report, so 2,000 hosts can each report every
 //! second. A new leader starts with none, and has it back after one round of reports.
 
-mod events;
 mod failovers;
 mod host_status;
 mod lag;
@@ -17,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-pub(crate) use events::{EventLog, event};
 pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
@@ -36,6 +34,7 @@ use tidewater_ownership::{
 };
 
 use crate::clock;
+use crate::events::EventLog;
 use crate::store::{Catalog, Ending};
 
 /// How many reasons for failed creations are kept for the requests that wait for them. The value
@@ -255,7 +254,7 @@ impl Fleet {
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
-            events: EventLog::new(clock),
+            events: EventLog::new(clock, catalog),
             announced_up: BTreeSet::new(),
         }
     }
@@ -264,6 +263,7 @@ impl Fleet {
     /// statistics, and the high-water marks, which the registry may have lost in a rollback.
     pub(crate) fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
+        fleet.events.inherit(&self.events, catalog);
         let copies = catalog.disks.values().flat_map(|record| record.copies());
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);

@@ -26,6 +26,7 @@ use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller, Leader};
+use crate::events::Order;
 use crate::failure::{ApiError, ApiResult};
 use crate::roll_call;
 
@@ -34,6 +35,8 @@ use crate::roll_call;
 const CALLER_HEADER: &str = "tidewater-caller";
 /// `SERIAL ISSUED_AT` of that caller's certificate, so that the leader can tell if it is revoked.
 const CERTIFICATE_HEADER: &str = "tidewater-caller-certificate";
+/// That caller's address. It only names the author of an order where there is no TLS, and nothing can be proved.
+const ADDRESS_HEADER: &str = "tidewater-caller-address";
 /// The status with which a controller that is not the leader rejects a forwarded request.
 const NOT_LEADER: StatusCode = StatusCode::MISDIRECTED_REQUEST;
 /// The largest body of any request except a report. Like the other limits here, it is a generous
@@ -82,6 +85,7 @@ pub(super) async fn admit(
 
     parameters::expect_known(&parts, &body).map_err(|it| early(it, &caller))?;
     caller.digest = is_change.then(|| digest(&caller, &parts, &body));
+    caller.order = is_change.then(|| order(&caller, &parts, &body)).flatten();
 
     let is_collected = parts.uri.path().ends_with("/swap")
         && serde_json::from_slice(&body).is_ok_and(|it| needs_leader(&controller, &it));
@@ -197,6 +201,18 @@ pub(super) async fn admit(
     {
         return Err(store_refusal(&controller, &caller, response).await);
     }
+    // Nearly every handler has recorded the order with its change, in `Controller::decide`.
+    if response.status().is_success()
+        && caller.has_result.get().is_none()
+        && caller.order.as_ref().is_some_and(|it| !it.is_recorded())
+    {
+        let (caller, nothing) = (caller.without_request(), |it: &Cluster| {
+            Ok((it.new_update(), ()))
+        });
+        if let Err(error) = controller.decide(&caller, nothing).await {
+            tracing::warn!(%error, by = caller.name, "cannot record an order");
+        }
+    }
     if caller.has_lost_result.get().is_some() {
         (response.headers_mut()).insert(NO_RETRY_HEADER, HeaderValue::from_static("1"));
     }
@@ -206,6 +222,15 @@ pub(super) async fn admit(
 /// Returns the refusal that another try of the caller's request has stored, if there is one.
 fn stored_refusal(controller: &Controller, caller: &Caller) -> Option<ApiError> {
     controller.read_briefly(|cluster| caller.earlier_result(cluster)?.err())
+}
+
+/// Describes an operator's change for the log of events.
+fn order(caller: &Caller, parts: &Parts, body: &[u8]) -> Option<Arc<Order>> {
+    let author = caller
+        .address
+        .map_or(caller.name.clone(), |it| it.to_string());
+    let target = parts.uri.path_and_query()?.as_str();
+    Order::new(author, parts.method.as_str(), target, body).map(Arc::new)
 }
 
 /// Sums up who asks for what, so that a retry can be told from another request with the same id. The
@@ -357,6 +382,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         .map(serde_json::from_str)
         .transpose()
         .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
+    let forwarded_from = header(&parts.headers, ADDRESS_HEADER).and_then(|it| it.parse().ok());
+    let address = forwarded_from.or_else(|| parts.extensions.get::<Peer>()?.1);
     Ok(Caller {
         name,
         request: Some(request),
@@ -368,6 +395,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         has_result: Default::default(),
         has_lost_result: Default::default(),
         certificate,
+        address: address.filter(|_| peer.is_none()),
+        order: None,
     })
 }
 
@@ -410,6 +439,9 @@ async fn forward(
     }
     if let Some(certificate) = &caller.certificate {
         request = request.header(CERTIFICATE_HEADER, certificate_text(certificate));
+    }
+    if let Some(address) = caller.address {
+        request = request.header(ADDRESS_HEADER, address.to_string());
     }
     if caller.is_retry {
         request = request.header(RETRY_HEADER, "1");

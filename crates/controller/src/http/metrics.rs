@@ -1,6 +1,9 @@
 //! The controller's Prometheus metrics, computed afresh for each scrape. The number of series does
 //! not grow with the fleet.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
 
@@ -25,6 +28,7 @@ pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> S
     if cluster.leading {
         fleet(cluster, &mut scrape);
         space.add_to(&mut scrape);
+        kernels(cluster, &mut scrape);
         moves(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }
@@ -51,6 +55,28 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
         "kind",
         count(AlertKind::ALL.iter().copied(), kinds),
     );
+}
+
+/// Shows how far a patch has got. Each agent's own metrics have its host's kernel and time of boot.
+fn kernels(cluster: &Cluster, scrape: &mut Scrape) {
+    const KERNELS_MAX: usize = 32;
+    let systems = || cluster.fleet.hosts.values().flat_map(|it| &it.system);
+    let mut hosts = BTreeMap::<_, u32>::new();
+    systems().for_each(|it| *hosts.entry(&it.kernel).or_default() += 1);
+    let mut hosts = Vec::from_iter(hosts);
+    hosts.sort_by_key(|(_, count)| Reverse(*count));
+    let commonest = hosts.into_iter().take(KERNELS_MAX);
+    let commonest = commonest.map(|(kernel, count)| (kernel, count.into()));
+    scrape.family(
+        "hosts_by_kernel",
+        "Hosts that run each of the commonest kernels",
+        "kernel",
+        commonest,
+    );
+    if let Some(oldest) = systems().map(|it| it.booted_at).min() {
+        let help = "When the host booted that has been up for longest";
+        scrape.gauge("oldest_boot_time_seconds", help, oldest as f64);
+    }
 }
 
 fn moves(cluster: &Cluster, scrape: &mut Scrape) {

@@ -1,19 +1,24 @@
 //! The calls that show the cluster's health and events, and those that treat the registry as a
 //! whole.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
-use tidewater_api::{Alert, AlertKind, Event, EventCursor, EventFilter, Events, Status, Whoami};
+use tidewater_api::{
+    Alert, AlertKind, Event, EventCursor, EventFilter, EventPeriod, Events, Page, Paging, Status,
+    Whoami,
+};
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared};
+use super::reply::{PAGE_ITEMS_MAX, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
+use crate::events::EventLog;
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{EventLog, HEARING_SECONDS};
+use crate::fleet::HEARING_SECONDS;
 use crate::hosts;
 use crate::monitoring::refresh_alerts;
 use crate::store::Backup;
@@ -32,6 +37,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(alerts))
         .routes(routes!(events))
         .routes(routes!(recent_events))
+        .routes(routes!(past_events))
         .routes(routes!(whoami))
         .routes(routes!(backup_registry))
         .routes(routes!(registry_mark))
@@ -113,14 +119,33 @@ async fn events(
     Ok(Json(events.unwrap_or_else(no_events)))
 }
 
-/// The newest 200 events that the leader remembers, newest first.
+/// The newest 200 events, newest first.
 #[utoipa::path(get, path = "/v1/events/recent", tag = "monitoring", params(EventFilter),
     responses((status = OK, body = [Event])))]
 async fn recent_events(
     State(controller): Shared,
     Query(filter): Query<EventFilter>,
 ) -> Json<Vec<Event>> {
-    Json(controller.read(|cluster| cluster.fleet.events.recent(&filter)))
+    Json(controller.read(|cluster| crate::events::recent(cluster, &filter)))
+}
+
+/// The events that outlive their leader, oldest first. Of a move, that is only its end.
+#[utoipa::path(get, path = "/v1/events/past", tag = "monitoring", params(EventPeriod, Paging),
+    responses((status = OK, body = Page<Event>)))]
+async fn past_events(
+    State(controller): Shared,
+    Query(EventPeriod { since }): Query<EventPeriod>,
+    Query(paging): Query<Paging>,
+) -> Reply<Page<Event>> {
+    let start = match after(&paging, |cursor| cursor.parse().ok())? {
+        (Bound::Unbounded, _) => since.map_or(Bound::Unbounded, Bound::Included),
+        (next, _) => next,
+    };
+    let listed = controller.read_current(|cluster| {
+        let events = crate::events::since(cluster, start, PAGE_ITEMS_MAX + 1);
+        Ok(page(&paging, events.into_iter(), |it| it.at.to_string()))
+    });
+    listed.await.map(Json)
 }
 
 /// Whose certificate this request was made with.

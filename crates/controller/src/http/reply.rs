@@ -17,7 +17,7 @@ use crate::failure::{ApiError, ApiResult};
 /// second, and count as down after five.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest page, and the default. It bounds how long one request holds the state's lock.
-const PAGE_ITEMS_MAX: usize = 1000;
+pub(super) const PAGE_ITEMS_MAX: usize = 1000;
 
 /// The extractor through which a handler gets the controller.
 pub(super) type Shared = State<Arc<Controller>>;

@@ -30,9 +30,9 @@ const UNREAD_TIMEOUT_MILLIS: u32 = 30_000;
 /// The first bytes of an HTTP/2 connection.
 const HTTP2_START: &[u8] = b"PRI ";
 
-/// The identity in the client's certificate. There is none without TLS.
+/// The identity in the client's certificate. There is none without TLS. Then comes the client's address.
 #[derive(Clone, Debug)]
-pub(super) struct Peer(pub Option<Arc<Identity>>);
+pub(super) struct Peer(pub Option<Arc<Identity>>, pub Option<std::net::IpAddr>);
 
 /// Serves connections for ever. Dropping the future closes all of them.
 pub(super) async fn serve(listener: TcpListener, router: Router, security: Security) {
@@ -98,7 +98,10 @@ async fn serve_requests(connection: Connection, router: Router, security: &Secur
     let revoked = security.revoked(connection.peer());
     // HTTP/2 lets one connection hold any number of requests, so only controllers may use it.
     let may_relay = (connection.peer()).is_none_or(|peer| peer.role == Role::Controller);
-    let peer = Peer(connection.peer().cloned().map(Arc::new));
+    let peer = Peer(
+        connection.peer().cloned().map(Arc::new),
+        connection.origin(),
+    );
     let service = TowerToHyperService::new(tower_layer::Layer::layer(&Extension(peer), router));
     let mut connection = BufReader::with_capacity(HTTP2_START.len(), connection);
     let serving = async {

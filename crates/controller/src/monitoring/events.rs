@@ -12,7 +12,7 @@ use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
 use super::alerts::Firing;
 use crate::cluster::State;
 use crate::controller::Controller;
-use crate::fleet::event;
+use crate::events::{event, move_event};
 use crate::moves;
 use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
 
@@ -59,6 +59,7 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     });
                 }
             }
+            CatalogChange::Order(event) => state.fleet.events.push(*event),
             CatalogChange::Rules => wakeups.planner = true,
             CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
                 wakeups.every_host = true
@@ -237,19 +238,8 @@ fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
     };
     let cluster = state.current();
     let job = cluster.under_way(entry).map_or(&entry.job, |(_, job)| job);
-    let to = job.to.host.clone();
-    let message = format!(
-        "the move of {} from {} to {to} is {move_state}",
-        entry.name, entry.from
-    );
-    state.fleet.events.push(Event {
-        disk: Some(entry.name.clone()),
-        host: Some(to),
-        move_id: Some(id),
-        vm: entry.vm.clone(),
-        evacuation: entry.job.evacuation.clone(),
-        ..event(EventKind::Move, move_state, message)
-    });
+    let event = move_event(entry, &job.to.host, move_state);
+    state.fleet.events.push(event);
 }
 
 /// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an

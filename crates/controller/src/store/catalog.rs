@@ -19,6 +19,7 @@ use tidewater_version::Version;
 use super::compatibility::{self, Incompatible};
 use super::entries::*;
 use super::failovers::FailoverEntry;
+use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rules::{GroupEntry, Rules, RulesEntry};
 
@@ -49,6 +50,7 @@ pub(crate) struct Catalog {
     pub arrivals: BTreeMap<HostName, Versioned<ArrivalEntry>>,
     pub machines: Machines,
     pub rules: Rules,
+    pub log: Log,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
@@ -121,6 +123,8 @@ pub(crate) enum CatalogChange {
     Racks,
     /// The rules of some VM have changed.
     Rules,
+    /// An operator has given this order.
+    Order(Box<tidewater_api::Event>),
     Revocations,
     Generation,
 }
@@ -211,6 +215,15 @@ impl Catalog {
                 self.rules.set(id, decode(change)?);
                 return Ok(Some(CatalogChange::Rules));
             }
+            OrderEntry::PREFIX => {
+                let event = decode::<OrderEntry>(change)?.map(|entry| entry.value.0);
+                (self.log).set(|log| &mut log.orders, id, Vec::from_iter(event.clone()));
+                return Ok(event.map(|event| CatalogChange::Order(Box::new(event))));
+            }
+            EventsEntry::PREFIX => {
+                let events = decode::<EventsEntry>(change)?.map(|entry| entry.value.0);
+                (self.log).set(|log| &mut log.batches, id, events.unwrap_or_default());
+            }
             GroupEntry::PREFIX => {
                 set(&mut self.rules.groups, change)?;
             }
@@ -277,6 +290,7 @@ impl Catalog {
         after: Option<Versioned<MoveEntry>>,
     ) -> Option<CatalogChange> {
         let before = self.moves.remove(&id);
+        self.log.set_move(id, before.as_deref(), after.as_deref());
         if let Some(before) = &before {
             self.index.history.remove(&(before.started_at, id));
             if let Some(evacuation) = before.job.evacuation.as_ref().filter(|_| after.is_none()) {

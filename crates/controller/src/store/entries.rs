@@ -69,6 +69,8 @@ entries! {
     "vm" / str => VmEntry,
     "rules" / str => super::RulesEntry,
     "group" / str => super::GroupEntry,
+    "order" / str => super::OrderEntry,
+    "events" / str => super::EventsEntry,
     // Definitions are large and seldom needed, so the catalog leaves them out.
     "definition" / str => Definition,
     "arrival" / HostName => ArrivalEntry,

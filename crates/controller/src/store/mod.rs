@@ -16,6 +16,7 @@ mod edit;
 mod entries;
 mod failovers;
 mod loads;
+mod log;
 mod machines;
 mod rules;
 
@@ -32,6 +33,7 @@ use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
+pub(crate) use log::{EventsEntry, OrderEntry, log_entry_id};
 pub(crate) use machines::{
     Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
 };

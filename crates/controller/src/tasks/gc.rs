@@ -203,7 +203,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
 
 /// Deletes the entries in as few transactions as fit. One operation of each is taken by the head
 /// key.
-fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
+pub(crate) fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
     let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
     batches
         .map(|ids| {

@@ -13,6 +13,7 @@ mod ingest;
 mod registry_watch;
 
 pub(crate) use election::await_resignation;
+pub(crate) use gc::deletions;
 
 use crate::controller::Controller;
 use crate::{failover, monitoring, moves, reconciler, roll_call, standbys};
@@ -36,6 +37,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
             standbys::scrubbing_task::run(controller),
             crate::capacity::reclaiming::run(controller),
             monitoring::alerting::run(controller),
+            crate::events::storing::run(controller),
             gc::run(controller)
         );
     })

@@ -209,3 +209,14 @@ async fn a_backup_waits_for_a_host_that_the_registry_remembers_with_an_older_ver
     let ((), (), stolen) = tokio::join!(cluster.start_cold(), late_start, theft);
     assert!(stolen.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_is_recorded_under_its_certificate_and_not_the_forwarding_controllers() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = patiently(start(directory.path())).await;
+    let events = crate::events::past(&cluster).await;
+    assert_eq!(
+        Vec::from_iter(events.iter().flat_map(|it| &it.by)),
+        ["operator olga"]
+    );
+}

@@ -31,6 +31,7 @@ mod dashboard_changes;
 mod disks;
 mod etcd;
 mod evacuations;
+mod events;
 mod failover;
 mod figures;
 mod handovers;

@@ -68,7 +68,7 @@ pub(crate) enum OperatorCommand {
     Upgrade(upgrades::UpgradeCommand),
     /// List the alerts that are firing now
     Alerts,
-    /// Print what happens in the cluster, as it happens
+    /// Print what happens in the cluster, or what has happened
     Events(events::Follow),
 }
 

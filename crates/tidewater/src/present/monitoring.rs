@@ -18,8 +18,9 @@ impl Row for Alert {
 
 impl ForPeople for Event {
     fn for_people(&self) -> String {
+        let by = (self.by.as_ref().map(|it| format!("by {it}: "))).unwrap_or_default();
         format!(
-            "{}  {:10}  {:9}  {}",
+            "{}  {:10}  {:9}  {by}{}",
             moment(self.at),
             self.kind,
             self.state,

@@ -5,6 +5,7 @@ mod automatic_failover;
 mod checks;
 mod evacuations;
 mod handovers;
+mod mobility;
 mod restarts;
 mod second_boots;
 mod upgrades;

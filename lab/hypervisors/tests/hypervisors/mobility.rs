@@ -1,0 +1,53 @@
+//! A VM that cannot migrate is found out before any of its disks is copied.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_hypervisors::Site;
+use tidewater_rig::{Run, TIMEOUT, wait_for};
+
+use crate::checks::{await_home, operate};
+
+/// Waits until the dry run gives `cause`, and checks that both orders then do.
+fn ensure_blocked(site: &Site, cause: &str) -> Result<()> {
+    let gives_cause = |command: &str| {
+        let refusal = operate(site, command).err().context("it was accepted")?;
+        ensure!(
+            format!("{refusal:#}").contains(cause),
+            "{command}: {refusal:#}"
+        );
+        Ok(())
+    };
+    wait_for(cause, TIMEOUT, || {
+        gives_cause("evacuate --host ash --dry-run")
+    })?;
+    ["evacuate --host ash", "vm move web --to birch"]
+        .into_iter()
+        .try_for_each(gives_cause)
+}
+
+#[test]
+fn a_device_or_an_image_of_its_host_is_named_before_anything_is_copied() -> Result<()> {
+    Site::run(|site| {
+        let (web, ash) = (site.start_vm("web", "ash", &["web"])?, site.host("ash"));
+        let make_image = "truncate -s 1M /var/lib/libvirt/images/seed.iso";
+        ash.shell(make_image)?;
+        ash.shell("virsh attach-disk web /var/lib/libvirt/images/seed.iso vdy --mode readonly")?;
+        ensure_blocked(site, "lacks /var/lib/libvirt/images/seed.iso")?;
+
+        // QEMU refuses to migrate this device, as it does one that is passed through.
+        ash.shell(
+            "echo \"<shmem name='peer' role='peer'><model type='ivshmem-plain'/></shmem>\" >/tmp/device.xml
+             virsh attach-device web /tmp/device.xml",
+        )?;
+        ensure_blocked(site, "with which QEMU cannot migrate it")?;
+        ensure!(operate(site, "move list")? == json!([]));
+
+        ash.shell("virsh detach-device web /tmp/device.xml")?;
+        site.host("cedar").shell(make_image)?;
+        wait_for("a plan", TIMEOUT, || {
+            operate(site, "evacuate --host ash --dry-run")
+        })?;
+        operate(site, "evacuate --host ash --wait")?;
+        await_home(site, &web, |host| host == "cedar").map(drop)
+    })
+}
