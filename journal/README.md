@@ -124,6 +124,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
+| [placement-rule](placement-rule.md) | labels, VMs that stay apart, VMs that cannot migrate, and sampling hosts |
+| [event-log](event-log.md) | events that outlive their leader without loading etcd |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 

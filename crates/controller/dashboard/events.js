@@ -12,7 +12,7 @@ export async function refreshEvents() {
   show(
     "events",
     heading("Events", pager("events-before", events[EVENTS_SHOWN - 1]?.at)),
-    events.length ? table(["Time", "Event", "Disk", "Host", "By", ""], events.map(row)) : empty("No event matches."),
+    events.length ? table(["Time", "Event", "Disk", "Host", ""], events.map(row)) : empty("No event matches."),
   );
 }
 
@@ -23,6 +23,5 @@ const row = (event) =>
     el("td", badge(`${event.kind} ${event.state}`, TONES[event.state])),
     el("td.name", event.disk && diskLink(event.disk)),
     el("td.name", event.host && hostLink(event.host)),
-    el("td.name", event.by),
-    el("td.text", prose(event.message)),
+    el("td.text", event.by ? `by ${event.by}: ${event.message}` : prose(event.message)),
   );

@@ -27,8 +27,6 @@ struct Known {
     read_at: Instant,
     /// What the active domain has on NBD.
     exported: BTreeMap<DiskName, AttachmentNumber>,
-    /// The memory and the vCPUs of the active domain. Either may have been added to since it booted.
-    size: Option<(u64, Option<u32>)>,
     mobility: Mobility,
     /// The domain's [`ends::last_change`] before `exported` was read.
     changed_at: Option<SystemTime>,
@@ -46,12 +44,11 @@ impl Known {
         self.changed_at = ends::last_change(vm);
         if !self.listed.state.is_active() {
             self.exported.clear();
-            (self.size, self.mobility) = Default::default();
+            self.mobility = Mobility::default();
         } else if let Ok(text) = virsh.on(vm, "dumpxml", &[]).await
             && let Ok(xml) = DomainXml::parse(&text, vhost_dir)
         {
             self.exported = xml.exported();
-            self.size = Some((xml.memory_bytes, xml.vcpus));
             self.mobility = match xml.disks.is_empty() {
                 true => Mobility::default(),
                 false => mobility::examine(virsh, vm, &xml, migrate_options).await,
@@ -113,7 +110,6 @@ impl Survey {
                 xml,
                 read_at: Instant::now(),
                 exported: self.0.remove(&vm).map(|it| it.exported).unwrap_or_default(),
-                size: None,
                 mobility: Mobility::default(),
                 changed_at: None,
             };
@@ -124,14 +120,10 @@ impl Survey {
         }
         let describe = |(vm, known): (&String, &Known)| {
             let stored = known.xml.as_ref();
-            let size = known
-                .size
-                .or(stored.map(|xml| (xml.memory_bytes, xml.vcpus)));
-            let (memory_bytes, vcpus) = size.unwrap_or_default();
             let domain = Domain {
                 state: known.listed.state,
-                memory_bytes,
-                vcpus,
+                memory_bytes: stored.map_or(0, |xml| xml.memory_bytes),
+                vcpus: stored.and_then(|xml| xml.vcpus),
                 tie: match known.listed.state.is_active() {
                     true => known.mobility.tie.clone(),
                     false => {

@@ -60,3 +60,71 @@ pub(crate) fn among_sample(
     }
     place(sites(cluster, catalog.hosts.keys()))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use serde_json::json;
+    use tidewater_registry::Revision;
+
+    use super::*;
+    use crate::cluster::State;
+    use crate::planner::place_new;
+
+    /// 10,000 hosts, of which only `h7` has a label, and only `h8` can hold a large file.
+    fn fleet() -> State {
+        let mut state = State::new(false, None, None);
+        for number in 0..10_000 {
+            let registration = json!({"rack": format!("r{}", number / 40), "peer_address": "a:1",
+                "nbd_address": "a:2", "data_directory": "/data"});
+            let entry = json!({"registration": registration, "protocol_version": 10, "cordoned": false,
+                "labels": {"gpu": (number == 7).to_string()}});
+            let report = json!({"registration": registration, "protocol_version": 10, "incarnation": 1,
+                "number": 1, "seen": {"generation": 0, "revision": 0}, "guests": {}, "sockets": {},
+                "capacity_bytes": 1_u64 << 44, "free_bytes": 1_u64 << 43, "forwarded_bytes_per_second": 0,
+                "file_bytes_max": if number == 8 { 100 } else { 10 },
+                "copies": [], "moves": [], "standbys": [], "host_tasks": []});
+            let (host, entry) = (format!("h{number}"), entry.to_string());
+            (state.catalog).apply(&format!("host/{host}"), Some(entry.as_bytes()), Revision(1));
+            let report = serde_json::from_value(report).unwrap();
+            (state.fleet).apply_report(&state.catalog, &host.parse().unwrap(), report);
+        }
+        state
+    }
+
+    #[test]
+    fn few_hosts_are_looked_at_and_the_only_one_that_fits_is_found() {
+        let state = fleet();
+        let place = |wants: &Wants| {
+            let seen = Cell::new(0);
+            let host = among_sample(&state.at(0.0), wants, &[], |sites| {
+                seen.set(seen.get() + sites.hosts.len());
+                place_new(&sites, wants, 0)
+            });
+            (host.map(|host| host.to_string()), seen.get())
+        };
+        let mut wants = Wants::default();
+        for _ in 0..3 {
+            //TIMING
+            let t = std::time::Instant::now();
+            let c = state.at(0.0);
+            for _ in 0..20 {
+                place_new(&sites(&c, c.catalog.hosts.keys()), &wants, 0).unwrap();
+            }
+            let old = t.elapsed() / 20; //TIMING
+            let t = std::time::Instant::now();
+            for _ in 0..20 {
+                place(&wants).0.unwrap();
+            }
+            println!("all {old:?} sample {:?}", t.elapsed() / 20); //TIMING
+        } //TIMING
+        assert!(matches!(place(&wants), (Ok(_), SAMPLE_HOSTS)));
+        wants.needs.require.insert("gpu".into(), "true".into());
+        assert_eq!(place(&wants), (Ok("h7".into()), 1));
+        wants.needs.largest_disk_bytes = 50;
+        assert_eq!(place(&wants).0.unwrap_err().barred, 10_000);
+        wants.needs.require.clear();
+        assert_eq!(place(&wants).0, Ok("h8".into()));
+    }
+}

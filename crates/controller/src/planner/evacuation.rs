@@ -14,7 +14,7 @@ use tidewater_ownership::{DiskId, HostName, Refusal};
 use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
-use super::placement::{Purpose, place_together};
+use super::placement::{Purpose, is_allowed, place_together};
 use crate::placement::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
@@ -236,6 +236,7 @@ impl Round {
             let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
+                || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
                 || (self.sites.check_suitable(&job.to, disk))
                     .is_err_and(|it| it != Unfit::NoLibvirt)

@@ -260,7 +260,10 @@ impl Round {
     fn seeds_on<'a>(&self, disk: &'a Disk) -> Option<&'a HostName> {
         let host = disk.replacement.as_ref()?;
         let site = self.sites.hosts.get(host)?;
-        let is_superseded = disk.standby_home.is_some() && disk.background_replacement;
+        let is_superseded = match disk.standby_home {
+            Some(_) => disk.background_replacement,
+            None => !is_allowed(&disk.only_to, host),
+        };
         (site.up && !site.evacuating && !is_superseded).then_some(host)
     }
 

@@ -51,12 +51,15 @@ async fn the_next_leader_lists_each_order_once_with_its_author_and_what_came_of_
     cluster.client.cordon_host(&name("ash")).await.unwrap();
     cluster.replace_leader().await;
 
+    let disk = cluster.record("db").await.id;
     let mut events = past(&cluster).await;
     events.retain(|it| !matches!(it.kind, EventKind::Host | EventKind::Alert));
     assert_eq!(
         Vec::from_iter(events.iter().map(|it| &*it.message)),
         [
-            r#"POST /v1/disks {"host":"ash","name":"db","size_bytes":2199023255552}"#,
+            &format!(
+                r#"POST /v1/disks {{"host":"ash","name":"db","size_bytes":2199023255552}}, as {disk}"#
+            ),
             "disk db was created (ash)",
             &format!(r#"POST /v1/moves {{"disk":"db","to":"birch"}}, as {id}"#),
             "the move of db from ash to birch is completed",

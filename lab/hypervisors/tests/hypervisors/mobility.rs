@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_hypervisors::Site;
-use tidewater_rig::{Run, TIMEOUT, wait_for};
+use tidewater_rig::{TIMEOUT, wait_for};
 
 use crate::checks::{await_home, operate};
 
@@ -26,9 +26,18 @@ fn ensure_blocked(site: &Site, cause: &str) -> Result<()> {
 }
 
 #[test]
-fn a_device_or_an_image_of_its_host_is_named_before_anything_is_copied() -> Result<()> {
+fn a_processor_an_image_or_a_device_in_the_way_is_named_before_anything_is_copied() -> Result<()> {
     Site::run(|site| {
         let (web, ash) = (site.start_vm("web", "ash", &["web"])?, site.host("ash"));
+        // The hosts share one processor, so birch is made to believe that the guest's model has more features.
+        site.host("birch").shell(
+            "sed -i \"s|<feature name='sse2'/>|&<feature name='avx512f'/>|\" /usr/share/libvirt/cpu_map/x86_qemu64.xml
+             systemctl restart libvirtd && systemctl restart tidewater-libvirt",
+        )?;
+        operate(site, "host cordon cedar")?;
+        ensure_blocked(site, "lacks the processor features")?;
+        operate(site, "host uncordon cedar")?;
+
         let make_image = "truncate -s 1M /var/lib/libvirt/images/seed.iso";
         ash.shell(make_image)?;
         ash.shell("virsh attach-disk web /var/lib/libvirt/images/seed.iso vdy --mode readonly")?;
