@@ -20,6 +20,10 @@ pub(crate) fn ledger(cluster: &Cluster, host: &HostName) -> Ledger {
         reported_accounts(cluster, host),
         cluster.space_policy.fill_max,
     );
+    let drives = hosts::reported_drives(cluster, host).iter();
+    ledger.file_bytes_max = drives
+        .filter_map(|it| Some((it.id, it.file_bytes_max?)))
+        .collect();
     for record in records_in_flux(cluster, host) {
         enter_old_images(cluster, host, record, &mut ledger);
         enter_need(cluster, host, record, &mut ledger);
@@ -126,6 +130,7 @@ fn enter_need(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &
                 record.id,
                 Need {
                     data_bytes,
+                    size_bytes: record.size_bytes,
                     is_active: false,
                 },
             );
@@ -175,6 +180,7 @@ fn enter_need(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &
         record.id,
         Need {
             data_bytes,
+            size_bytes: record.size_bytes,
             is_active: true,
         },
     );

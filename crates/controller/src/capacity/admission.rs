@@ -92,6 +92,7 @@ pub(crate) fn expect_room(
             DiskId::from_u128(number),
             Need {
                 data_bytes,
+                size_bytes: data_bytes,
                 is_active: true,
             },
         )

@@ -46,16 +46,17 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
         ..of_vm.unwrap_or_default()
     };
     let wants = placement::wants(cluster, needs);
-    let place = |sites: planner::Sites| {
-        let mut within = sites.clone();
-        (within.hosts).retain(|host, _| !capacity::is_overcommitted_by(cluster, host, size_bytes));
-        let among = |sites| planner::place_new(sites, &wants, data_bytes);
-        among(&within).or_else(|_| among(&sites))
+    let place = |may_overcommit: bool| {
+        placement::among_sample(cluster, &wants, &[], |mut sites| {
+            let is_within = |host: &_| !capacity::is_overcommitted_by(cluster, host, size_bytes);
+            (sites.hosts).retain(|host, _| may_overcommit || is_within(host));
+            planner::place_new(&sites, &wants, data_bytes)
+        })
     };
     let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
     let host = match request.host.as_ref().or_else(with_vm) {
         Some(host) => host.clone(),
-        None => placement::among_sample(cluster, &wants, &[], place)
+        None => (place(false).or_else(|_| place(true)))
             .map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")))?,
     };
     expect_usable(cluster, &host)?;

@@ -74,7 +74,7 @@ mod tests {
 
     /// 10,000 hosts, of which only `h7` has a label, and only `h8` can hold a large file.
     fn fleet() -> State {
-        let mut state = State::new(false, None, None);
+        let mut state = State::new(false, None, None, Default::default());
         for number in 0..10_000 {
             let registration = json!({"rack": format!("r{}", number / 40), "peer_address": "a:1",
                 "nbd_address": "a:2", "data_directory": "/data"});
@@ -105,20 +105,6 @@ mod tests {
             (host.map(|host| host.to_string()), seen.get())
         };
         let mut wants = Wants::default();
-        for _ in 0..3 {
-            //TIMING
-            let t = std::time::Instant::now();
-            let c = state.at(0.0);
-            for _ in 0..20 {
-                place_new(&sites(&c, c.catalog.hosts.keys()), &wants, 0).unwrap();
-            }
-            let old = t.elapsed() / 20; //TIMING
-            let t = std::time::Instant::now();
-            for _ in 0..20 {
-                place(&wants).0.unwrap();
-            }
-            println!("all {old:?} sample {:?}", t.elapsed() / 20); //TIMING
-        } //TIMING
         assert!(matches!(place(&wants), (Ok(_), SAMPLE_HOSTS)));
         wants.needs.require.insert("gpu".into(), "true".into());
         assert_eq!(place(&wants), (Ok("h7".into()), 1));

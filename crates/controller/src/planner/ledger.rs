@@ -23,6 +23,8 @@ pub struct Ledger {
     pub fill_max: FillMax,
     /// Each drive that takes new copies. The promises are in `needs`, and not in these accounts.
     pub drives: BTreeMap<DriveKey, Account>,
+    /// The largest file that each of several drives can hold, where that is known.
+    pub file_bytes_max: BTreeMap<DriveKey, u64>,
     /// What the host has already of each disk that may come. It must not change once a disk is promised.
     pub holdings: BTreeMap<DiskId, Holding>,
     needs: BTreeMap<DiskId, Need>,
@@ -35,6 +37,8 @@ pub struct Ledger {
 pub struct Need {
     /// The space that its whole image will take.
     pub data_bytes: u64,
+    /// The size of that image, with its holes.
+    pub size_bytes: u64,
     /// Whether the copy is being filled now, and is not just queued.
     pub is_active: bool,
 }
@@ -198,7 +202,7 @@ impl Ledger {
         loose.retain(|(disk, need)| {
             rooms
                 .iter()
-                .any(|it| self.bytes_on(it.drive, *disk, need) <= it.bytes)
+                .any(|room| self.left_of(room, *disk, need).is_some())
         });
         loose.sort_by_key(|(_, need)| Reverse(need.data_bytes));
         let mut tries_left = TRIES_MAX;
@@ -227,10 +231,7 @@ impl Ledger {
         });
         for index in order {
             let before = rooms[index];
-            let Some(bytes) = before
-                .bytes
-                .checked_sub(self.bytes_on(before.drive, disk, need))
-            else {
+            let Some(bytes) = self.left_of(&before, disk, need) else {
                 continue;
             };
             *tries_left = tries_left.checked_sub(1)?;
@@ -243,6 +244,16 @@ impl Ledger {
             rooms[index] = before;
         }
         None
+    }
+
+    /// What the copy would leave of `room`, if it fits there.
+    fn left_of(&self, room: &Room, disk: DiskId, need: &Need) -> Option<u64> {
+        let can_hold =
+            (self.file_bytes_max.get(&room.drive)).is_none_or(|it| *it >= need.size_bytes);
+        (room
+            .bytes
+            .checked_sub(self.bytes_on(room.drive, disk, need)))
+        .filter(|_| can_hold)
     }
 
     fn fixed_drive(&self, disk: DiskId) -> Option<DriveKey> {

@@ -309,6 +309,7 @@ impl Site {
     pub fn has_room_for(&self, data_bytes: u64) -> bool {
         let need = Need {
             data_bytes,
+            size_bytes: data_bytes,
             is_active: true,
         };
         self.space.can_take(std::iter::once((DiskId::nil(), need)))
@@ -406,6 +407,7 @@ impl Disk {
         let is_queued = |job: &Job| job.to == *host && job.stage == MoveStage::Queued;
         Need {
             data_bytes: self.allocated_bytes.max(self.thick_bytes),
+            size_bytes: self.wants.needs.largest_disk_bytes,
             is_active: !self.job.as_ref().is_some_and(is_queued),
         }
     }

@@ -42,6 +42,7 @@ fn assign(mut drives: Ledger, needs: &[(u64, bool)], holding: Option<Holding>) -
     for (id, &(terabytes, is_active)) in (0..).zip(needs) {
         let need = Need {
             data_bytes: terabytes * TERABYTE,
+            size_bytes: terabytes * TERABYTE,
             is_active,
         };
         drives.promise(DiskId::from_u128(id), need);
@@ -89,4 +90,12 @@ fn each_drive_of_a_source_gets_two_moves() {
     let admitted = plan(sites(["s", "a"]), disks).disks.into_iter();
     let admitted = admitted.map(|disk| disk.job.unwrap().stage != MoveStage::Queued);
     assert!(admitted.eq([true, true, false].repeat(3)));
+}
+
+#[test]
+fn a_copy_avoids_the_emptier_drive_if_that_cannot_hold_so_large_a_file() {
+    let mut drives = drives(&[100, 30]);
+    assert_eq!(assign(drives.clone(), &[(20, true)], None), [0]);
+    (drives.file_bytes_max).insert(Some(DriveId(0)), 16 * TERABYTE);
+    assert_eq!(assign(drives, &[(20, true)], None), [1]);
 }

@@ -13,6 +13,7 @@ fn need(id: u128, data_bytes: u64) -> (DiskId, Need) {
         DiskId::from_u128(id),
         Need {
             data_bytes,
+            size_bytes: data_bytes,
             is_active: true,
         },
     )
