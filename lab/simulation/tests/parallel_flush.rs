@@ -1,17 +1,21 @@
 //! A flush that an owner and its sync standby make durable at the same time.
 
+use std::cell::OnceCell;
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake};
 use std::time::Instant;
 
 use futures_util::FutureExt;
 use tidewater_device::Request;
 use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
-use tidewater_simulation::{Disk, Fault, new_identity, seeds};
+use tidewater_simulation::{Disk, Fault, interleaved, new_identity, seeds};
 use tidewater_version::Version;
 use tidewater_volume::storage::{Limits, block_on};
-use tidewater_volume::{BLOCK_BYTES, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Runs, StandbyProgress, Volume};
 
 const STANDBY: CopyId = CopyId(2);
 const EPOCH: Epoch = Epoch(1);
@@ -114,9 +118,24 @@ impl Pair {
     }
 }
 
-/// Polls `work` once, on a thread that may block.
-fn poll<T>(work: impl Future<Output = T>) -> Option<T> {
-    block_on(async { work.now_or_never() })
+/// Polls `work` for as long as it wakes itself, as simulated writes do.
+fn poll<T>(mut work: impl Future<Output = T> + Unpin) -> Option<T> {
+    struct Flag(AtomicBool);
+    impl Wake for Flag {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let is_woken = Arc::new(Flag(true.into()));
+    let waker = Arc::clone(&is_woken).into();
+    block_on(async {
+        while is_woken.0.swap(false, Relaxed) {
+            if let Poll::Ready(result) = work.poll_unpin(&mut Context::from_waker(&waker)) {
+                return Some(result);
+            }
+        }
+        None
+    })
 }
 
 fn restart(disk: &Disk, fault: Fault) -> Arc<Volume> {
@@ -139,31 +158,33 @@ fn a_commit_waits_for_one_sync_and_adds_no_batch() {
     );
 
     pair.write(0, 2);
-    pair.disks[0].hold_writes(true);
-    let owner = Arc::clone(&pair.owner);
-    let mut flush = pin!(owner.execute(Requester::Plain, Request::Flush, std::future::pending()));
-    assert!(poll(&mut flush).is_none());
-    assert!(
-        matches!(pair.exchange()[..], [.., Message::Sync]),
+    let wanted = Rc::new(OnceCell::new());
+    let (owner, first) = (Arc::clone(&pair.owner), Rc::clone(&wanted));
+    let note_wanted = move || _ = first.set(owner.sync_acks().wanted(STANDBY).unwrap());
+    let messages = interleaved(note_wanted, || pair.execute(Request::Flush));
+    let StandbyProgress {
+        synced, received, ..
+    } = *wanted.get().unwrap();
+    assert_eq!(
+        synced,
+        stored.sequence.next(),
         "the standby syncs while the owner does"
     );
+    assert_eq!(received, stored.sequence);
+    assert!(matches!(
+        messages[..],
+        [Message::Tail { durably: false, .. }, Message::Sync]
+    ));
     assert_eq!(
-        pair.standby.highest_known_position(),
+        pair.standby.highest_known_position().sequence,
+        synced,
+        "the standby hears of the flush"
+    );
+    assert_eq!(
+        pair.standby.durable_position(),
         stored,
-        "the standby's position waits for the owner's log"
+        "the standby writes only one record"
     );
-
-    pair.disks[0].hold_writes(false);
-    assert!(
-        poll(&mut flush).is_none(),
-        "the standby must hear of the flush"
-    );
-    // The rest needs no operation of either drive.
-    pair.disks
-        .iter()
-        .for_each(|disk| disk.arm(Fault::PowerCut, 0));
-    pair.exchange();
-    poll(&mut flush).unwrap().unwrap();
     assert_eq!(tracker.front().newest, stored.sequence.next());
     for disk in &pair.disks {
         let volume = restart(disk, Fault::PowerCut);
