@@ -21,6 +21,8 @@ pub(crate) const NO_DRIVE: u64 = 0;
 
 /// Serves hypervisors over vhost-user-blk.
 pub(crate) static VHOST: ThreadPool = ThreadPool::new("vhost", 8, HELPERS_MAX);
+/// Serves the rings that those threads are too busy for.
+pub(crate) static VHOST_HELPER: ThreadPool = ThreadPool::new("vhost-helper", 6, HELPERS_MAX);
 /// Serves the guests' requests that other hosts forward.
 pub(crate) static FORWARDED: ThreadPool = ThreadPool::new("forwarded", 8, HELPERS_MAX);
 /// Sends streams to replicas. A stream that hashes or compresses uses eight helpers.

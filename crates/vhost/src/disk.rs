@@ -1,5 +1,6 @@
 //! The interface between this server and the program that runs it.
 
+use futures_util::future::BoxFuture;
 use tidewater_device::BlockDevice;
 
 /// Identifies a write session: a period in a disk's life in which no acknowledged write was lost.
@@ -24,7 +25,7 @@ pub enum GuestState {
 /// When a newly booted guest makes its first request, or a migrated guest's rings start, the server asks for the current
 /// write session and binds the guest to it. This server and its successors then open the device
 /// with that id until the guest resets the device.
-pub trait Disk: 'static {
+pub trait Disk: Send + Sync + 'static {
     /// The device that executes the guest's requests.
     type Device: BlockDevice;
 
@@ -77,6 +78,9 @@ pub trait Disk: 'static {
     /// Lets the device submit its I/O and take what has finished, without blocking. A busy server calls
     /// this, so that neither has to wait for a turn of the runtime.
     fn poll_drive(&self) {}
+
+    /// Starts `work` on the runtime of another thread that may run the device's requests, if there is one.
+    fn run_on_another_thread(&self, work: BoxFuture<'static, ()>);
 
     /// Tells the disk of a change in the guest's state.
     fn guest_changed(&self, _state: GuestState) {}

@@ -12,6 +12,7 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -46,8 +47,9 @@ pub(crate) enum SessionState {
 }
 
 /// A mapping of the inflight region.
+#[derive(Clone)]
 pub(crate) struct InflightRegion {
-    mapping: MmapRegion,
+    mapping: Arc<MmapRegion>,
     faults: FaultGuard,
 }
 

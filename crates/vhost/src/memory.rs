@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use tokio::time::{Duration, Instant};
@@ -28,11 +29,12 @@ pub(crate) const REGIONS_MAX: usize = 64;
 const REMOVAL_DELAY: Duration = Duration::from_secs(10);
 
 /// A contiguous range of the guest's memory.
+#[derive(Clone)]
 struct Region {
     guest_address: u64,
     /// The region's address in the hypervisor's process.
     hypervisor_address: u64,
-    mapping: MmapRegion,
+    mapping: Arc<MmapRegion>,
 }
 
 impl Region {
@@ -55,7 +57,7 @@ pub(crate) struct MappedMemory {
     pub unmap_at: Option<Instant>,
     /// The dirty log. It has a bit for each page, which tells the hypervisor to send the page to
     /// the migration's destination again.
-    pub log: Option<MmapRegion>,
+    pub log: Option<Arc<MmapRegion>>,
     /// Whether the hypervisor has turned the dirty log on, as it does during a migration.
     pub is_logging: bool,
     pub faults: FaultGuard,
@@ -66,7 +68,7 @@ pub(crate) struct MappedMemory {
 
 /// Maps part of a file that the hypervisor shared. A range past the file's end is refused, because
 /// every access there would fault.
-pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
+pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<Arc<MmapRegion>> {
     let metadata = file.metadata()?;
     if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
         return Err(HypervisorError::SharedMemoryTooSmall {
@@ -77,10 +79,24 @@ pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion
         .into());
     }
     let length = length.try_into().map_err(io::Error::other)?;
-    MmapRegion::from_file(FileOffset::new(file, offset), length).map_err(io::Error::other)
+    MmapRegion::from_file(FileOffset::new(file, offset), length)
+        .map(Arc::new)
+        .map_err(io::Error::other)
 }
 
 impl MappedMemory {
+    /// The same memory for another thread, which must stop using it before the map or the log changes.
+    pub(crate) fn share(&self) -> Self {
+        Self {
+            regions: self.regions.clone(),
+            removed: self.removed.clone(),
+            log: self.log.clone(),
+            is_logging: self.is_logging,
+            faults: self.faults.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Replaces the whole memory map. `files` has one file for each of `regions`.
     pub(crate) fn set_regions(
         &mut self,

@@ -25,6 +25,7 @@ use crate::error::GuestError;
 use crate::mark::Mark;
 use crate::memory::MappedMemory;
 use crate::outstanding::Outstanding;
+use crate::setup::watch;
 
 /// The most entries that a ring may have. It is the most that QEMU allows.
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
@@ -176,6 +177,14 @@ impl Ring {
 
     pub(crate) fn is_started(&self) -> bool {
         self.kick.is_some()
+    }
+
+    /// Has kicks wake this thread's runtime. If that fails they still arrive, by way of the last one's.
+    pub(crate) fn watch_kicks_here(&mut self) {
+        let copy = self.kick.as_ref().map(|kick| kick.get_ref().try_clone());
+        if let Some(Ok(kick)) = copy.map(|it| it.and_then(watch)) {
+            self.kick = Some(kick);
+        }
     }
 
     /// Is ready if the guest has kicked the ring since the last poll. The eventfd is polled

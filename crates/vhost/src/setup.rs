@@ -53,6 +53,29 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 }
 
 impl Setup {
+    /// Moves these started rings to a new `Setup`, in which they have the same numbers.
+    pub(crate) fn lend(&mut self, lent: &[usize]) -> Self {
+        let mut rings = Vec::from_iter(self.rings.iter().map(|_| Ring::default()));
+        for &ring in lent {
+            std::mem::swap(&mut rings[ring], &mut self.rings[ring]);
+        }
+        Self {
+            memory: self.memory.share(),
+            inflight: self.inflight.clone(),
+            rings,
+            ..*self
+        }
+    }
+
+    /// Reverses [`Self::lend`].
+    pub(crate) fn take_back(&mut self, lent: Self) {
+        let pairs = self.rings.iter_mut().zip(lent.rings);
+        for (place, ring) in pairs.filter(|(_, ring)| ring.is_started()) {
+            *place = ring;
+            place.watch_kicks_here();
+        }
+    }
+
     pub(crate) fn session_state(&self) -> SessionState {
         self.inflight
             .as_ref()

@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Request};
 use tidewater_ownership::{
@@ -102,7 +103,7 @@ pub(super) async fn serve(
             stated_size_bytes: watch::Sender::new(0),
         };
         let socket = await_first_message(socket, &hypervisor.guest).await?;
-        tidewater_vhost::serve(socket, &hypervisor).await
+        tidewater_vhost::serve(socket, &Arc::new(hypervisor)).await
     };
     span.in_scope(|| threads::VHOST.run(group, serving)).await?
 }
@@ -264,6 +265,11 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
         device.start();
         device
+    }
+
+    fn run_on_another_thread(&self, work: BoxFuture<'static, ()>) {
+        let group = threads::group_of_guest(&self.disk.host, &self.disk.record());
+        drop(threads::VHOST_HELPER.run(group, || work));
     }
 
     fn poll_drive(&self) {

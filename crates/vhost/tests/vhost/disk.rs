@@ -3,7 +3,10 @@
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_vhost::{Disk, WriteSessionId};
@@ -31,6 +34,9 @@ pub(crate) struct State {
     pub is_hung_up: bool,
     /// How many requests had been executed each time that another task on the server's thread got a turn.
     pub turns: Vec<usize>,
+    /// How long each request keeps its thread busy.
+    pub work: Duration,
+    pub is_slow_write_on_helper: bool,
 }
 
 /// What happens to writes to [`SLOW_OFFSET`].
@@ -56,7 +62,7 @@ impl Ram {
     /// Serves this disk on the calling thread, until the hypervisor disconnects.
     pub(crate) fn serve(&self, socket: UnixStream) -> io::Result<()> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(tidewater_vhost::serve(socket, self))
+        runtime.block_on(tidewater_vhost::serve(socket, &Arc::new(self.clone())))
     }
 
     pub(crate) fn new() -> Self {
@@ -109,6 +115,12 @@ impl Disk for Ram {
         Vec::from_iter((self.state.lock().booted_under..=attachment).map(|it| [since, it]))
     }
 
+    fn run_on_another_thread(&self, work: BoxFuture<'static, ()>) {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let helper = thread::Builder::new().name("helper".into());
+        helper.spawn(move || runtime.block_on(work)).unwrap();
+    }
+
     fn open(&self, write_session: WriteSessionId) -> Self {
         Self {
             opened_with: write_session,
@@ -131,6 +143,8 @@ impl BlockDevice for Ram {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let work = self.state.lock().work;
+        thread::sleep(work);
         if matches!(
             request,
             Request::Write {
@@ -138,6 +152,7 @@ impl BlockDevice for Ram {
                 ..
             }
         ) {
+            self.state.lock().is_slow_write_on_helper = thread::current().name() == Some("helper");
             let mut slow = self.slow.subscribe();
             if *slow.wait_for(|slow| *slow != Slow::Held).await.unwrap() == Slow::Lost {
                 return Err(Error::Io("its server has died".into()));

@@ -9,3 +9,4 @@ mod libblkio;
 mod neighbours;
 mod requests;
 mod restarts;
+mod threads;

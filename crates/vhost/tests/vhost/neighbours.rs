@@ -23,7 +23,7 @@ fn a_neighbour_is_answered_after(sent: &[u8]) {
     stalled.write_all(sent).unwrap();
     thread::spawn(move || {
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        let disk = Ram::new();
+        let disk = std::sync::Arc::new(Ram::new());
         let serve = |socket| tidewater_vhost::serve(socket, &disk);
         runtime.block_on(async { tokio::join!(serve(first), serve(second)) })
     });
