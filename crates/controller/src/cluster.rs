@@ -13,7 +13,7 @@ use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, Epoch, HostName, M
 
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
-use crate::store::{Catalog, EvacuationEntry, HostEntry, MoveEntry, RegistryUpdate, Versioned};
+use crate::store::{Catalog, HostEntry, Intent, MoveEntry, RegistryUpdate, Versioned};
 
 /// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
 #[derive(Debug)]
@@ -117,6 +117,12 @@ impl Cluster<'_> {
                 "there is no host {name}. `tidewater host list` shows those whose agents have joined"
             ))
         })
+    }
+
+    /// Whether nothing is to be placed on `host`, because it is cordoned, is being emptied, or is not registered.
+    pub(crate) fn is_closed(&self, host: &HostName) -> bool {
+        self.catalog.hosts.get(host).is_none_or(|it| it.cordoned)
+            || self.catalog.emptying(host).is_some()
     }
 
     /// The latest report of `host`, however old it is.
@@ -356,13 +362,13 @@ impl Cluster<'_> {
     }
 
     /// The registry's entry for an evacuation, or an error for the operator.
-    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<EvacuationEntry>> {
+    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<Intent>> {
         let missing = || {
             ApiError::not_found(format!(
                 "there is no evacuation {id}. `tidewater evacuation list` shows them all"
             ))
         };
-        self.catalog.evacuations.get(id).ok_or_else(missing)
+        (self.catalog.intents.get(id).filter(|it| it.is_operators())).ok_or_else(missing)
     }
 
     /// The registry's entry for a move, or an error for the operator.

@@ -32,6 +32,7 @@ use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
 use crate::moves::{self, LAST_REPORT_TIMEOUT};
+use crate::reconciler::Agenda;
 use crate::relay::Relay;
 use crate::state_lock::StateLock;
 use crate::store::{
@@ -97,8 +98,10 @@ pub(crate) struct Controller {
     pollers: Arc<()>,
     /// Makes the registry watch check at once whether the store has started cold.
     pub suspect_restart: Notify,
-    /// Starts the next round of planning early.
-    pub replan: Notify,
+    pub agenda: Agenda,
+    /// Notified whenever the reconciler has looked at something: at once after a change of a group, an intent or a
+    /// host, and four times a second while any of them waits.
+    pub reconciled: watch::Sender<()>,
     /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
     pub planning: tokio::sync::Mutex<()>,
     /// Held while an evacuation is checked and stored, so that two orders do not count on the same room.
@@ -225,7 +228,8 @@ impl Controller {
             order_watchers: Mutex::default(),
             pollers: Arc::default(),
             suspect_restart: Notify::new(),
-            replan: Notify::new(),
+            agenda: Agenda::default(),
+            reconciled: watch::Sender::new(()),
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
             tries: Tries::default(),
@@ -547,6 +551,13 @@ impl Controller {
         match self.read_briefly(show) {
             Some(shown) => shown,
             None => self.until(show).await,
+        }
+    }
+
+    /// Finds out whether this process was paused, before the hosts' silence is held against them.
+    pub(crate) fn notice_pause(&self) {
+        if !self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
+            self.state.write().fleet.notice_pause();
         }
     }
 

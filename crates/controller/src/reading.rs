@@ -11,7 +11,7 @@ use crate::store::{Entry, Generation, HEAD, NameEntry};
 
 /// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
 /// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
-const ITEMS_PER_HOLD: usize = 256;
+pub(crate) const ITEMS_PER_HOLD: usize = 256;
 
 impl Controller {
     /// Calls `look` with the cluster as this controller knows it now, under the read lock. The

@@ -95,8 +95,8 @@ impl Version {
     /// The first version that stores which request each result belongs to.
     pub const REQUEST_DIGESTS: Self = Self(10);
 
-    /// The first version that stores how much an evacuation has given to new standbys.
-    pub const SEEDED_BYTES: Self = Self(10);
+    /// The first version that stores intents, which list no disks.
+    pub const INTENTS: Self = Self(10);
 
     /// The first version that stores hosts' labels, and rules for where VMs may go.
     pub const PLACEMENT: Self = Self(10);

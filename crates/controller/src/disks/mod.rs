@@ -4,6 +4,7 @@ pub(crate) mod attachments;
 mod kept;
 mod new_disks;
 mod revise;
+mod upkeep;
 mod view;
 mod waiting;
 
@@ -13,5 +14,8 @@ pub(crate) use kept::{
 };
 pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use revise::{revise, revise_within};
+pub(crate) use upkeep::{
+    abandon_creation, has_left_import, reported_differences, why_creation_failed,
+};
 pub(crate) use view::{disk, explain, uri};
 pub(crate) use waiting::{explain_wait, waiting};

@@ -115,8 +115,6 @@ pub(crate) struct Fleet {
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
     pub obstacles: obstacles::Obstacles,
-    /// The orders that acted on each disk in the last round of planning.
-    pub steering: HashMap<DiskId, Steering>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
@@ -157,15 +155,6 @@ pub(crate) struct MoveProgress {
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
     pub announced: Option<MoveState>,
-}
-
-/// The ids of the orders that act on one disk. Any other that wants the disk must wait.
-#[derive(Debug)]
-pub(crate) struct Steering {
-    /// The order that may make or steer the disk's move.
-    pub mover: Option<String>,
-    /// The return that is bringing back the disk's standby, or waits for those of the disk's VM.
-    pub returning: Option<String>,
 }
 
 /// What the leader remembers about a disk whose standby is lost or out of service.
@@ -250,7 +239,6 @@ impl Fleet {
             grants: HashMap::new(),
             waiting: HashMap::new(),
             obstacles: Default::default(),
-            steering: HashMap::new(),
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
@@ -370,14 +358,8 @@ impl Fleet {
         }
     }
 
-    /// Applies a report, unless a later one has overtaken it. Returns whether the planner has
-    /// something new to decide.
-    pub(crate) fn apply_report(
-        &mut self,
-        catalog: &Catalog,
-        host: &HostName,
-        mut report: Report,
-    ) -> bool {
+    /// Applies a report, unless a later one has overtaken it.
+    pub(crate) fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
         let now = self.now();
         let measured = report
             .echo
@@ -389,7 +371,7 @@ impl Fleet {
             });
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
-            return false;
+            return;
         }
         let calls = &mut self.roll_calls;
         calls.latest_seen = calls.latest_seen.max(report.seen);
@@ -407,37 +389,15 @@ impl Fleet {
                 pending.outcome = Some(outcome);
             }
         }
-        let changed_phase = report.moves.iter().any(|report| {
-            let before = previous.and_then(|previous| previous.moves.get(&report.id));
-            before.is_none_or(|before| before.phase != report.phase)
-        });
-        let has_seeded_replacement = report.standbys.iter().any(|standby| {
-            let before = previous.and_then(|previous| previous.standbys.get(&standby.copy));
-            catalog.index.rehoming.contains(&standby.disk)
-                && standby.caught_up
-                && before.is_none_or(|before| !before.caught_up)
-        });
-        let has_retired_copy = report.copies.iter().any(|copy| {
-            let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
-            let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
-            has_retired(copy) && before.is_some_and(|before| !has_retired(before))
-        });
         self.index_guests(host, &report.guests);
         self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
-        let has_failed_creation = status.troubled.iter().any(|copy| {
-            status
-                .copies
-                .get(copy)
-                .is_some_and(|report| catalog.index.uninitialized.contains(&report.disk))
-        });
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
-        changed_phase || has_failed_creation || has_retired_copy || has_seeded_replacement
     }
 
     /// The hosts whose last reports have a guest of `disk`, or that have forwarded requests for it since.
@@ -677,6 +637,9 @@ impl Fleet {
     /// Starts and ends the soft state of the copies and the move in a disk record that has changed.
     pub(crate) fn follow(&mut self, before: Option<&DiskRecord>, after: Option<&DiskRecord>) {
         let now = self.now();
+        if let Some(gone) = before.filter(|_| after.is_none()) {
+            self.unprotected.remove(&gone.id);
+        }
         let old_job = before.and_then(|record| record.moving.as_ref());
         let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
         let ended_job = old_job.filter(|job| Some(job.id) != new_id);

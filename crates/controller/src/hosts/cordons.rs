@@ -20,20 +20,18 @@ pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) ->
     }
 }
 
-/// The updates that store which hosts have guests. A host that is down keeps those that it had, even after a
+/// The update that stores whether `host` has guests. A host that is down keeps those that it had, even after a
 /// failover: it has died all the same, and an operator must hear of that.
-pub(crate) fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let changed = cluster.catalog.hosts.iter().filter_map(|(host, entry)| {
-        let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
-        let reported = status.map(|status| status.guests.values().any(|count| *count > 0));
-        let has_guests = entry.notes_guests() && reported.unwrap_or(entry.has_guests);
-        (has_guests != entry.has_guests).then(|| {
-            let noted = HostEntry {
-                has_guests,
-                ..entry.value.clone()
-            };
-            cluster.new_update().replace(host, Some(entry), &noted)
-        })
-    });
-    changed.collect()
+pub(crate) fn note_guests(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
+    let entry = cluster.catalog.hosts.get(host)?;
+    let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
+    let reported = status.map(|status| status.guests.values().any(|count| *count > 0));
+    let has_guests = entry.notes_guests() && reported.unwrap_or(entry.has_guests);
+    (has_guests != entry.has_guests).then(|| {
+        let noted = HostEntry {
+            has_guests,
+            ..entry.value.clone()
+        };
+        cluster.new_update().replace(host, Some(entry), &noted)
+    })
 }

@@ -6,6 +6,7 @@ mod drives_view;
 mod orders;
 mod power_off;
 mod removal;
+mod retiring;
 mod view;
 
 pub(crate) use cordons::{cordoned, note_guests};
@@ -16,5 +17,6 @@ pub(crate) use drives::{
 pub(crate) use drives_view::{drive_alert, drives};
 pub(crate) use orders::orders;
 pub(crate) use power_off::{has_awaited_retired_standby, has_libvirt, power_off_obstacles};
-pub(crate) use removal::{removal_steps, removed_hosts};
+pub(crate) use removal::removal_steps;
+pub(crate) use retiring::has_retiring_copies;
 pub(crate) use view::{host, racks, status, unsafe_reasons};

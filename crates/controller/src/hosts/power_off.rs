@@ -3,8 +3,8 @@
 use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostName, Origin, Role};
 
+use super::retiring::has_retiring_copies;
 use crate::cluster::Cluster;
-use crate::intents::has_retiring_copies;
 use crate::store::Versioned;
 
 /// One reason why a host must stay on.

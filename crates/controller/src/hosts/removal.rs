@@ -34,15 +34,6 @@ pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec
     Ok(updates)
 }
 
-/// The removed hosts that some record still names.
-pub(crate) fn removed_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
-    cluster.catalog.waivers.keys().filter(|host| {
-        !cluster.catalog.hosts.contains_key(host)
-            && cluster.catalog.is_removed(host)
-            && cluster.catalog.count_on(host) > 0
-    })
-}
-
 /// The changes for the first of the host's parts in `record` that is left, in this order: an
 /// attachment, the owner, a retired copy, a standby's replacement, and the standby.
 fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Vec<Change> {

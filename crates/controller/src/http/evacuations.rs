@@ -1,7 +1,7 @@
-//! The calls that order, show and steer evacuations. They only store the order, which the leader's
-//! planning task carries out.
+//! The calls that order, show and steer evacuations. They only store an intent, which the reconciler
+//! carries out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -9,13 +9,13 @@ use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, Star
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
+use crate::changes::GIVE_UP_SECONDS;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::reconciler::{forecast, plan_once};
-use crate::store::EvacuationEntry;
-use crate::{checks, intents, vms};
+use crate::reconciler::{act_now, forecast};
+use crate::store::{Avoid, Intent, Producer, Wish};
+use crate::{checks, intents};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -34,9 +34,9 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     controller.catch_up().await?;
     controller.await_move_stats().await;
     let all = controller.read_moves(None, |cluster| {
-        let entries = cluster.catalog.evacuations.values();
+        let entries = cluster.catalog.intents.of_producer(&Producer::Operator);
         Ok(entries
-            .filter(|entry| entry.vm.is_none() || !entry.state.is_final())
+            .filter(|entry| entry.put().is_none() || entry.is_active())
             .map(|entry| Evacuation {
                 moves: Vec::new(),
                 other_moves: Vec::new(),
@@ -116,7 +116,7 @@ async fn order(
         }
         let is_checked = new
             .as_ref()
-            .is_some_and(|checked| checked.hosts == entry.hosts);
+            .is_some_and(|checked| checked.wish == entry.wish);
         let blocked = (blocked.as_ref().filter(|_| is_checked))
             .ok_or_else(|| ApiError::unavailable("those hosts have just changed. Try again"))?;
         if let Some(Blocked { disk, reason }) = blocked.first() {
@@ -131,8 +131,8 @@ async fn order(
 
 /// The id of the evacuation that already covers all hosts of `entry`, if there is one. It is an error if
 /// one covers only some of them.
-fn covering(cluster: &Cluster, entry: &EvacuationEntry) -> ApiResult<Option<String>> {
-    let mut others = entry.hosts.iter().filter_map(|host| {
+fn covering(cluster: &Cluster, entry: &Intent) -> ApiResult<Option<String>> {
+    let mut others = entry.hosts().filter_map(|host| {
         let other = cluster.catalog.evacuation_of(host)?;
         (entry.is_preparing || !other.is_preparing).then_some((host, other))
     });
@@ -140,7 +140,10 @@ fn covering(cluster: &Cluster, entry: &EvacuationEntry) -> ApiResult<Option<Stri
         return Ok(None);
     };
     let id = &other.id;
-    if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
+    if other
+        .avoid()
+        .is_some_and(|it| entry.hosts().all(|host| it.hosts.contains(host)))
+    {
         return join(other, entry.hold).map(Some);
     }
     Err(ApiError::conflict(format!(
@@ -150,7 +153,7 @@ fn covering(cluster: &Cluster, entry: &EvacuationEntry) -> ApiResult<Option<Stri
 
 /// The id of `existing`, as the answer to a request for the same work. A request to `hold` the moves is
 /// refused if they would be handed over all the same.
-fn join(existing: &EvacuationEntry, hold: bool) -> ApiResult<String> {
+fn join(existing: &Intent, hold: bool) -> ApiResult<String> {
     let id = &existing.id;
     if hold && !existing.hold && !existing.state.is_final() {
         return Err(ApiError::conflict(format!(
@@ -163,10 +166,7 @@ fn join(existing: &EvacuationEntry, hold: bool) -> ApiResult<String> {
 
 /// Plans at once, so that the response already shows the effect of the request.
 pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
-    plan_once(controller).await?;
-    // The second round redoes what conflicted with the first round's cordons, or with an agent's
-    // compare-and-swap.
-    plan_once(controller).await?;
+    act_now(controller).await?;
     let show = |cluster: &Cluster| {
         Ok(Json(intents::evacuation(
             cluster,
@@ -177,7 +177,7 @@ pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Ev
 }
 
 /// Builds the entry for a new evacuation, with the request's racks expanded into hosts.
-fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<EvacuationEntry> {
+fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
     let mut hosts = BTreeSet::new();
     for host in &request.hosts {
         cluster.host_entry(host)?;
@@ -195,29 +195,17 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
     if hosts.is_empty() {
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
-    let mut entry = EvacuationEntry {
-        id: new_evacuation_id(),
+    let avoid = Avoid {
         hosts: hosts.into_iter().cloned().collect(),
-        state: EvacuationState::Running,
+        ..Avoid::default()
+    };
+    Ok(Intent {
+        is_preparing: request.prepare,
         hold: request.hold,
         all_at_once: request.all_at_once,
         give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        started_at: intents::start_time(cluster),
-        ended_at: None,
-        error: None,
-        is_preparing: request.prepare,
-        homes: BTreeMap::new(),
-        machine_homes: BTreeMap::new(),
-        vm: None,
-        returns: None,
-        returned_by: None,
-        bytes_seeded: None,
-    };
-    if !entry.is_preparing {
-        entry.homes = intents::homes(cluster, &entry);
-        entry.machine_homes = vms::machine_homes(cluster, &entry);
-    }
-    Ok(entry)
+        ..Intent::new(cluster, Wish::Avoid(avoid), Producer::Operator)
+    })
 }
 
 /// Uncordons the hosts of an evacuation that has ended, and brings back the disks and standbys that left
@@ -283,14 +271,12 @@ async fn start_evacuation(
         if !entry.is_preparing {
             return Ok((cluster.new_update(), ()));
         }
-        let started = EvacuationEntry {
+        let started = Intent {
             state: EvacuationState::Running,
             is_preparing: false,
-            homes: intents::homes(cluster, entry),
-            machine_homes: vms::machine_homes(cluster, entry),
             ..entry.value.clone()
         };
-        let edit = cluster.new_update().replace(&*id, Some(entry), &started);
+        let edit = intents::store(cluster, cluster.new_update(), &started);
         Ok((edit.note(format!("evacuation {id} is started")), ()))
     });
     decision.await?;
@@ -298,8 +284,8 @@ async fn start_evacuation(
 }
 
 /// The refusal of a request for an evacuation that has ended.
-fn has_ended(entry: &EvacuationEntry) -> ApiError {
-    let EvacuationEntry { id, state, .. } = entry;
+fn has_ended(entry: &Intent) -> ApiError {
+    let Intent { id, state, .. } = entry;
     let cause = entry.error.as_ref().map(|error| format!(" ({error})"));
     let cause = cause.unwrap_or_default();
     ApiError::conflict(format!(
@@ -358,12 +344,12 @@ async fn set_state(
         }
         let changed = match state.is_final() && entry.state != state {
             true => intents::ended(cluster, entry, state),
-            false => EvacuationEntry {
+            false => Intent {
                 state,
                 ..entry.value.clone()
             },
         };
-        let edit = cluster.new_update().replace(id, Some(entry), &changed);
+        let edit = intents::store(cluster, cluster.new_update(), &changed);
         Ok((edit.note(format!("evacuation {id} is {state}")), ()))
     });
     decision.await

@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::LibvirtStatus;
+use crate::reconciler::wakeups;
 use crate::store::{Versioned, VmEntry};
 use crate::vms;
 
@@ -94,14 +95,17 @@ async fn report_domains(
         ApiResult::Ok(known.is_some_and(|known| known.absorb(&report, cluster.now)))
     });
     if !is_old? {
-        let fleet = &mut controller.state.write().fleet;
+        let state = &mut *controller.state.write();
+        let fleet = &mut state.fleet;
         let now = fleet.now();
         if !(fleet.libvirt.get(&host)).is_some_and(|known| known.absorb(&report, now))
             && fleet.set_libvirt(&host, Some(LibvirtStatus::new(report, now)))
         {
             controller.notify_all();
         }
-        controller.replan.notify_one();
+        controller
+            .agenda
+            .wake(wakeups::of_libvirt_report(&state.current(), &host));
     }
     let updates = controller.read(|cluster| {
         let noted = vms::note_service(cluster, &host).into_iter();

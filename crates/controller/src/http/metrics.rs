@@ -3,16 +3,22 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
+use crate::reconciler::Agenda;
 use crate::{moves, standbys};
 
 /// Encodes the metrics. A follower has no reports, so it gives only those about itself.
-pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> String {
+pub(super) fn render(
+    cluster: &Cluster,
+    space: crate::capacity::FleetSpace,
+    agenda: &Agenda,
+) -> String {
     let mut scrape = Scrape::new("tidewater");
     scrape.gauge(
         "controller_leader",
@@ -26,6 +32,12 @@ pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> S
         revision,
     );
     if cluster.leading {
+        let missed = agenda.missed_wakeups.load(Ordering::Relaxed) as f64;
+        scrape.gauge(
+            "missed_wakeups",
+            "Steps that only the reconciler's slow sweep has found",
+            missed,
+        );
         fleet(cluster, &mut scrape);
         space.add_to(&mut scrape);
         kernels(cluster, &mut scrape);
@@ -46,7 +58,11 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
     scrape.gauge(
         "evacuations",
         "Evacuations under way",
-        catalog.active_evacuations().count() as f64,
+        catalog
+            .intents
+            .active()
+            .filter(|it| it.is_operators())
+            .count() as f64,
     );
     let kinds = cluster.fleet.alerts.values().map(|alert| alert.kind);
     scrape.family(

@@ -61,7 +61,7 @@ async fn metrics(State(controller): Shared) -> impl IntoResponse {
     let space = crate::capacity::FleetSpace::measure(&controller);
     (
         [("content-type", tidewater_api::metrics::CONTENT_TYPE)],
-        controller.read(|cluster| super::metrics::render(cluster, space)),
+        controller.read(|cluster| super::metrics::render(cluster, space, &controller.agenda)),
     )
 }
 

@@ -1,36 +1,48 @@
-//! The claims that orders have to a disk, which [`steering`] ranks.
+//! The claims that intents have to a disk or a machine, which [`steering`] ranks.
 
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{DiskRecord, HostName, Move};
 
 use crate::cluster::Cluster;
 use crate::planner::{Claim, OrderKind, Stake, steering};
-use crate::store::EvacuationEntry;
+use crate::store::{Intent, Producer, Wish};
 
-/// The claim of `entry` to something of which it has no move. `home` is the only host that this may go to.
-pub(crate) fn claim(cluster: &Cluster, entry: &EvacuationEntry, home: Option<&HostName>) -> Claim {
-    let has_machine = |vm| cluster.catalog.machines.get(vm).is_some();
-    let kind = match &entry.vm {
-        Some((vm, _)) if entry.machine_homes.is_empty() && has_machine(vm) => OrderKind::Following,
-        Some(_) => OrderKind::Operator,
-        None if entry.returns.is_some() => OrderKind::Return,
-        None if entry.is_preparing => OrderKind::Preparation,
-        None => OrderKind::Evacuation,
+/// The claim of `intent` to something of which it has no move. `to` is the only host that this may go to.
+pub(super) fn claim(cluster: &Cluster, intent: &Intent, to: Option<&HostName>) -> Claim {
+    let has_machine = |vm: &String| cluster.catalog.machines.get(vm).is_some();
+    let kind = match (&intent.producer, &intent.wish) {
+        (Producer::Rebalance(_), _) => OrderKind::Rebalance,
+        _ if intent.is_preparing => OrderKind::Preparation,
+        (_, Wish::Return { .. }) => OrderKind::Return,
+        (Producer::Rollout(_), Wish::Avoid(_)) => OrderKind::Drain,
+        (Producer::Rollout(_), Wish::Put(_)) => OrderKind::Scheduled,
+        (Producer::Operator, Wish::Avoid(_)) => OrderKind::Evacuation,
+        (Producer::Operator, Wish::Put(put)) => {
+            match put.leaves_machine && put.group.vm().is_some_and(has_machine) {
+                true => OrderKind::Following,
+                false => OrderKind::Operator,
+            }
+        }
     };
-    let is_closed = |host| {
-        let is_cordoned = (cluster.catalog.hosts.get(host)).is_some_and(|it| it.cordoned);
-        cluster.is_known_down(host) || (is_cordoned && kind == OrderKind::Return)
-    };
+    let is_closed =
+        |host| cluster.is_known_down(host) || (!intent.ignores_cordon() && cluster.is_closed(host));
     Claim {
         kind,
-        is_stalled: entry.state != EvacuationState::Running || home.is_some_and(is_closed),
+        is_stalled: intent.state != EvacuationState::Running || to.is_some_and(is_closed),
         stake: Stake::None,
+    }
+}
+
+impl Intent {
+    /// Whether an operator has chosen the destination, so that its cordon is no obstacle.
+    pub(crate) fn ignores_cordon(&self) -> bool {
+        self.is_operators() && self.put().is_some()
     }
 }
 
 /// How firmly the order that made `job` has the disk. A VM's disks leave together, so the admission of one
 /// counts for all.
-pub(crate) fn stake(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Stake {
+pub(super) fn stake(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Stake {
     let is_firm = |job: &Move| job.admitted && !job.background;
     let of_order = record.vm.iter().filter(|_| job.evacuation.is_some());
     let siblings = of_order.flat_map(|vm| cluster.catalog.of_vm(vm));
@@ -41,24 +53,11 @@ pub(crate) fn stake(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Stake
     }
 }
 
-/// The claim of `entry` to the machine of `vm`. It is as firm as that to the disks which go with the machine.
-pub(crate) fn machine_claim(cluster: &Cluster, entry: &EvacuationEntry, vm: &str) -> Claim {
-    let own = cluster.catalog.of_vm(vm).find_map(|record| {
-        let job = record.moving.as_ref()?;
-        (job.evacuation.as_ref() == Some(&entry.id)).then(|| stake(cluster, record, job))
-    });
-    let home = entry.machine_homes.get(vm).filter(|_| entry.is_return());
-    Claim {
-        stake: own.unwrap_or(Stake::None),
-        ..claim(cluster, entry, home)
-    }
-}
-
 /// Whether `job` gives way to `rival`, which is the claim of another order than the one that made it.
-pub(crate) fn gives_way(cluster: &Cluster, record: &DiskRecord, job: &Move, rival: Claim) -> bool {
-    let entry = (job.evacuation.as_ref()).and_then(|id| cluster.catalog.evacuations.get(id));
-    let own = match entry {
-        Some(entry) => claim(cluster, entry, job.is_return.then_some(&job.to.host)),
+pub(super) fn gives_way(cluster: &Cluster, record: &DiskRecord, job: &Move, rival: Claim) -> bool {
+    let intent = (job.evacuation.as_ref()).and_then(|id| cluster.catalog.intents.get(id));
+    let own = match intent {
+        Some(intent) => claim(cluster, intent, job.is_return.then_some(&job.to.host)),
         None if job.may_fail_over => Claim::of(OrderKind::Failover),
         None => Claim::of(OrderKind::Operator),
     };

@@ -3,19 +3,20 @@
 use tidewater_api::EvacuationState;
 use tidewater_ownership::DiskRecord;
 
-use super::remaining::RemainingWork;
+use super::goal::own_move;
+use super::progress::RemainingWork;
 use crate::cluster::Cluster;
 use crate::fleet::{FRESH_SECONDS, Seconds};
 use crate::planner::{self, Disk, MoveStage, Sites};
-use crate::store::{EvacuationEntry, Versioned};
-use crate::{intents, moves, reconciler, vms};
+use crate::store::{Intent, Versioned};
+use crate::{moves, reconciler};
 
 /// How fast an owner compares one disk with its standby, if the drives keep up. That was measured for
 /// `journal/bugs/finding-23-promotion-of-a-damaged-standby.md`.
 const COMPARED_BYTES_PER_SECOND: f64 = 1e9;
 
 /// All that the evacuation's moves have sent, and whether some source has yet to report on that.
-pub(super) fn bytes_sent(cluster: &Cluster, entry: &EvacuationEntry) -> (u64, bool) {
+pub(super) fn bytes_sent(cluster: &Cluster, entry: &Intent) -> (u64, bool) {
     let ids = cluster
         .catalog
         .index
@@ -36,22 +37,20 @@ pub(super) fn bytes_sent(cluster: &Cluster, entry: &EvacuationEntry) -> (u64, bo
 /// The disks that the evacuation has yet to move or to protect anew, and the hosts that send them.
 pub(super) fn work_left(
     cluster: &Cluster,
-    entry: &EvacuationEntry,
+    entry: &Intent,
     remaining: &RemainingWork,
 ) -> (Sites, Vec<Disk>) {
     let as_ordered = |record: &Versioned<DiskRecord>| {
         let mut disk = reconciler::planner_disk(cluster, record);
         let must_move = remaining.disks.contains_key(&record.id);
-        disk.order = must_move.then(planner::Order::default);
-        disk.home = (entry.homes.get(&record.id))
-            .and_then(|it| it.owner.clone().filter(|_| entry.is_return()));
+        disk.order = must_move.then(|| reconciler::order(entry));
+        disk.home = remaining.destinations.get(&record.id).cloned();
         // A return's promotion leaves the standby where it belongs.
         let is_exchanged = disk.home.is_some() && disk.home == disk.standby;
         disk.standby_must_leave = remaining.standbys.contains_key(&record.id) && !is_exchanged;
         // Another order's move is none of this work, unless it takes the disk away.
-        disk.job.take_if(|job| {
-            !must_move || (job.background && intents::own_move(entry, record).is_none())
-        });
+        disk.job
+            .take_if(|job| !must_move || (job.background && own_move(entry, record).is_none()));
         disk
     };
     let mut disks = Vec::from_iter(remaining.records().map(as_ordered));
@@ -76,7 +75,8 @@ pub(super) fn assume_unreported_full(cluster: &Cluster, disks: &mut [Disk]) {
 /// How long `disks` should take, if nothing that they need is out of reach. The caller must know that none is blocked.
 pub(super) fn seconds_left(
     cluster: &Cluster,
-    entry: &EvacuationEntry,
+    entry: &Intent,
+    remaining: &RemainingWork,
     sites: &Sites,
     disks: &[Disk],
 ) -> Option<Seconds> {
@@ -105,5 +105,5 @@ pub(super) fn seconds_left(
     }
     let seconds = comparing + planner::seconds_left(sites, disks)?;
     // Nothing but machines may be left, and their migrations are not estimated.
-    (seconds > 0.0 || vms::machines_left(cluster, entry).is_empty()).then_some(seconds)
+    (seconds > 0.0 || remaining.machines.is_empty()).then_some(seconds)
 }

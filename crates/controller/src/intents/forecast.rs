@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ownership::DiskId;
-
 use crate::planner::{self, Disk, MachineWait, Plan, Sites, StandbyPlacer, Wait};
 use crate::reconciler::PlannerInput;
 
@@ -12,8 +10,6 @@ pub(crate) struct Forecast {
     /// The sites as they were before the round.
     pub sites: Sites,
     pub plan: Plan,
-    /// The disks that would be handed to their standbys, and whose next standbys no host could take.
-    pub homeless_successors: BTreeMap<DiskId, Wait>,
     /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
     pub homeless_machines: Vec<(String, MachineWait)>,
 }
@@ -46,7 +42,7 @@ impl Forecast {
                 waiting.extend(group.iter().map(|disk| (disk.id, wait.clone())));
             }
         }
-        plan.waiting = Vec::from_iter(waiting);
+        // A disk that is handed to its standby needs a host for its next one.
         let promoted =
             (plan.disks.iter()).filter(|it| it.leaves_standby_behind() && !it.standby_must_leave);
         let homeless_successors = promoted.filter_map(|disk| {
@@ -62,7 +58,8 @@ impl Forecast {
                 .err()?;
             Some((disk.id, Wait::NoStandbyHost(why.to_string())))
         });
-        let homeless_successors = homeless_successors.collect();
+        waiting.extend(homeless_successors);
+        plan.waiting = Vec::from_iter(waiting);
         let departures = planner::plan_migrations(
             &mut plan.sites,
             &plan.disks,
@@ -79,7 +76,6 @@ impl Forecast {
         Self {
             sites,
             plan,
-            homeless_successors,
             homeless_machines,
         }
     }

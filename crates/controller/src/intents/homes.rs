@@ -1,263 +1,143 @@
-//! Where an evacuation's disks and standbys came from, and what its return has yet to bring back.
-//!
-//! A *return* is an evacuation entry that empties no host. Its moves are queued, admitted, paused and
-//! cancelled as any evacuation's are, but each has a fixed destination.
+//! Notes where an evacuation finds disks and machines, and says where a return or a put sends them.
 
-use std::collections::{BTreeMap, HashSet};
+use tidewater_ownership::{DiskRecord, HostName};
 
-use jiff::{SignedDuration, Timestamp};
-use tidewater_api::MoveState;
-use tidewater_api::agent::CopyState;
-use tidewater_ownership::{DiskId, DiskRecord, HostName, Retired};
-
-use super::remaining::{RemainingWork, is_spared, remaining_work};
-use crate::clock;
+use super::demand::groups;
+use super::storing::expect;
 use crate::cluster::Cluster;
-use crate::standbys::unit;
-use crate::store::{EvacuationEntry, Home, MoveEntry, Versioned};
+use crate::hosts;
+use crate::store::{Home, HomesEntry, Intent, RegistryUpdate, Wish};
 
-/// How long after a copy's retirement its host is given to make its image durable. That takes a few
-/// syncs, and the value is a judgement.
-const RETIRING_SECONDS_MAX: u64 = 10;
-
-/// Where each disk is now that has its owner or its standby on the hosts of `evacuation`.
-pub(crate) fn homes(cluster: &Cluster, evacuation: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
-    let remaining = remaining_work(cluster, evacuation);
-    let home = |record: &Versioned<DiskRecord>| Home {
-        owner: Some(record.owner.host.clone()).filter(|host| evacuation.hosts.contains(host)),
-        standby: (record.standby.as_ref()).map(|standby| standby.location.host.clone()),
-    };
-    (remaining.records().map(|record| (record.id, home(record)))).collect()
+/// The hosts that `intent` cordons, and whose homes it notes. The cordons outlast it, because an operator is about
+/// to power those hosts off. A producer keeps its intent for as long as it needs the hosts.
+fn hosts_to_take(intent: &Intent) -> impl Iterator<Item = &HostName> {
+    let is_due = intent.is_operators() && intent.is_active() && !intent.is_preparing;
+    intent.hosts().take_while(move |_| is_due)
 }
 
-/// What a return of `evacuation` that is ordered now has to bring back, and to where.
-pub(crate) fn homes_to_restore(
-    cluster: &Cluster,
-    evacuation: &EvacuationEntry,
-) -> BTreeMap<DiskId, Home> {
-    let mut homes = evacuation.homes.clone();
-    // A disk that was on its way to one of the hosts has left it again.
-    for (disk, moved) in completed_moves(cluster, &evacuation.id) {
-        let home = homes.entry(disk).or_default();
-        home.owner.get_or_insert_with(|| moved.from.clone());
+fn is_noted(cluster: &Cluster, intent: &Intent, host: &HostName) -> bool {
+    cluster.catalog.intents.is_in_old_form(&intent.id)
+        || (cluster.catalog.homes).contains(&HomesEntry::id(&intent.id, host))
+}
+
+/// Whether `intent` may move anything. Before its homes are stored, a return would not know what has left.
+pub(crate) fn has_noted_homes(cluster: &Cluster, intent: &Intent) -> bool {
+    hosts_to_take(intent).all(|host| is_noted(cluster, intent, host))
+}
+
+/// The updates that cordon the hosts of an evacuation and note their homes, as far as that has not been done.
+pub(crate) fn take_hosts(cluster: &Cluster, intent: &Intent) -> Vec<RegistryUpdate> {
+    let take = |host| {
+        let open = cluster.catalog.hosts.get(host).filter(|it| !it.cordoned);
+        let is_noted = is_noted(cluster, intent, host);
+        (open.is_some() || !is_noted).then_some(())?;
+        let mut update = expect(cluster, cluster.new_update(), &intent.id);
+        if let Some(entry) = open {
+            let cordoned = hosts::cordoned(cluster, host, entry);
+            let note = format!("{host} is cordoned");
+            update = update.replace(host, Some(entry), &cordoned).note(note);
+        }
+        if !is_noted {
+            let id = HomesEntry::id(&intent.id, host);
+            update = update.replace(id.as_str(), None, &found_on(cluster, intent, host));
+        }
+        Some(update)
+    };
+    hosts_to_take(intent).filter_map(take).collect()
+}
+
+/// Where each disk is now that has its owner or its standby on `host`, and which machines are there.
+fn found_on(cluster: &Cluster, evacuation: &Intent, host: &HostName) -> HomesEntry {
+    let records = cluster.catalog.on_host(host).filter(|it| !it.deleted);
+    let disks = records.filter_map(|record| {
+        let home = Home {
+            owner: Some(record.owner.host.clone()).filter(|it| avoids(evacuation, it)),
+            standby: standbys_host(record).cloned(),
+        };
+        let is_here = home.hosts().any(|it| it == host);
+        is_here.then_some((record.id, home))
+    });
+    let machines = (cluster.catalog.machines.concerning(host))
+        .filter(|(_, it)| !it.is_absent && it.host == *host);
+    HomesEntry {
+        disks: disks.collect(),
+        machines: machines.map(|(vm, _)| (vm.clone(), host.clone())).collect(),
     }
-    homes.retain(|disk, home| {
-        let Some(record) = cluster.catalog.disks.get(disk) else {
-            return false;
-        };
-        // A standby on any other host has left only if the disk was handed over to it.
-        let is_open = |host| (cluster.catalog.hosts.get(host)).is_some_and(|it| !it.cordoned);
-        home.standby = home.standby.take().filter(|host| {
-            evacuation.hosts.contains(host)
-                || (*host == record.owner.host && is_open(&record.owner.host))
-        });
-        home.owner.is_some() || home.standby.is_some()
-    });
-    homes
 }
 
-fn completed_moves<'a>(
-    cluster: &'a Cluster,
-    evacuation: &str,
-) -> impl Iterator<Item = (DiskId, &'a MoveEntry)> {
-    let latest = cluster.catalog.index.evacuated.get(evacuation);
-    latest.into_iter().flatten().filter_map(|(disk, (_, id))| {
-        let moved = cluster.catalog.moves.get(id)?;
-        (moved.ending.as_ref()?.state == MoveState::Completed).then_some((*disk, &moved.value))
-    })
+fn avoids(intent: &Intent, host: &HostName) -> bool {
+    intent.avoid().is_some_and(|it| it.hosts.contains(host))
 }
 
-/// The time at which an evacuation, a return or the move of a VM starts if it is ordered now.
-///
-/// This and [`end_time`] keep the stored times in the order of the events, whatever the clock has done, because
-/// [`may_be_filled`] and the order of returns rest on them.
-pub(crate) fn start_time(cluster: &Cluster) -> Timestamp {
-    let emptying = (cluster.catalog.evacuations.values()).filter(|it| !it.is_return());
-    now_but_after(emptying.filter_map(|it| it.ended_at))
+pub(super) fn standbys_host(record: &DiskRecord) -> Option<&HostName> {
+    Some(&record.standby_locations().next()?.host)
 }
 
-/// The time at which `entry` ends if that happens now.
-pub(crate) fn end_time(cluster: &Cluster, entry: &EvacuationEntry) -> Timestamp {
-    let active = cluster.catalog.active_evacuations();
-    now_but_after(
-        active
-            .filter(|_| !entry.is_return())
-            .map(|it| it.started_at),
-    )
+/// The id under which the homes of the return `intent` are stored. One from version 9 has its own.
+pub(super) fn source_of_homes<'a>(cluster: &Cluster, intent: &'a Intent) -> &'a str {
+    let has_own = (cluster.catalog.homes.of_intent(&intent.id).next()).is_some();
+    intent.returns().filter(|_| !has_own).unwrap_or(&intent.id)
 }
 
-fn now_but_after(times: impl Iterator<Item = Timestamp>) -> Timestamp {
-    let later = times.filter_map(|at| at.checked_add(SignedDuration::from_micros(1)).ok());
-    later.fold(Timestamp::now(), Timestamp::max)
-}
-
-/// Returns a test of whether the return `entry` may still bring anything to a host. A host that has been
-/// evacuated again is not to be filled, even once that has ended.
-pub(crate) fn may_be_filled<'a>(
-    cluster: &Cluster<'a>,
-    entry: &EvacuationEntry,
-) -> impl Fn(&HostName) -> bool + use<'a> {
-    let later = cluster.catalog.evacuations.values().filter(|other| {
-        let has_overlapped = other.ended_at.is_none_or(|at| at > entry.started_at);
-        has_overlapped && !other.is_preparing && entry.returns.as_ref() != Some(&other.id)
-    });
-    let emptied: HashSet<_> = later.flat_map(|other| &other.hosts).collect();
-    let hosts = &cluster.catalog.hosts;
-    move |host| hosts.contains_key(host) && !emptied.contains(host)
-}
-
-/// When the evacuation began that `entry` undoes, if that is a return.
-pub(crate) fn undoes_since(cluster: &Cluster, entry: &EvacuationEntry) -> Option<Timestamp> {
-    Some((cluster.catalog.evacuations.get(entry.returns.as_ref()?)?).started_at)
-}
-
-/// The disks that the return of an earlier evacuation has brought back since the return `entry` was ordered.
-/// They are where they began, so `entry` leaves them there.
-pub(crate) fn overtaken(cluster: &Cluster, entry: &EvacuationEntry) -> HashSet<DiskId> {
-    let since = undoes_since(cluster, entry);
-    let earlier = cluster.catalog.evacuations.values().filter(|other| {
-        other.ended_at.is_none_or(|at| at > entry.started_at)
-            && undoes_since(cluster, other).is_some_and(|at| Some(at) < since)
-    });
-    (earlier.flat_map(|other| completed_moves(cluster, &other.id)))
-        .filter(|(_, moved)| (moved.ending.as_ref()).is_some_and(|it| it.at > entry.started_at))
-        .map(|(disk, _)| disk)
-        .collect()
-}
-
-/// The hosts to which a return still has to bring each disk and each standby. No entry is empty.
-pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
-    let is_wanted = may_be_filled(cluster, entry);
-    // A disk that has come back once is its operator's to move again.
-    let arrived: BTreeMap<_, _> = completed_moves(cluster, &entry.id).collect();
-    let overtaken = overtaken(cluster, entry);
-    let still_away = |(disk, home): (&DiskId, &Home)| {
-        let record = cluster.catalog.disks.get(disk);
-        let record = record.filter(|it| !it.deleted && !overtaken.contains(disk))?;
-        let has_arrived = |host: &HostName| {
-            record.owner.host == *host
-                || arrived.get(disk).is_some_and(|it| it.job.to.host == *host)
-        };
-        let owner = (home.owner.clone()).filter(|host| is_wanted(host) && !has_arrived(host));
-        let owner_leaves = owner.is_some() && !is_spared(cluster, &entry.id, *disk);
-        let standby = home.standby.clone().filter(|host| {
-            let is_away = (record.standby.as_ref()).is_some_and(|it| it.location.host != *host);
-            is_away && is_wanted(host) && (record.owner.host != *host || owner_leaves)
-        });
-        (owner.is_some() || standby.is_some()).then_some((*disk, Home { owner, standby }))
-    };
-    let mut destinations = BTreeMap::from_iter(entry.homes.iter().filter_map(still_away));
-    let companions = companions(cluster, entry, &destinations);
-    destinations.extend(companions.iter().filter_map(still_away));
-    keep_units_together(cluster, &mut destinations);
-    destinations
-}
-
-/// The homes of the disks that must go along with those in `listed`, so that a return parts no VM and no
-/// unit's standbys that are together now. A VM may have gained a disk since its evacuation.
-fn companions(
-    cluster: &Cluster,
-    entry: &EvacuationEntry,
-    listed: &BTreeMap<DiskId, Home>,
-) -> BTreeMap<DiskId, Home> {
+/// Where `intent` sends the disk and its standby, whether or not they have arrived.
+pub(super) fn home(cluster: &Cluster, intent: &Intent, record: &DiskRecord) -> Option<Home> {
     let catalog = cluster.catalog;
-    let stored = |disk| entry.homes.get(&disk);
-    let mut homes = BTreeMap::<_, Home>::new();
-    // A disk that has begun to go along stays a companion after the others have arrived.
-    for (disk, (_, id)) in catalog.index.evacuated.get(&entry.id).into_iter().flatten() {
-        if stored(*disk).is_none_or(|home| home.owner.is_none()) {
-            let home = Home {
-                owner: catalog.moves.get(id).map(|it| it.job.to.host.clone()),
-                ..stored(*disk).cloned().unwrap_or_default()
-            };
-            homes.insert(*disk, home);
+    let of = match &intent.wish {
+        Wish::Avoid(_) => return None,
+        Wish::Put(put) => {
+            let (owner, standby) = (put.owner.clone(), put.standby.clone());
+            return Some(Home { owner, standby });
         }
-    }
-    for (disk, to) in listed {
-        let record = &catalog.disks[disk];
-        let Some(vm) = &record.vm else {
-            continue;
-        };
-        // Disks that are with a machine which stays are where they belong.
-        let machine_stays = !entry.machine_homes.contains_key(vm)
-            && (catalog.machines.get(vm)).is_some_and(|it| it.host == record.owner.host);
-        for other in catalog.of_vm(vm).filter(|other| other.id != *disk) {
-            let own = stored(other.id);
-            let goes_along = own.is_none_or(|home| home.owner.is_none())
-                && other.owner.host == record.owner.host
-                && !machine_stays;
-            let standby_goes_along = own.is_none_or(|home| home.standby.is_none())
-                && record.protected_with.contains(&other.id)
-                && standbys_host(other) == standbys_host(record);
-            let owner = to.owner.as_ref().filter(|_| goes_along);
-            let standby = to.standby.as_ref().filter(|_| standby_goes_along);
-            if owner.or(standby).is_some() {
-                let home = homes.entry(other.id);
-                let home = home.or_insert_with(|| own.cloned().unwrap_or_default());
-                home.owner = home.owner.take().or(owner.cloned());
-                home.standby = home.standby.take().or(standby.cloned());
-            }
-        }
-    }
-    homes
-}
-
-/// Leaves the standbys of a unit where they are, if they are together and could not all go to one host.
-fn keep_units_together(cluster: &Cluster, destinations: &mut BTreeMap<DiskId, Home>) {
-    let would_part = |(disk, to): &(&DiskId, &Home)| {
-        let record = &cluster.catalog.disks[*disk];
-        let members = || unit(cluster, record);
-        let destination = |it: &DiskRecord| destinations.get(&it.id)?.standby.as_ref();
-        to.standby.is_some()
-            && members().all(|it| standbys_host(it) == standbys_host(record))
-            && members().any(|it| destination(it) != to.standby.as_ref())
+        Wish::Return { of } => of,
     };
-    let staying = Vec::from_iter(destinations.iter().filter(would_part).map(|it| *it.0));
-    for disk in staying {
-        destinations.entry(disk).and_modify(|to| to.standby = None);
+    let source = source_of_homes(cluster, intent);
+    let noted = catalog.homes.of_disk(source, record.id).cloned();
+    if source != of {
+        return noted;
     }
-    destinations.retain(|_, to| to.owner.is_some() || to.standby.is_some());
+    let Home { owner, standby } = noted.unwrap_or_default();
+    // A disk that was on its way to one of the hosts has left it again.
+    let owner = owner.or_else(|| Some(catalog.completed_move(of, record.id)?.from.clone()));
+    // A standby on any other host has left only if the disk was handed over to it.
+    let handed_back = catalog.completed_move(&intent.id, record.id);
+    let standby = standby.filter(|host| {
+        catalog.intents.get(of).is_some_and(|it| avoids(it, host))
+            || (*host == record.owner.host && !cluster.is_closed(host))
+            || (standbys_host(record) == Some(host)
+                && handed_back.is_some_and(|it| it.from == *host))
+    });
+    Home { owner, standby }.unless_empty()
 }
 
-fn standbys_host(record: &DiskRecord) -> Option<&HostName> {
-    Some(&record.standby.as_ref()?.location.host)
-}
-
-/// The disks and standbys that a return has yet to bring back.
-pub(super) fn remaining_to_return<'a>(
-    cluster: &'a Cluster,
-    entry: &EvacuationEntry,
-) -> RemainingWork<'a> {
-    let mut remaining = RemainingWork::default();
-    for (disk, to) in destinations(cluster, entry) {
-        let record = &cluster.catalog.disks[&disk];
-        remaining.disks.extend(to.owner.map(|_| (disk, record)));
-        remaining
-            .standbys
-            .extend(to.standby.map(|_| (disk, record)));
+/// Where `intent` sends the machine of `vm`, whether or not it has arrived.
+pub(super) fn machine_home<'a>(
+    cluster: &Cluster<'a>,
+    intent: &'a Intent,
+    vm: &str,
+) -> Option<&'a HostName> {
+    match &intent.wish {
+        Wish::Avoid(_) => None,
+        Wish::Put(put) => put.owner.as_ref().filter(|_| !put.leaves_machine),
+        Wish::Return { .. } => {
+            (cluster.catalog.homes).of_machine(source_of_homes(cluster, intent), vm)
+        }
     }
-    remaining
 }
 
-/// Whether `retired` is a copy whose host is about to make its image durable. If that host were
-/// powered off now, a return would have more to send.
-fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
-    let is_recent = clock::unix_seconds().abs_diff(retired.since) <= RETIRING_SECONDS_MAX;
-    retired.is_tracked
-        && retired.is_expendable()
-        && is_recent
-        && cluster.is_up(&retired.location.host)
-        && cluster.copy_report(&retired.location).is_some_and(|copy| {
-            let has_yet_to_hear = matches!(
-                copy.state,
-                CopyState::Serving | CopyState::Closed | CopyState::Replica
-            );
-            has_yet_to_hear || copy.is_retiring
-        })
-}
-
-/// Whether any copy on `host` [`is_retiring`].
-pub(crate) fn has_retiring_copies(cluster: &Cluster, host: &HostName) -> bool {
-    let mut retired = cluster.catalog.on_host(host).flat_map(|it| &it.retired);
-    retired.any(|retired| retired.location.host == *host && is_retiring(cluster, retired))
+/// The homes that version 9 expects in the entry of `intent`.
+pub(super) fn all_homes(cluster: &Cluster, intent: &Intent) -> HomesEntry {
+    let stored = cluster.catalog.homes.of_intent(&intent.id);
+    let stored = HomesEntry::from_iter(stored.map(|(_, part)| part.clone()));
+    if !stored.is_empty() {
+        return stored;
+    }
+    let found = hosts_to_take(intent).map(|host| found_on(cluster, intent, host));
+    let mut all = HomesEntry::from_iter(found);
+    for group in groups(cluster, intent) {
+        let records = group.records(cluster.catalog);
+        (all.disks).extend(records.filter_map(|it| Some((it.id, home(cluster, intent, it)?))));
+        let machine = |vm: &String| Some((vm.clone(), machine_home(cluster, intent, vm)?.clone()));
+        all.machines.extend(group.vm().and_then(machine));
+    }
+    all
 }

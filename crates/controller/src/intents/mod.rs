@@ -1,27 +1,43 @@
-//! What operators want moved: evacuations, their preparations and their returns.
+//! Where copies should be.
+//!
+//! An [`Intent`](crate::store::Intent) is a small stored statement, which an operator or a producer such as a rollout
+//! makes. The unit that intents move is the [`Group`](crate::store::Group): a VM with its disks, or a lone disk.
+//!
+//! | operation | intent |
+//! | --- | --- |
+//! | evacuating, preparing | Avoid these hosts. |
+//! | returning | Be where that evacuation found you. |
+//! | `vm move`, following a machine | Put this group on that host. |
+//! | `move abort` | Stay, whatever that intent wants. The ending of the move stores this. |
+//! | mending | Have a standby that is in service. This always holds, and so is not stored. |
+//!
+//! `demand` says what one intent still wants of one group, and [`goal`] weighs all of them by their `claims`.
+//! `progress` sums one intent's demands up, and `view` shows that to operators. `storing` adds, changes and withdraws
+//! intents. Nothing here does I/O, and `crate::reconciler` does the work.
 
 mod claims;
+mod demand;
 mod ending;
 mod figures;
 mod forecast;
+mod goal;
 mod homes;
-mod orders;
 mod preparation;
-mod remaining;
+mod progress;
 mod returns;
+mod storing;
 mod view;
 
-pub(crate) use claims::{claim, gives_way, machine_claim, move_in_the_way, stake};
-pub(crate) use ending::ended;
+pub(crate) use claims::move_in_the_way;
+pub(crate) use demand::{concerning, scope};
+pub(crate) use ending::{conclusion, ended};
 pub(crate) use forecast::Forecast;
-pub(crate) use homes::{
-    destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled, overtaken,
-    start_time, undoes_since,
-};
-pub(crate) use orders::add_orders;
-pub(crate) use preparation::{discard_prepared_copies, order_evacuation, take_over};
-pub(crate) use remaining::{bytes_seeded, is_prepared, is_spared, own_move, remaining_work};
+pub(crate) use goal::{Aim, DiskGoal, Fate, goal};
+pub(crate) use homes::{has_noted_homes, take_hosts};
+pub(crate) use preparation::{discard_prepared_copies, order_evacuation};
+pub(crate) use progress::{is_done, progress};
 pub(crate) use returns::{
     existing_return, order_return, reserve_return, reserved_return, uncordons,
 };
+pub(crate) use storing::{expect, migration, store, withdraw};
 pub(crate) use view::{dry_run, evacuation, unplaced};

@@ -2,24 +2,21 @@
 
 use tidewater_api::EvacuationState;
 
+use super::storing::{expect, store};
 use crate::changes::new_evacuation_id;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
-use crate::intents;
-use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
+use crate::store::{HostEntry, Intent, Producer, RegistryUpdate, Wish};
 
 /// Checks that `evacuation` may be returned. If a return of it is under way or has completed, the
 /// result is the id of that return.
-pub(crate) fn existing_return(
-    cluster: &Cluster,
-    evacuation: &EvacuationEntry,
-) -> ApiResult<Option<String>> {
+pub(crate) fn existing_return(cluster: &Cluster, evacuation: &Intent) -> ApiResult<Option<String>> {
     let id = &evacuation.id;
     let refuse = |why: String| Err(ApiError::conflict(format!("evacuation {id} {why}")));
-    if let Some(original) = &evacuation.returns {
+    if let Some(original) = evacuation.returns() {
         return refuse(format!("is itself the return of evacuation {original}"));
     }
-    if let Some((vm, _)) = &evacuation.vm {
+    if let Some((vm, _)) = evacuation.moved_vm() {
         return refuse(format!(
             "only moves {vm}. Undo that with `tidewater vm move`"
         ));
@@ -33,7 +30,7 @@ pub(crate) fn existing_return(
         ));
     }
     let earlier = (evacuation.returned_by.as_ref())
-        .and_then(|earlier| cluster.catalog.evacuations.get(earlier))
+        .and_then(|earlier| cluster.catalog.intents.get(earlier))
         .filter(|it| {
             !matches!(
                 it.state,
@@ -43,7 +40,7 @@ pub(crate) fn existing_return(
     if let Some(earlier) = earlier {
         return Ok(Some(earlier.id.clone()));
     }
-    for host in &evacuation.hosts {
+    for host in evacuation.hosts() {
         if let Some(other) = cluster.catalog.emptying(host) {
             let other = &other.id;
             return refuse(format!(
@@ -55,7 +52,7 @@ pub(crate) fn existing_return(
 }
 
 /// The updates that uncordon the hosts of `evacuation`. There may be too many for one transaction.
-pub(crate) fn uncordons(cluster: &Cluster, evacuation: &EvacuationEntry) -> Vec<RegistryUpdate> {
+pub(crate) fn uncordons(cluster: &Cluster, evacuation: &Intent) -> Vec<RegistryUpdate> {
     let uncordon = |host| {
         let entry = cluster.catalog.hosts.get(host).filter(|it| it.cordoned)?;
         let open = HostEntry {
@@ -65,55 +62,41 @@ pub(crate) fn uncordons(cluster: &Cluster, evacuation: &EvacuationEntry) -> Vec<
         let update = cluster.new_update().replace(host, Some(entry), &open);
         Some(update.note(format!("{host} is uncordoned")))
     };
-    evacuation.hosts.iter().filter_map(uncordon).collect()
+    evacuation.hosts().filter_map(uncordon).collect()
 }
 
 /// The id that [`reserve_return`] has stored for a return of `evacuation`, until that return is ordered.
-pub(crate) fn reserved_return<'a>(
-    cluster: &Cluster,
-    evacuation: &'a EvacuationEntry,
-) -> Option<&'a String> {
-    (evacuation.returned_by.as_ref()).filter(|id| !cluster.catalog.evacuations.contains_key(*id))
+pub(crate) fn reserved_return<'a>(cluster: &Cluster, evacuation: &'a Intent) -> Option<&'a String> {
+    (evacuation.returned_by.as_ref()).filter(|id| cluster.catalog.intents.get(id).is_none())
 }
 
 /// The update that gives the next return of `evacuation` its id, so that simultaneous requests make only one.
-/// The return is stored afterwards, because two entries that list every disk may not fit one transaction.
-pub(crate) fn reserve_return(
-    cluster: &Cluster,
-    evacuation: &Versioned<EvacuationEntry>,
-) -> Option<RegistryUpdate> {
+/// The return is stored afterwards, because two entries in the form of version 9 may not fit one transaction.
+pub(crate) fn reserve_return(cluster: &Cluster, evacuation: &Intent) -> Option<RegistryUpdate> {
     reserved_return(cluster, evacuation).is_none().then(|| {
-        let returned = EvacuationEntry {
+        let returned = Intent {
             returned_by: Some(new_evacuation_id()),
-            ..evacuation.value.clone()
+            ..evacuation.clone()
         };
-        (cluster.new_update()).replace(evacuation.id.as_str(), Some(evacuation), &returned)
+        store(cluster, cluster.new_update(), &returned)
     })
 }
 
 /// The update that stores a new return of `evacuation`, under the `id` that was reserved for it.
 pub(crate) fn order_return(
     cluster: &Cluster,
-    evacuation: &Versioned<EvacuationEntry>,
+    evacuation: &Intent,
     id: &str,
     hold: bool,
 ) -> RegistryUpdate {
-    let entry = EvacuationEntry {
+    let of = evacuation.id.clone();
+    let entry = Intent {
         id: id.to_owned(),
-        hosts: Vec::new(),
-        state: EvacuationState::Running,
         hold,
-        started_at: intents::start_time(cluster),
-        ended_at: None,
-        error: None,
-        homes: intents::homes_to_restore(cluster, evacuation),
-        returns: Some(evacuation.id.clone()),
-        returned_by: None,
-        bytes_seeded: None,
-        ..evacuation.value.clone()
+        all_at_once: evacuation.all_at_once,
+        give_up_seconds: evacuation.give_up_seconds,
+        ..Intent::new(cluster, Wish::Return { of }, Producer::Operator)
     };
-    (cluster.new_update())
-        .expect(evacuation.id.as_str(), Some(evacuation))
-        .replace(id, None, &entry)
-        .note(format!("evacuation {} is returned as {id}", evacuation.id))
+    let update = expect(cluster, cluster.new_update(), &evacuation.id);
+    store(cluster, update, &entry).note(format!("{evacuation} is returned as {id}"))
 }

@@ -5,16 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
 use tidewater_ownership::{self as ownership, DiskRecord};
 
-use super::figures;
+use super::claims::{claim, gives_way};
 use super::forecast::Forecast;
-use super::remaining::RemainingWork;
+use super::progress::{awaits_operator, is_prepared, remaining_work, wait_for_move};
+use super::{figures, progress};
 use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::hosts::unsafe_reasons;
 use crate::moves::{self, show_move};
 use crate::planner::{self, Step, Wait};
-use crate::store::{EvacuationEntry, MoveEntry, Versioned};
-use crate::{intents, standbys, vms};
+use crate::store::{Intent, MoveEntry, Versioned};
+use crate::{standbys, vms};
 
 /// The latest move that the evacuation has made of each disk, unless that was withdrawn.
 fn latest_moves<'a>(
@@ -32,63 +33,41 @@ fn latest_moves<'a>(
     latest.filter(|entry| !entry.ending.as_ref().is_some_and(|it| it.is_withdrawn))
 }
 
-/// An evacuation as the API shows it.
-pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
-    let is_active = !entry.state.is_final();
-    // An evacuation that was cancelled or has failed must not appear to have emptied its hosts.
-    let remaining = match entry.state {
-        EvacuationState::Completed => RemainingWork::default(),
-        _ => intents::remaining_work(cluster, entry),
-    };
-    let machines = match is_active {
-        true => vms::machines_left(cluster, entry),
-        false => Vec::new(),
-    };
-    let moves = moves_of(cluster, entry);
-    let others = (remaining.disks.values().filter(|_| is_active))
-        .filter_map(|record| other_move(cluster, entry, record));
-    let other_moves = others.filter_map(|job| cluster.catalog.moves.get(&job.id));
-    let (sites, disks) = figures::work_left(cluster, entry, &remaining);
-    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, entry);
-    let blocked = match is_active {
-        true => blocked(cluster, entry, &remaining),
-        false => Vec::new(),
-    };
+/// An operator's intent as the API shows it.
+pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
+    let progress = progress(cluster, entry);
+    let remaining = &progress.remaining;
+    let machines = remaining.machines.iter().filter(|_| entry.is_active());
+    let other_moves =
+        (progress.other_moves.iter()).filter_map(|job| cluster.catalog.moves.get(&job.id));
     let state = match entry.announced_state() {
-        EvacuationState::Preparing if intents::is_prepared(cluster, entry, &remaining) => {
+        EvacuationState::Preparing if is_prepared(cluster, entry, remaining) => {
             EvacuationState::Prepared
         }
         state => state,
     };
+    let original = (entry.returns()).and_then(|id| cluster.catalog.intents.get(id));
+    let avoid = original.map_or(entry, |it| &it.value).avoid();
+    let (vm, to) = entry.moved_vm().unzip();
+    let hosts = avoid.into_iter().flat_map(|it| &it.hosts).chain(to);
     Evacuation {
         id: entry.id.clone(),
         state,
-        is_preparing: entry.is_preparing && is_active,
+        is_preparing: entry.is_preparing && entry.is_active(),
         hold: Some(entry.hold),
-        returns: entry.returns.clone(),
-        vm: entry.vm.as_ref().map(|(vm, _)| vm.clone()),
-        vms_left: machines
-            .iter()
-            .map(|(vm, _)| vm_left(cluster, &entry.id, vm))
-            .collect(),
-        hosts: match &entry.vm {
-            Some((_, to)) => vec![to.clone()],
-            None => (entry.returns.as_ref())
-                .and_then(|original| cluster.catalog.evacuations.get(original))
-                .map_or(&entry.hosts, |original| &original.hosts)
-                .clone(),
-        },
+        returns: entry.returns().cloned(),
+        vm: vm.cloned(),
+        vms_left: machines.map(|vm| vm_left(cluster, &entry.id, vm)).collect(),
+        hosts: hosts.cloned().collect(),
         disks_left: remaining.disks.len() as u64,
         standbys_left: remaining.standbys.len() as u64,
-        bytes_sent,
-        bytes_seeded: intents::bytes_seeded(cluster, entry),
-        bytes_remaining: planner::bytes_left(&sites, &disks),
-        is_unheard: is_unheard
-            || (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none()),
-        seconds_left: figures::seconds_left(cluster, entry, &sites, &disks)
-            .filter(|_| blocked.is_empty()),
-        blocked,
-        moves,
+        bytes_sent: progress.bytes_sent,
+        bytes_seeded: progress.bytes_seeded,
+        bytes_remaining: progress.bytes_remaining,
+        is_unheard: progress.is_unheard,
+        seconds_left: progress.seconds_left,
+        blocked: progress.blocked,
+        moves: moves_of(cluster, entry),
         other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),
         started_at: entry.started_at,
@@ -115,9 +94,9 @@ fn vm_left(cluster: &Cluster, evacuation: &str, vm: &str) -> Vm {
 
 /// The hosts that a completed evacuation has emptied, and that must stay on. A host that has been
 /// uncordoned is back in use, and no longer the evacuation's concern.
-fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
+fn unsafe_hosts(cluster: &Cluster, entry: &Intent) -> Vec<UnsafeHost> {
     let is_cordoned = |host| (cluster.catalog.hosts.get(host)).is_some_and(|host| host.cordoned);
-    let emptied = (entry.hosts.iter())
+    let emptied = (entry.hosts())
         .filter(|host| entry.state == EvacuationState::Completed && is_cordoned(*host));
     let hosts = emptied.map(|host| UnsafeHost {
         host: host.clone(),
@@ -128,17 +107,13 @@ fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
 
 /// Shows what the planner would do first for an evacuation that has not been started. Nothing is
 /// changed.
-pub(crate) fn dry_run(
-    cluster: &Cluster,
-    entry: &EvacuationEntry,
-    forecast: Forecast,
-) -> Evacuation {
+pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> Evacuation {
     let mut blocked = unplaced(cluster, entry, &forecast);
     blocked.extend(stranded(cluster, entry, &forecast));
     let Forecast {
         sites, mut plan, ..
     } = forecast;
-    let remaining = intents::remaining_work(cluster, entry);
+    let remaining = remaining_work(cluster, entry);
     plan.disks.retain(|disk| {
         remaining.disks.contains_key(&disk.id) || remaining.standbys.contains_key(&disk.id)
     });
@@ -175,7 +150,7 @@ pub(crate) fn dry_run(
         moves,
         other_moves,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
-        seconds_left: figures::seconds_left(cluster, entry, &sites, &plan.disks)
+        seconds_left: figures::seconds_left(cluster, entry, &remaining, &sites, &plan.disks)
             .filter(|_| blocked.is_empty()),
         blocked,
         ..evacuation(cluster, entry)
@@ -184,12 +159,8 @@ pub(crate) fn dry_run(
 
 /// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
 /// none. What other evacuations are waiting for does not block `entry`.
-pub(crate) fn unplaced(
-    cluster: &Cluster,
-    entry: &EvacuationEntry,
-    forecast: &Forecast,
-) -> Vec<Blocked> {
-    let remaining = intents::remaining_work(cluster, entry);
+pub(crate) fn unplaced(cluster: &Cluster, entry: &Intent, forecast: &Forecast) -> Vec<Blocked> {
+    let remaining = remaining_work(cluster, entry);
     let disks = forecast.plan.waiting.iter().filter_map(|(disk, wait)| {
         let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
         matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
@@ -207,10 +178,10 @@ pub(crate) fn unplaced(
 }
 
 /// The disks and standbys that an evacuation would accept, but could not move until their owners serve
-/// again, until another order's hold has ended, until a host has room for the standby that a promotion
-/// leaves behind, or until their VMs' disks and standbys have each been brought together.
-fn stranded(cluster: &Cluster, entry: &EvacuationEntry, forecast: &Forecast) -> Vec<Blocked> {
-    let remaining = intents::remaining_work(cluster, entry);
+/// again, until another order's hold has ended, or until
+/// their VMs' disks and standbys have each been brought together.
+fn stranded(cluster: &Cluster, entry: &Intent, forecast: &Forecast) -> Vec<Blocked> {
+    let remaining = remaining_work(cluster, entry);
     let mut replacements = BTreeMap::new();
     for decision in forecast.plan.decisions.iter().flatten() {
         for step in &decision.steps {
@@ -262,17 +233,13 @@ fn stranded(cluster: &Cluster, entry: &EvacuationEntry, forecast: &Forecast) -> 
             is_other
                 && remaining.disks.contains_key(&record.id)
                 && awaits_operator(cluster, job)
-                && !intents::gives_way(cluster, record, job, intents::claim(cluster, entry, None))
+                && !gives_way(cluster, record, job, claim(cluster, entry, None))
         };
         let hold = record.moving.as_ref().filter(is_in_the_way);
-        let homeless = forecast
-            .homeless_successors
-            .get(&record.id)
-            .map(Wait::to_string);
         let hold = hold.map(|job| wait_for_move(cluster, job));
         Some(Blocked {
             disk: record.name.clone(),
-            reason: (problem.or(hold).or(homeless)).or_else(|| needs_reunion(record))?,
+            reason: problem.or(hold).or_else(|| needs_reunion(record))?,
         })
     });
     stranded.collect()
@@ -314,81 +281,11 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
 }
 
 /// The evacuation's own moves, in the order of their rank.
-fn moves_of(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Move> {
+fn moves_of(cluster: &Cluster, entry: &Intent) -> Vec<Move> {
     let mut moves = Vec::from_iter(latest_moves(cluster, &entry.id));
     moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
     moves
         .into_iter()
         .map(|entry| show_move(cluster, entry))
         .collect()
-}
-
-/// Whether the last round of planning has let `entry` act on the disk.
-fn has_turn(cluster: &Cluster, entry: &EvacuationEntry, record: &DiskRecord) -> bool {
-    let steering = cluster.fleet.steering.get(&record.id);
-    steering.is_some_and(|it| {
-        it.mover
-            .iter()
-            .chain(&it.returning)
-            .any(|id| *id == entry.id)
-    })
-}
-
-/// The disk's move, if another order has made it and `entry` must wait for it.
-fn other_move<'a>(
-    cluster: &Cluster,
-    entry: &EvacuationEntry,
-    record: &'a DiskRecord,
-) -> Option<&'a ownership::Move> {
-    let is_free = intents::own_move(entry, record).is_some() || has_turn(cluster, entry, record);
-    record.moving.as_ref().filter(|_| !is_free)
-}
-
-/// Names the move of another order, and says what ends the wait for it.
-fn wait_for_move(cluster: &Cluster, job: &ownership::Move) -> String {
-    let (id, to) = (job.id, &job.to.host);
-    let order = (job.evacuation.as_ref()).map(|order| format!(" of evacuation {order}"));
-    let order = order.unwrap_or_default();
-    match awaits_operator(cluster, job) {
-        true => format!(
-            "move {id}{order} to {to} is held. Run `tidewater move complete {id}` or `tidewater move abort {id}`"
-        ),
-        false => format!("it waits for move {id}{order} to {to}"),
-    }
-}
-
-/// Whether only an operator releases the hold of `job`.
-fn awaits_operator(cluster: &Cluster, job: &ownership::Move) -> bool {
-    let holds = |id| (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.hold);
-    job.held && !job.background && !job.may_fail_over && job.evacuation.as_ref().is_none_or(holds)
-}
-
-/// The disks that should leave and have no move of `entry`, or that have met an obstacle, each with the reason.
-fn blocked(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Blocked> {
-    let reason = |record: &DiskRecord| {
-        let obstacle = cluster.fleet.obstacles.blocked.get(&record.id);
-        let obstacle = obstacle.map(|(reason, _)| reason.clone());
-        let must_move = remaining.disks.contains_key(&record.id);
-        let steering = cluster.fleet.steering.get(&record.id);
-        let rival = steering.and_then(|it| it.returning.as_ref().or(it.mover.as_ref()));
-        if let Some(job) = other_move(cluster, entry, record).filter(|_| must_move) {
-            Some(wait_for_move(cluster, job))
-        } else if record.moving.is_some() {
-            obstacle
-        } else if intents::is_spared(cluster, &entry.id, record.id) {
-            Some("its move was aborted".to_owned())
-        } else if let Some(rival) = rival.filter(|_| must_move && !has_turn(cluster, entry, record))
-        {
-            Some(format!("evacuation {rival} comes first"))
-        } else {
-            cluster.fleet.waiting.get(&record.id).cloned().or(obstacle)
-        }
-    };
-    let blocked = remaining.records().filter_map(|record| {
-        Some(Blocked {
-            disk: record.name.clone(),
-            reason: reason(record)?,
-        })
-    });
-    blocked.collect()
 }

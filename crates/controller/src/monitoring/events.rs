@@ -23,8 +23,6 @@ pub(crate) struct Wakeups {
     pub hosts: BTreeSet<HostName>,
     /// Whether every host's orders may have changed.
     pub every_host: bool,
-    /// Whether the next round of planning should start early.
-    pub planner: bool,
 }
 
 /// Brings the soft state up to date with the changes of one transaction, which the catalog already
@@ -48,9 +46,15 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     announce_move(state, id, ending.state);
                 }
             }
-            CatalogChange::Evacuation(id) => {
-                wakeups.planner = true;
-                if let Some(entry) = state.catalog.evacuations.get(&id) {
+            CatalogChange::Homes { .. } | CatalogChange::Rules => {}
+            CatalogChange::Intent { id, before } => {
+                if let Some(entry) = state
+                    .catalog
+                    .intents
+                    .get(&id)
+                    .filter(|it| it.is_operators())
+                    && before.is_none_or(|it| it.announced_state() != entry.announced_state())
+                {
                     let announced = entry.announced_state();
                     let message = format!("evacuation {id} is {announced}");
                     state.fleet.events.push(Event {
@@ -60,7 +64,6 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                 }
             }
             CatalogChange::Order(event) => state.fleet.events.push(*event),
-            CatalogChange::Rules => wakeups.planner = true,
             CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
                 wakeups.every_host = true
             }
@@ -111,7 +114,6 @@ fn apply_machine_change(
     let after = state.catalog.machines.stored(&vm).map(|entry| &entry.value);
     let hosts = before.into_iter().chain(after).flat_map(VmEntry::hosts);
     wakeups.hosts.extend(hosts.cloned());
-    wakeups.planner = true;
     let (Some(before), Some(after)) = (before, after) else {
         return;
     };
@@ -150,7 +152,6 @@ fn apply_disk_change(
     state.fleet.follow(before, after);
     for record in before.into_iter().chain(after) {
         wakeups.hosts.extend(record.hosts().cloned());
-        wakeups.planner |= record.moving.is_some();
     }
     let (Some(before), Some(after)) = (before, after) else {
         return;

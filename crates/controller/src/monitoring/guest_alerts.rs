@@ -128,7 +128,7 @@ pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Fi
             let evacuation = failure
                 .evacuation
                 .as_ref()
-                .and_then(|id| catalog.evacuations.get(id));
+                .and_then(|id| catalog.intents.get(id));
             failure.count >= FAILURES_MIN && evacuation.is_some_and(|it| !it.state.is_final())
         });
         if (keeps_failing || entry.restart.is_some())

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use tidewater_api::agent::HostTask;
 use tidewater_ownership::{DiskId, HostName, MoveId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::comparison;
 use crate::controller::Controller;
 use crate::host_tasks::{HostTaskHandle, HostTaskState, TASKS_PER_HOST_MAX};
 use crate::store::RegistryUpdate;
 
-/// The time between two rounds, which each promotion waits for twice. It is a judgement.
-const ROUND_INTERVAL: Duration = Duration::from_millis(25);
 /// An owner makes this many comparisons at once, which leaves most of its tasks to operators.
 const COMPARISONS_PER_OWNER_MAX: usize = TASKS_PER_HOST_MAX / 4;
 /// A comparison that has failed is tried again after a delay, which doubles between these two judgements.
@@ -43,8 +41,9 @@ pub(crate) async fn run(controller: &Controller) {
         controller,
         comparisons: HashMap::new(),
     };
-    loop {
-        sleep(ROUND_INTERVAL).await;
+    // A queued promotion has a deadline on the agenda, so there is a round at least in each of its ticks.
+    let mut changes = controller.reconciled.subscribe();
+    while changes.changed().await.is_ok() {
         let due = comparer.follow_promotions();
         let updates = comparer.collect_findings();
         comparer.start(&due);

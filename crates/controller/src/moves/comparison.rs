@@ -12,7 +12,8 @@ use tidewater_ownership::{Change, Difference, DiskRecord, HostName, Move};
 
 use crate::cluster::Cluster;
 use crate::disks::revise_within;
-use crate::store::{EvacuationEntry, RegistryUpdate, Versioned};
+use crate::intents;
+use crate::store::{Intent, RegistryUpdate, Versioned};
 
 /// What a comparison has shown about the standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +29,7 @@ pub(crate) fn is_needed(
     cluster: &Cluster,
     record: &DiskRecord,
     to: &HostName,
-    order: Option<&Versioned<EvacuationEntry>>,
+    order: Option<&Intent>,
 ) -> bool {
     let standby = record
         .standby_locations()
@@ -43,8 +44,8 @@ pub(crate) fn is_needed(
 /// The disk's queued promotion, unless its order is paused or its standby is known to differ.
 pub(crate) fn awaiting<'a>(cluster: &Cluster, record: &'a DiskRecord) -> Option<&'a Move> {
     let job = record.queued_promotion()?;
-    let is_running = |id| {
-        (cluster.catalog.evacuations.get(id)).is_some_and(|it| it.state == EvacuationState::Running)
+    let is_running = |id: &String| {
+        (cluster.catalog.intents.get(id)).is_some_and(|it| it.state == EvacuationState::Running)
     };
     let is_wanted = job.evacuation.as_ref().is_none_or(is_running)
         && record.expect_equal_after_handoff(&job.to).is_ok()
@@ -86,7 +87,7 @@ pub(crate) fn conclude(
     };
     // Nothing is admitted after an operator has been told that the order is paused or cancelled.
     let update = (job.evacuation.iter()).fold(cluster.new_update(), |update, id| {
-        update.expect(id.as_str(), cluster.catalog.evacuations.get(id))
+        intents::expect(cluster, update, id)
     });
     revise_within(cluster, update, record, &[change], None).ok()
 }

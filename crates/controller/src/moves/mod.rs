@@ -2,16 +2,19 @@
 
 pub(crate) mod comparing;
 pub(crate) mod comparison;
+mod giving_up;
+pub(crate) mod granting;
 mod grants;
 mod state;
 mod stats;
 mod view;
 
-pub(crate) use grants::{rack_grant, rack_grants};
+pub(crate) use giving_up::{why_fail, why_promotion_fails};
+pub(crate) use grants::rack_grant;
 pub(crate) use state::{
     bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
-    is_waiting_for_room, measured_bytes_per_second, move_state, move_stats, out_of_touch_seconds,
-    pace, silent_seconds, source_problem,
+    is_waiting_for_room, measured_bytes_per_second, move_state, move_stats, pace, silent_seconds,
+    source_problem,
 };
 pub(crate) use stats::{LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats};
 pub(crate) use view::show_move;

@@ -179,6 +179,7 @@ impl Round {
             (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
+        groups.sort_by_key(|group| self.order(group).rank);
         let ranks = self
             .disks
             .iter()

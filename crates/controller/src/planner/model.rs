@@ -133,6 +133,10 @@ pub struct Order {
     pub is_preparing: bool,
     /// Whether a disk may be handed over to its standby, instead of being copied to a new host.
     pub use_standbys: bool,
+    /// Whether standbys stay on the hosts, so that a promotion leaves nothing to send.
+    pub keeps_standbys: bool,
+    /// Groups with lower ranks are queued first.
+    pub rank: u64,
     /// Whether an operator has chosen the destination, so that its cordon is no obstacle.
     pub ignores_cordon: bool,
 }
@@ -419,7 +423,7 @@ impl Disk {
 
     /// Whether an evacuation promotes the disk, and so must then replace the standby that it leaves behind.
     pub fn leaves_standby_behind(&self) -> bool {
-        self.order.is_some() && self.home.is_none() && self.is_promoted()
+        self.order.is_some_and(|it| !it.keeps_standbys) && self.home.is_none() && self.is_promoted()
     }
 
     /// How much a move to `host` would have to send.

@@ -8,12 +8,18 @@
 /// The kinds of order, from the lowest to the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OrderKind {
+    /// A move that only evens the fleet out.
+    Rebalance,
     /// An evacuation that only copies ahead.
     Preparation,
     /// The return of an evacuation.
     Return,
     /// The disks of a VM follow its machine, which has migrated without them.
     Following,
+    /// A rollout empties a host.
+    Drain,
+    /// A rollout has chosen where a group goes.
+    Scheduled,
     /// An evacuation that has been started.
     Evacuation,
     /// An operator's `move start` or `vm move`.

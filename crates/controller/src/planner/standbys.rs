@@ -60,7 +60,8 @@ impl Round {
         for (_, candidate) in ranked {
             let Candidate { group, host, .. } = candidate;
             self.count(&mut backlogs, group, u64::saturating_sub);
-            if self.ends_sooner(candidate, &backlogs) && self.may_admit(candidate) {
+            let is_free = self.order(group).keeps_standbys;
+            if (is_free || self.ends_sooner(candidate, &backlogs)) && self.may_admit(candidate) {
                 self.redirect(group, host);
                 self.activate(group);
                 self.admit_queued(group);
@@ -148,7 +149,9 @@ impl Round {
     /// Whether some other host could take the standbys that the promotions will leave behind, and
     /// there is room for the disks of the group that must be copied all the same.
     fn may_admit(&mut self, Candidate { group, host, .. }: &Candidate) -> bool {
-        if !self.choose(group).is_ok_and(|other| other != *host) {
+        if !self.order(group).keeps_standbys
+            && !self.choose(group).is_ok_and(|other| other != *host)
+        {
             return false;
         }
         let copied = (self.members(group)).filter(|disk| disk.standby.as_ref() != Some(host));

@@ -1,17 +1,13 @@
 //! Translates the cluster into the plain data that the [`planner`](crate::planner) works on. The
 //! planner calls a host a *site*.
 
-use std::collections::{BTreeMap, HashMap};
-
 use tidewater_api::MoveState;
-use tidewater_ownership::{DiskId, DiskRecord, HostName};
+use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
-use crate::fleet::Steering;
-use crate::intents::add_orders;
 use crate::placement;
 use crate::planner::{Disk, Job, MoveStage, Site, Sites};
-use crate::store::EvacuationEntry;
+use crate::store::Intent;
 use crate::{capacity, moves, standbys, vms};
 
 /// The planner's view of `hosts`, including whether they are being evacuated.
@@ -20,8 +16,8 @@ pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostN
 }
 
 /// Adds to `sites` what [`bare_sites`] leaves out.
-fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
-    for evacuation in cluster.catalog.active_evacuations() {
+pub(super) fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
+    for evacuation in cluster.catalog.intents.active() {
         mark_hosts(&mut sites, evacuation);
     }
     sites
@@ -171,7 +167,12 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
 fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
     let vm = record.vm.as_ref()?;
     let stays = |host: &&HostName| {
-        **host != record.owner.host && cluster.catalog.evacuation_of(host).is_none()
+        **host != record.owner.host
+            && !cluster
+                .catalog
+                .intents
+                .evacuating(host)
+                .any(|it| it.is_active())
     };
     if let Some(machines_host) = vms::vm_host(cluster, vm).filter(stays) {
         return Some(machines_host.clone());
@@ -190,46 +191,12 @@ fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
         .cloned()
 }
 
-/// The input of one round of planning.
-#[derive(Debug)]
-pub(crate) struct PlannerInput {
-    pub sites: Sites,
-    pub disks: Vec<Disk>,
-    pub machines: vms::MachineInput,
-    pub orders: HashMap<DiskId, Steering>,
-}
-
-/// All that the planner needs for the evacuations under way, and for `proposed` as well. The caller
-/// gives the [`bare_sites`] of every host.
-pub(crate) fn planner_input(
-    cluster: &Cluster,
-    bare_sites: Sites,
-    proposed: Option<&EvacuationEntry>,
-) -> PlannerInput {
-    let mut sites = with_commitments(cluster, bare_sites);
-    if let Some(proposed) = proposed {
-        mark_hosts(&mut sites, proposed);
-    }
-    let moving = cluster
-        .moves_under_way()
-        .map(|(record, _)| (record.id, planner_disk(cluster, record)));
-    let mut disks: BTreeMap<_, _> = moving.collect();
-    let orders = add_orders(cluster, proposed, &mut sites, &mut disks);
-    let machines = vms::add_machines(cluster, proposed, &mut disks);
-    PlannerInput {
-        sites,
-        disks: disks.into_values().collect(),
-        machines,
-        orders,
-    }
-}
-
-/// Records on the evacuation's hosts that they are being emptied, or being prepared for that.
-fn mark_hosts(sites: &mut Sites, evacuation: &EvacuationEntry) {
-    for host in &evacuation.hosts {
+/// Records on the intent's hosts that they are being emptied, or being prepared for that.
+pub(super) fn mark_hosts(sites: &mut Sites, intent: &Intent) {
+    for host in intent.hosts() {
         if let Some(site) = sites.hosts.get_mut(host) {
-            site.evacuating = !evacuation.is_preparing;
-            site.preparation = evacuation.is_preparing.then(|| evacuation.id.clone());
+            site.evacuating |= !intent.is_preparing;
+            site.preparation = (!site.evacuating).then(|| intent.id.clone());
         }
     }
 }

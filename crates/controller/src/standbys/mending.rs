@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_api::EvacuationState;
 use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName, UNIT_DISKS_MAX};
 
 use super::protection::active_replacement;
@@ -35,8 +34,8 @@ const TRANSACTION_DISKS_MAX: usize = UNIT_DISKS_MAX;
 /// Disks whose new standbys go to one host. They are a unit, the disks of one VM on one host, or one disk.
 pub(crate) type Group = Vec<DiskId>;
 
-/// Whether the disk is served, needs a new standby, and is not getting one.
-pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
+/// Whether the disk needs a new standby, and is not getting one.
+pub(crate) fn lacks_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_need = match &record.standby {
         None => (cluster.catalog.lost_standbys.get(&record.id)).is_some_and(|it| it.mode.is_some()),
         Some(standby) => {
@@ -49,12 +48,12 @@ pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
                 })
         }
     };
-    has_need && may_mend(cluster, record)
+    has_need && cluster.replace_standby_after.is_some()
 }
 
 /// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
 /// owner soon ends by itself.
-fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
+pub(crate) fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
     cluster.catalog.is_settled(record)
         && cluster.is_serving(record)
         && !cluster.may_have_lost_writes(record)
@@ -81,10 +80,14 @@ fn is_parted(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     replacements.any(|at| at.host != *host)
 }
 
-/// Divides the `due` disks into groups, and returns those whose owners' hosts may start to seed.
-pub(crate) fn admit(cluster: &Cluster, due: &[DiskId]) -> Vec<Group> {
+/// Divides the disks that have been unprotected for `--replace-standby-after` into groups, and returns those whose
+/// owners' hosts may start to seed.
+pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
+    let delay = cluster.replace_standby_after.map(|it| it.as_secs_f64());
+    let due = (cluster.fleet.unprotected.iter())
+        .filter(|(_, known)| delay.is_some_and(|delay| cluster.now - known.since >= delay));
     let mut groups = BTreeMap::<_, Group>::new();
-    for record in cluster.catalog.records(due) {
+    for record in cluster.catalog.records(due.map(|(disk, _)| disk)) {
         let first = unit(cluster, record).min_by_key(|member| member.id);
         let owner = &first.unwrap_or(record).owner.host;
         let key = (owner, record.vm.as_ref().ok_or(record.id));
@@ -115,7 +118,9 @@ pub(crate) fn mend(
 ) -> Result<Vec<RegistryUpdate>, String> {
     let catalog = cluster.catalog;
     let mut records = BTreeMap::new();
-    for record in (catalog.records(group)).filter(|record| is_unprotected(cluster, record)) {
+    for record in
+        (catalog.records(group)).filter(|it| lacks_standby(cluster, it) && may_mend(cluster, it))
+    {
         // A unit that is apart gets no common point, without which a sound standby could not be replaced.
         let is_apart = standbys::is_unit_apart(cluster, record);
         let others = standbys::unit(cluster, record).filter(|member| {
@@ -161,31 +166,15 @@ pub(crate) fn mend(
     updates.map_err(|why| why.to_string())
 }
 
-/// Whether the standby has a replacement that nothing wants any more, because its order was cancelled or the old
-/// standby has come back.
-pub(crate) fn is_replacement_needless(cluster: &Cluster, record: &DiskRecord) -> bool {
-    let catalog = cluster.catalog;
-    let Some((standby, new)) =
-        (record.standby.as_ref()).and_then(|it| Some((it, it.replacement.as_ref()?)))
-    else {
-        return false;
-    };
-    let old = &standby.location;
-    if standby.ordered_replacement || catalog.evacuation_of(&old.host).is_some() {
-        return false;
-    } else if standby.background_replacement {
-        return true;
-    }
-    let (mut is_returning, mut was_cancelled) = (false, false);
-    for entry in catalog.evacuations.values().filter(|it| it.vm.is_none()) {
-        let mut homes = unit(cluster, record).filter_map(|it| entry.homes.get(&it.id));
-        if entry.state == EvacuationState::Cancelled {
-            was_cancelled |= homes.next().is_some();
-        } else if entry.is_return() && !entry.state.is_final() {
-            is_returning |=
-                homes.any(|to| to.owner.iter().chain(&to.standby).any(|it| *it == new.host));
-        }
-    }
+/// Whether mending has a use for `new`, which is being seeded to replace the standby `old`. It has none once the old
+/// standby has come back. `was_cancelled` says that an intent has asked for `new`, and no longer does.
+pub(crate) fn wants_replacement(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    old: &CopyLocation,
+    new: &CopyLocation,
+    was_cancelled: bool,
+) -> bool {
     let standbys =
         || unit(cluster, record).filter_map(|it| Some((it, &it.standby.as_ref()?.location)));
     // The standbys of a unit stay together, so they all follow once one has been replaced.
@@ -199,11 +188,14 @@ pub(crate) fn is_replacement_needless(cluster: &Cluster, record: &DiskRecord) ->
     };
     let may_be_mended = cluster.replace_standby_after.is_some() && !standbys().all(is_in_service);
     let is_called_off = was_cancelled && !may_be_mended && cluster.is_serving(record);
-    !is_returning && catalog.hosts.contains_key(&old.host) && (is_overtaken || is_called_off)
+    !(cluster.catalog.hosts.contains_key(&old.host) && (is_overtaken || is_called_off))
 }
 
 /// The disks whose standbys must share a host with that of `record`, including that disk itself.
-fn unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> impl Iterator<Item = &'a DiskRecord> {
+pub(crate) fn unit<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a DiskRecord> {
     let others = cluster.catalog.records(&record.protected_with);
     std::iter::once(record).chain(others.map(|other| &other.value))
 }

@@ -1,7 +1,6 @@
 //! Standbys: their state, the units of protected VMs, promotion, mending and scrubbing.
 
 pub(crate) mod mending;
-pub(crate) mod mending_task;
 mod promotion;
 mod protection;
 pub(crate) mod scrubbing;

@@ -7,8 +7,8 @@ use std::ops::RangeBounds;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use tidewater_api::Revocation;
 use tidewater_api::agent::RegistryMark;
+use tidewater_api::{MoveState, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, MoveId, Origin, Retired,
     Role,
@@ -18,7 +18,10 @@ use tidewater_version::Version;
 
 use super::compatibility::{self, Incompatible};
 use super::entries::*;
+use super::evacuations::EvacuationEntry;
 use super::failovers::FailoverEntry;
+use super::homes::{self, Homes, HomesEntry};
+use super::intents::{Intent, Intents};
 use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rules::{GroupEntry, Rules, RulesEntry};
@@ -39,7 +42,8 @@ pub(crate) struct Catalog {
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
     pub scrubs: BTreeMap<DiskId, Versioned<ScrubEntry>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
-    pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
+    pub intents: Intents,
+    pub homes: Homes,
     pub failovers: BTreeMap<HostName, Versioned<FailoverEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
@@ -96,10 +100,12 @@ pub(crate) struct Index {
     pub arrivals: BTreeSet<(u64, HostName)>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
-    /// For each evacuation, all its moves.
+    /// For each intent, all its moves.
     pub moves_of: HashMap<String, BTreeSet<MoveId>>,
-    /// For each evacuation, each disk's latest move.
+    /// For each intent, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
+    /// For each disk, the intents under which `evacuated` lists it.
+    pub moved_by: HashMap<DiskId, BTreeSet<String>>,
 }
 
 /// A change to the catalog that the leader's soft state or a waiting agent has to learn of.
@@ -119,7 +125,13 @@ pub(crate) enum CatalogChange {
         before: Option<Box<VmEntry>>,
     },
     MoveEnded(MoveId),
-    Evacuation(String),
+    Intent {
+        id: String,
+        before: Option<Box<Intent>>,
+    },
+    Homes {
+        intent: String,
+    },
     Racks,
     /// The rules of some VM have changed.
     Rules,
@@ -190,9 +202,18 @@ impl Catalog {
                 };
                 return Ok(Some(CatalogChange::Host { name, before }));
             }
+            Intent::PREFIX => return Ok(Some(self.set_intent(id, decode(change)?, false))),
             EvacuationEntry::PREFIX => {
-                set(&mut self.evacuations, change)?;
-                return Ok(Some(CatalogChange::Evacuation(id.to_owned())));
+                let entry = decode::<EvacuationEntry>(change)?;
+                let (intent, homes) = entry.map(|it| it.value.split()).unzip();
+                self.homes.set(id, homes.flatten());
+                let intent = intent.map(|value| Versioned { value, version });
+                return Ok(Some(self.set_intent(id, intent, true)));
+            }
+            HomesEntry::PREFIX => {
+                self.homes.set(id, decode(change)?.map(|it| it.value));
+                let intent = homes::intent_of(id).to_owned();
+                return Ok(Some(CatalogChange::Homes { intent }));
             }
             VmEntry::PREFIX => {
                 let before = self.machines.set(id, decode(change)?).map(Box::new);
@@ -272,6 +293,17 @@ impl Catalog {
         recorded.chain(deleted).max().copied()
     }
 
+    fn set_intent(
+        &mut self,
+        id: &str,
+        after: Option<Versioned<Intent>>,
+        is_old_form: bool,
+    ) -> CatalogChange {
+        let before = self.intents.set(id, after, is_old_form).map(Box::new);
+        let id = id.to_owned();
+        CatalogChange::Intent { id, before }
+    }
+
     fn set_disk(&mut self, id: DiskId, after: Option<Versioned<DiskRecord>>) -> CatalogChange {
         let before = self.disks.remove(&id).map(|stored| Box::new(stored.value));
         if let Some(before) = &before {
@@ -295,7 +327,18 @@ impl Catalog {
             self.index.history.remove(&(before.started_at, id));
             if let Some(evacuation) = before.job.evacuation.as_ref().filter(|_| after.is_none()) {
                 let moves = self.index.evacuated.entry(evacuation.clone()).or_default();
-                moves.retain(|_, (_, latest)| *latest != id);
+                if moves
+                    .get(&before.disk)
+                    .is_some_and(|(_, latest)| *latest == id)
+                {
+                    moves.remove(&before.disk);
+                    enter_under(
+                        &mut self.index.moved_by,
+                        &before.disk,
+                        evacuation.clone(),
+                        false,
+                    );
+                }
                 if moves.is_empty() {
                     self.index.evacuated.remove(evacuation);
                 }
@@ -313,6 +356,12 @@ impl Catalog {
             let of_evacuation = self.index.evacuated.entry(evacuation.clone()).or_default();
             let latest = of_evacuation.entry(after.disk).or_insert(place);
             *latest = place.max(*latest);
+            enter_under(
+                &mut self.index.moved_by,
+                &after.disk,
+                evacuation.clone(),
+                true,
+            );
             (self.index.moves_of.entry(evacuation.clone()).or_default()).insert(id);
         }
         let ended_now = after.ending.is_some() && before.is_none_or(|entry| entry.ending.is_none());
@@ -445,28 +494,18 @@ impl Catalog {
             .collect()
     }
 
-    pub(crate) fn active_evacuations(&self) -> impl Iterator<Item = &Versioned<EvacuationEntry>> {
-        self.evacuations
-            .values()
-            .filter(|evacuation| !evacuation.state.is_final())
+    /// The latest move that the intent `id` has made of `disk`.
+    pub(crate) fn latest_move(&self, id: &str, disk: DiskId) -> Option<&MoveEntry> {
+        Some(
+            self.moves
+                .get(&self.index.evacuated.get(id)?.get(&disk)?.1)?,
+        )
     }
 
-    /// The evacuation that covers `host`, if it has been started and has not ended.
-    pub(crate) fn emptying(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
-        self.evacuation_of(host)
-            .filter(|evacuation| !evacuation.is_preparing)
-    }
-
-    /// The evacuation that covers `host` and has not ended. It may be only preparing.
-    pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
-        self.active_evacuations()
-            .find(|evacuation| evacuation.hosts.contains(host))
-    }
-
-    /// The entry that moves `vm` alone, if one has not ended.
-    pub(crate) fn move_of_vm(&self, vm: &str) -> Option<&Versioned<EvacuationEntry>> {
-        self.active_evacuations()
-            .find(|entry| entry.vm.as_ref().is_some_and(|(moved, _)| moved == vm))
+    /// The [`Catalog::latest_move`], if it has handed the disk over.
+    pub(crate) fn completed_move(&self, id: &str, disk: DiskId) -> Option<&MoveEntry> {
+        let latest = self.latest_move(id, disk)?;
+        (latest.ending.as_ref()?.state == MoveState::Completed).then_some(latest)
     }
 
     /// The disk that is being made from `copy` right now.
@@ -568,10 +607,10 @@ impl Index {
 }
 
 /// Adds `id` to the set under `key`, or removes it. A set that becomes empty is dropped.
-fn enter_under<K: Clone + Eq + Hash>(
-    index: &mut HashMap<K, BTreeSet<DiskId>>,
+pub(super) fn enter_under<K: Clone + Eq + Hash, T: Ord>(
+    index: &mut HashMap<K, BTreeSet<T>>,
     key: &K,
-    id: DiskId,
+    id: T,
     present: bool,
 ) {
     if present {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use tidewater_api::MoveState;
 use tidewater_ownership::{Applied, Change, DiskRecord, Move, MoveId, MoveStats, Outcome, Refusal};
-use tidewater_registry::Transaction;
+use tidewater_registry::{Revision, Transaction};
 
 use super::catalog::Catalog;
 use super::entries::*;
@@ -49,10 +49,17 @@ impl RegistryUpdate {
     }
 
     /// Requires an entry to be as it was read, or still absent.
-    pub(crate) fn expect<T: Entry>(mut self, id: &T::Id, read: Option<&Versioned<T>>) -> Self {
-        self.transaction = self
-            .transaction
-            .if_unchanged(T::key(id), read.map(|entry| entry.version));
+    pub(crate) fn expect<T: Entry>(self, id: &T::Id, read: Option<&Versioned<T>>) -> Self {
+        self.expect_version::<T>(id, read.map(|entry| entry.version))
+    }
+
+    /// Requires an entry to have this version, or to be absent.
+    pub(crate) fn expect_version<T: Entry>(
+        mut self,
+        id: &T::Id,
+        version: Option<Revision>,
+    ) -> Self {
+        self.transaction = self.transaction.if_unchanged(T::key(id), version);
         self
     }
 

@@ -15,7 +15,7 @@ use tidewater_api::agent::AgentKey;
 use tidewater_api::agent::{CopyReport, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
-use tidewater_api::{EvacuationState, Problem, Revocation};
+use tidewater_api::{Problem, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, Move, MoveId,
     MoveStats, Position,
@@ -25,6 +25,9 @@ use tidewater_transport::Role;
 use tidewater_version::Ignored;
 use tidewater_version::Version;
 
+use super::evacuations::EvacuationEntry;
+use super::homes::HomesEntry;
+use super::intents::Intent;
 use super::machines::VmEntry;
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
@@ -74,6 +77,8 @@ entries! {
     // Definitions are large and seldom needed, so the catalog leaves them out.
     "definition" / str => Definition,
     "arrival" / HostName => ArrivalEntry,
+    "intent" / str => Intent,
+    "homes" / str => HomesEntry,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -204,68 +209,6 @@ pub(crate) struct Ending {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_withdrawn: bool,
     pub at: Timestamp,
-}
-
-/// An operator's order to empty some hosts. The leader's planning task carries it out. The fields
-/// are described at [`tidewater_api::StartEvacuation`] and [`tidewater_api::Evacuation`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct EvacuationEntry {
-    pub id: String,
-    pub hosts: Vec<HostName>,
-    pub state: EvacuationState,
-    pub hold: bool,
-    pub all_at_once: bool,
-    pub give_up_seconds: u64,
-    pub started_at: Timestamp,
-    pub ended_at: Option<Timestamp>,
-    pub error: Option<String>,
-    /// Whether the evacuation has yet to be started. Its `state` is running or paused meanwhile.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_preparing: bool,
-    /// Where the disks and their standbys were when the evacuation was started. For a return, these are
-    /// the destinations.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub homes: BTreeMap<DiskId, Home>,
-    /// Likewise for the machines of VMs.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub machine_homes: BTreeMap<String, HostName>,
-    /// Set if the entry only moves this VM to this host. It then works as a return does.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub vm: Option<(String, HostName)>,
-    /// For a return, the evacuation that it undoes. A return has no `hosts`, because it empties none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returns: Option<String>,
-    /// The latest return of this evacuation.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returned_by: Option<String>,
-    /// Once the evacuation has ended, how much data its new standbys had been given.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bytes_seeded: Option<u64>,
-}
-
-/// The hosts on which one disk belongs. A part that no evacuation has moved may be left out.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Home {
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub owner: Option<HostName>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub standby: Option<HostName>,
-}
-
-impl EvacuationEntry {
-    /// Whether the entry has fixed destinations and empties no host. It then either brings back what
-    /// an earlier evacuation took away, or moves one VM.
-    pub(crate) fn is_return(&self) -> bool {
-        self.returns.is_some() || self.vm.is_some()
-    }
-
-    /// The state to announce, which does not tell whether a preparation has copied everything.
-    pub(crate) fn announced_state(&self) -> EvacuationState {
-        match self.state {
-            EvacuationState::Running if self.is_preparing => EvacuationState::Preparing,
-            state => state,
-        }
-    }
 }
 
 /// A registered host.

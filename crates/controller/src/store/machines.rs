@@ -355,6 +355,11 @@ impl Machines {
         (self.busy.iter()).filter_map(|vm| self.entries.get_key_value(vm))
     }
 
+    /// Whether the machine of `vm` is among the [`Machines::busy`].
+    pub(crate) fn is_busy(&self, vm: &str) -> bool {
+        self.busy.contains(vm)
+    }
+
     /// Every migration under way, with its source.
     pub(crate) fn migrations(&self) -> impl Iterator<Item = (&HostName, &Migration)> {
         (self.busy()).filter_map(|(_, entry)| Some((&entry.host, entry.migration.as_ref()?)))

@@ -14,7 +14,10 @@ mod catalog;
 mod compatibility;
 mod edit;
 mod entries;
+mod evacuations;
 mod failovers;
+mod homes;
+mod intents;
 mod loads;
 mod log;
 mod machines;
@@ -32,7 +35,10 @@ pub use compatibility::Incompatible;
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
+pub(crate) use evacuations::EvacuationEntry;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
+pub(crate) use homes::{Home, HomesEntry};
+pub(crate) use intents::{Avoid, Group, Intent, Producer, Put, Wish};
 pub(crate) use log::{EventsEntry, OrderEntry, log_entry_id};
 pub(crate) use machines::{
     Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,

@@ -17,10 +17,10 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
 use crate::store::{
-    Entry, EvacuationEntry, FailoverEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate,
+    Entry, FailoverEntry, HighWaterMarksEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate,
     RequestEntry, ScrubEntry, Tombstone,
 };
-use crate::{capacity, clock, moves, standbys, vms};
+use crate::{capacity, clock, intents, moves, standbys, vms};
 
 /// The period of the loop. It and the multiples below are judgements, and were not measured.
 const TICK: Duration = Duration::from_millis(500);
@@ -37,8 +37,8 @@ const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
 /// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
 /// known to belong to a deleted disk. Ninety days is a judgement.
 const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
-/// How long the entry of a VM's move is kept. The moves of its disks stay in the history. Many look-ups scan
-/// all evacuations, and a fleet may move thousands of VMs a day.
+/// How long the entry of a VM's move is kept. The moves of its disks stay in the history. A fleet
+/// may move thousands of VMs a day.
 const KEEP_VM_MOVES: SignedDuration = SignedDuration::from_hours(1);
 
 /// Runs for as long as this controller leads.
@@ -144,25 +144,28 @@ fn expired_results(cluster: &Cluster) -> Vec<RegistryUpdate> {
 /// The updates that delete expired entries. Moves and evacuations expire `keep` after they ended.
 fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
-    let is_old = |evacuation: &EvacuationEntry| {
-        let keep = match evacuation.vm {
-            Some(_) => keep.min(KEEP_VM_MOVES),
-            None => keep,
+    let has_expired = |evacuation: &Intent| {
+        let keep = match evacuation.is_operators() && evacuation.put().is_some() {
+            true => keep.min(KEEP_VM_MOVES),
+            false => keep,
         };
         evacuation.ended_at.is_some_and(|at| clock::age(at) > keep)
     };
-    let evacuations = catalog
-        .evacuations
-        .values()
-        .filter(|evacuation| is_old(evacuation))
-        .map(|evacuation| evacuation.id.as_str());
+    // A return needs the homes and the moves of the evacuation that it undoes.
+    let is_old = |intent: &Intent| {
+        let its_return = intent
+            .returned_by
+            .as_ref()
+            .and_then(|id| catalog.intents.get(id));
+        has_expired(intent) && its_return.is_none_or(|it| has_expired(it))
+    };
     // An evacuation's moves are deleted only with the evacuation.
     let moves = catalog.moves.iter().filter(|(_, entry)| {
         let evacuation = entry
             .job
             .evacuation
             .as_ref()
-            .and_then(|id| catalog.evacuations.get(id));
+            .and_then(|id| catalog.intents.get(id));
         entry
             .ending
             .as_ref()
@@ -175,7 +178,18 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         .filter(|(_, tombstone)| clock::age(tombstone.at) > KEEP_TOMBSTONES);
     let failovers = (catalog.failovers.iter())
         .filter(|(_, entry)| !entry.is_active() && clock::age(entry.ordered_at) > keep);
-    let mut updates = deletions::<EvacuationEntry>(cluster, evacuations.collect());
+    let old = catalog.intents.all().filter(|it| is_old(it));
+    let mut updates =
+        Vec::from_iter(old.map(|it| intents::withdraw(cluster, cluster.new_update(), &it.id)));
+    let withdrawn = catalog
+        .homes
+        .intents()
+        .filter(|id| catalog.intents.get(id).is_none());
+    let homes = withdrawn.flat_map(|id| catalog.homes.of_intent(id));
+    updates.extend(deletions::<HomesEntry>(
+        cluster,
+        homes.map(|(id, _)| id.as_str()).collect(),
+    ));
     // A host's next failover has the same key, so each deletion expects the entry that has expired.
     updates.extend(failovers.map(|(host, entry)| {
         let update = cluster.new_update().expect(host, Some(entry));

@@ -10,6 +10,7 @@ use tidewater_ownership::HostName;
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
+use crate::reconciler::wakeups;
 use crate::roll_call;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
@@ -59,6 +60,7 @@ fn receive(
     // A waiver ends when its host is heard, unless that host still cannot answer a roll call.
     let ends_waiver = state.catalog.waivers.contains_key(host)
         && (state.fleet.can_date(&report) || !state.current().lacks_receipts(host));
+    let affected = wakeups::of_report(&state.current(), host, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
     // does not have that earlier report, it asks for a full one.
@@ -90,9 +92,8 @@ fn receive(
         if !fleet.has_heard(host) {
             controller.notify([host]);
         }
-        if fleet.apply_report(catalog, host, report) {
-            controller.replan.notify_one();
-        }
+        fleet.apply_report(catalog, host, report);
+        controller.agenda.wake(affected);
     }
     let generation = catalog.mark().generation;
     let lag_bounds = fleet.lag_bounds(host);

@@ -28,12 +28,18 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     let for_ingest = controller.clone();
     spawned.spawn(async move { ingest::run(&for_ingest).await });
     election::run(controller, || async {
+        // So do these, so that neither holds up a failover or a roll call. They end with the term.
+        let mut reconciling = tokio::task::JoinSet::new();
+        let for_steps = controller.clone();
+        reconciling.spawn(async move { reconciler::stepping::run(&for_steps).await });
+        let for_plans = controller.clone();
+        reconciling.spawn(async move { reconciler::planning::run(&for_plans).await });
         tokio::join!(
+            reconciling.join_all(),
             roll_call::task::run(controller),
-            reconciler::planning::run(controller),
+            moves::granting::run(controller),
             moves::comparing::run(controller),
             failover::task::run(controller),
-            standbys::mending_task::run(controller),
             standbys::scrubbing_task::run(controller),
             crate::capacity::reclaiming::run(controller),
             monitoring::alerting::run(controller),

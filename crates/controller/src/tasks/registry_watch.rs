@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::controller::Controller;
 use crate::failure::ApiError;
 use crate::monitoring;
+use crate::reconciler;
 use crate::store::{Catalog, CatalogChange, Entry, Generation, Incompatible, RETRY_DELAY};
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
@@ -153,13 +154,15 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
             state.fleet.generation_since = state.fleet.now();
         }
         if state.leading {
+            for change in &applied {
+                controller
+                    .agenda
+                    .wake(reconciler::wakeups::of_change(&state.current(), change));
+            }
             let wakeups = monitoring::events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
             if wakeups.every_host {
                 controller.notify_all();
-            }
-            if wakeups.planner {
-                controller.replan.notify_one();
             }
         }
     }

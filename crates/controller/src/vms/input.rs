@@ -1,17 +1,13 @@
 //! Describes to the planner the machines that evacuations want elsewhere.
 
-use std::collections::BTreeMap;
-
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::EvacuationState;
-use tidewater_ownership::{DiskId, HostName};
 use tidewater_version::Version;
 
 use crate::cluster::Cluster;
-use crate::placement;
-use crate::planner::{Disk, Machine, Order, Transit, steering};
-use crate::store::{EvacuationEntry, VmEntry};
-use crate::{intents, vms};
+use crate::intents::Aim;
+use crate::planner::{Disk, Machine, Transit};
+use crate::store::VmEntry;
+use crate::{placement, reconciler, vms};
 
 /// A failed migration is tried again after this long. The delay doubles with each further failure, up to
 /// [`RETRY_DELAY_MAX`]. Both are judgements.
@@ -27,59 +23,39 @@ pub(crate) struct MachineInput {
     pub under_way: Vec<Transit>,
 }
 
-/// Finds the machines that have to move, and marks those of the planner's `disks` that go with them.
-pub(crate) fn add_machines(
-    cluster: &Cluster,
-    proposed: Option<&EvacuationEntry>,
-    disks: &mut BTreeMap<DiskId, Disk>,
-) -> MachineInput {
-    let active = cluster.catalog.active_evacuations().map(|it| &it.value);
-    let mut evacuations = Vec::from_iter(active.chain(proposed));
-    evacuations.sort_by_key(|it| intents::undoes_since(cluster, it));
-    let mut wishes = BTreeMap::<_, Vec<_>>::new();
-    for evacuation in evacuations {
-        for (vm, entry) in vms::machines_left(cluster, evacuation) {
-            wishes.entry(vm).or_default().push((entry, evacuation));
-        }
-    }
-    let wanted = wishes.into_iter().filter_map(|(vm, all)| {
-        let chosen = steering(all, |(_, order)| intents::machine_claim(cluster, order, vm))?;
-        Some((vm, chosen))
-    });
-    let mut input = MachineInput::default();
-    for (vm, (entry, evacuation)) in wanted {
-        let mut machine = machine(cluster, vm, entry, evacuation);
-        for record in cluster.catalog.of_vm(vm) {
-            let is_due = |home: &HostName| {
-                evacuation.homes.contains_key(&record.id) && record.owner.host != *home
-            };
-            match disks.get_mut(&record.id) {
+impl MachineInput {
+    /// Adds the machine of `vm`, which has `aim`, and marks those of its `disks` that go with it.
+    pub(crate) fn add(&mut self, cluster: &Cluster, vm: &str, aim: &Aim, disks: &mut [Disk]) {
+        let Some(entry) = cluster.catalog.machines.get(vm) else {
+            return;
+        };
+        let mut machine = machine(cluster, vm, entry, aim);
+        for disk in disks {
+            if goes_with(disk, &machine) {
                 // While the machine migrates, its destination accounts for its memory.
-                Some(disk) if goes_with(disk, &machine) => {
-                    let is_counted = entry.migration.is_some();
-                    disk.machine_memory = Some(if is_counted { 0 } else { machine.memory_bytes });
-                }
-                // A return may send the disk's standby ahead before it moves the disk.
-                Some(disk) if disk.order.is_none() && machine.home.as_ref().is_some_and(is_due) => {
-                    machine.obstacle = Some("its disks go first".to_owned());
-                }
-                _ => {}
+                let is_counted = entry.migration.is_some();
+                disk.machine_memory = Some(if is_counted { 0 } else { machine.memory_bytes });
+            } else if disk.order.is_none() && aim.to.as_ref().is_some_and(|to| *to != disk.owner) {
+                // The disk's standby may be sent ahead before the disk moves.
+                machine.obstacle = Some("its disks go first".to_owned());
             }
         }
         if !entry.is_in_transit() {
-            input.machines.push(machine);
-            input.evacuations.push(evacuation.id.clone());
+            self.machines.push(machine);
+            self.evacuations.push(aim.intent.id.clone());
         }
     }
-    let migrations = cluster.catalog.machines.migrations();
-    input
-        .under_way
-        .extend(migrations.map(|(from, migration)| Transit {
-            from: from.clone(),
-            to: migration.to.clone(),
-            bytes_per_second: migration.bytes_per_second,
-        }));
-    input
+
+    /// Adds every migration that has not ended.
+    pub(crate) fn add_migrations(&mut self, cluster: &Cluster) {
+        let migrations = cluster.catalog.machines.migrations();
+        self.under_way
+            .extend(migrations.map(|(from, migration)| Transit {
+                from: from.clone(),
+                to: migration.to.clone(),
+                bytes_per_second: migration.bytes_per_second,
+            }));
+    }
 }
 
 /// Whether an evacuation moves `disk` in a way that `machine` can follow.
@@ -91,7 +67,8 @@ fn goes_with(disk: &Disk, machine: &Machine) -> bool {
         })
 }
 
-fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &EvacuationEntry) -> Machine {
+fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, aim: &Aim) -> Machine {
+    let (evacuation, home) = (aim.intent, aim.to.as_ref());
     let failure =
         (entry.failure.as_ref()).filter(|it| it.evacuation.as_ref() == Some(&evacuation.id));
     let is_resting = failure.is_some_and(|failure| {
@@ -100,7 +77,6 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
         Timestamp::now().duration_since(failure.at).abs() < delay.min(RETRY_DELAY_MAX)
     });
     // A leftover that cannot be removed holds the machine up only if that has to go to the same host.
-    let home = (evacuation.machine_homes.get(vm)).filter(|_| evacuation.is_return());
     let leftover = entry.leftovers.iter().find_map(|(host, task)| {
         match cluster.libvirt(host)?.outcome(*task) {
             Some(Err(why)) => (home == Some(host))
@@ -134,14 +110,9 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
         vm: vm.to_owned(),
         host: entry.host.clone(),
         memory_bytes: entry.memory_needed(),
-        order: Order {
-            paused: evacuation.state == EvacuationState::Paused,
-            is_preparing: evacuation.is_preparing,
-            ignores_cordon: evacuation.vm.is_some(),
-            ..Order::default()
-        },
+        order: reconciler::order(evacuation),
         home: home.cloned(),
-        only_to: Default::default(),
+        only_to: evacuation.only_to(),
         wants: placement::wants(cluster, placement::needs_of_vm(cluster, vm)),
         disks_host: largest.map(|record| record.owner.host.clone()),
         failed_host: failure.map(|failure| failure.to.clone()),

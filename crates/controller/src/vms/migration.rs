@@ -16,10 +16,8 @@ use super::{detach, has_guest, revise_each, store};
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::planner::Transit;
-use crate::store::{
-    EvacuationEntry, Failure, Migration, RegistryUpdate, Settling, Stage, Versioned, VmEntry,
-};
-use crate::{clock, vms};
+use crate::store::{Failure, Intent, Migration, RegistryUpdate, Settling, Stage, VmEntry};
+use crate::{clock, intents, vms};
 
 /// A destination that has no domain this long after a migration began is taken to get none. That matters
 /// only if the source cannot tell. It outlasts the destination's hook.
@@ -51,7 +49,7 @@ pub(crate) fn start_migration(
     cluster: &Cluster,
     vm: &str,
     entry: &VmEntry,
-    evacuation: &Versioned<EvacuationEntry>,
+    evacuation: &Intent,
     Transit {
         from,
         to,
@@ -69,8 +67,7 @@ pub(crate) fn start_migration(
         migration: Some(migration),
         ..entry.clone()
     };
-    let update = store(cluster, vm, &migrating)
-        .expect(evacuation.id.as_str(), Some(evacuation))
+    let update = intents::expect(cluster, store(cluster, vm, &migrating), &evacuation.id)
         .expect(to, cluster.catalog.hosts.get(to))
         .note(format!("{vm} is to migrate from {from} to {to}"));
     // If the VM's group has moved since the plan was made, nothing is ordered, and the next round sees why.
@@ -156,7 +153,7 @@ fn correct_entry(
 }
 
 fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
-    let evacuations = &cluster.catalog.evacuations;
+    let evacuations = &cluster.catalog.intents;
     let evacuation = migration
         .evacuation
         .as_ref()

@@ -31,15 +31,12 @@ pub(crate) use adoption::{
     unconfirmed_switch,
 };
 pub(crate) use input::MachineInput;
-pub(crate) use input::add_machines;
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};
 pub(crate) use migration::start_migration;
-pub(crate) use observation::{forget_machine, note_service, observe};
-pub(crate) use restart::order_restart;
-pub(crate) use restart::{has_usable_definition, restart_machine};
+pub(crate) use observation::{forget_machine, note_service, note_unwatched, observe, watched_on};
+pub(crate) use restart::{has_usable_definition, order_restart, restart_machine};
 pub(crate) use state::{
-    are_disks_settled, has_all_disks, is_lent, libvirt_problem, machine_homes, machines_left,
-    on_vhost_user, vm_host, vms_on,
+    are_disks_settled, has_all_disks, is_lent, libvirt_problem, on_vhost_user, vm_host, vms_on,
 };
 pub(crate) use succession::hand_over;
 use tidewater_ownership::{Change, DiskRecord, HostName};
@@ -51,17 +48,15 @@ use crate::disks::revise_within;
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
 
-/// The next step for each machine that is in transit, is being adopted, or has left its disks behind, and a
-/// note for each that nothing watches.
-pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let next = |(vm, entry): crate::store::NamedMachine| match (&entry.migration, entry.restart) {
+/// The next step for a machine that is in transit, is being adopted, or has left its disks behind.
+pub(crate) fn advance_machine(cluster: &Cluster, vm: &str) -> Option<RegistryUpdate> {
+    let entry = cluster.catalog.machines.stored(vm)?;
+    match (&entry.migration, entry.restart) {
         (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
         (None, Some(task)) => restart::finish(cluster, vm, entry, task),
         (None, None) if entry.adopting().is_some() => adoption::advance(cluster, vm, entry),
         (None, None) => vm_move::follow(cluster, vm, entry),
-    };
-    let steps = cluster.catalog.machines.busy().filter_map(next);
-    steps.chain(observation::note_unwatched(cluster)).collect()
+    }
 }
 
 /// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged. A

@@ -40,15 +40,10 @@ pub(crate) fn note_service(cluster: &Cluster, host: &HostName) -> Option<Registr
 
 /// The updates that note the adopted guests whose host runs on without its libvirt service. A host that fails
 /// loses both at once, and its agent is missed first.
-pub(super) fn note_unwatched(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let has_stopped = |host| cluster.libvirt(host).is_some_and(|it| it.report.is_last);
-    let hosts = (cluster.catalog.hosts.keys())
-        .filter(|host| cluster.is_up(host) && (cluster.is_libvirt_down(host) || has_stopped(host)));
-    let machines = hosts.flat_map(|host| {
-        (cluster.catalog.machines.concerning(host)).filter(move |(_, entry)| entry.host == *host)
-    });
-    let adopted =
-        machines.filter(|(_, it)| it.adoption.is_some() && it.is_running && !it.is_unwatched);
+pub(crate) fn note_unwatched(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate> {
+    let has_stopped = cluster.libvirt(host).is_some_and(|it| it.report.is_last);
+    let is_blind = cluster.is_up(host) && (cluster.is_libvirt_down(host) || has_stopped);
+    let adopted = watched_on(cluster, host).take_while(|_| is_blind);
     let note = |(vm, entry): NamedMachine| {
         let unwatched = VmEntry {
             is_unwatched: true,
@@ -57,6 +52,16 @@ pub(super) fn note_unwatched(cluster: &Cluster) -> Vec<RegistryUpdate> {
         store(cluster, vm, &unwatched)
     };
     adopted.map(note).collect()
+}
+
+/// The adopted machines that run on `host`, and that its libvirt service has watched without a break.
+pub(crate) fn watched_on<'a>(
+    cluster: &Cluster<'a>,
+    host: &HostName,
+) -> impl Iterator<Item = NamedMachine<'a>> {
+    (cluster.catalog.machines.concerning(host)).filter(move |(_, it)| {
+        it.host == *host && it.adoption.is_some() && it.is_running && !it.is_unwatched
+    })
 }
 
 /// Makes the disks that a running domain uses part of its VM, if they belong to none, or to a machine that

@@ -146,7 +146,8 @@ pub(super) fn finish(
     task: TaskId,
 ) -> Option<RegistryUpdate> {
     let moving = (cluster.catalog.move_of_vm(vm)).filter(|it| it.state == EvacuationState::Running);
-    if let Some(to) = moving.and_then(|it| it.machine_homes.get(vm))
+    if let Some(to) =
+        moving.and_then(|it| it.put().filter(|put| !put.leaves_machine)?.owner.as_ref())
         && *to != entry.host
         && has_failed_to_start(cluster, vm, entry)
         && let Ok(redirected) = order_restart(cluster, vm, to)

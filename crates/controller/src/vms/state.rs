@@ -1,14 +1,11 @@
-//! Where a VM is, and which machines an evacuation has yet to migrate.
+//! Where a VM is, and what it has of its disks.
 
 use std::collections::BTreeSet;
-
-use std::collections::BTreeMap;
 
 use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
-use crate::intents::{is_spared, may_be_filled, overtaken};
-use crate::store::{EvacuationEntry, NamedMachine, VmEntry};
+use crate::store::VmEntry;
 
 /// The VMs whose [`vm_host`] is `host`. This looks only at that host's disks and machines.
 pub(crate) fn vms_on<'a>(cluster: &Cluster<'a>, host: &HostName) -> BTreeSet<&'a str> {
@@ -88,53 +85,4 @@ pub(crate) fn libvirt_problem(cluster: &Cluster, host: &HostName) -> String {
         Some(problem) => format!("libvirt on {host} does not answer ({problem})"),
         None => format!("tidewater-libvirt on {host} does not report"),
     }
-}
-
-/// Where each machine is now that is on the hosts of `evacuation`.
-pub(crate) fn machine_homes(
-    cluster: &Cluster,
-    evacuation: &EvacuationEntry,
-) -> BTreeMap<String, HostName> {
-    let hosts = evacuation.hosts.iter();
-    let machines = hosts.flat_map(|host| cluster.catalog.machines.concerning(host));
-    let here = machines.filter(|(_, it)| !it.is_absent && evacuation.hosts.contains(&it.host));
-    (here.map(|(vm, entry)| (vm.clone(), entry.host.clone()))).collect()
-}
-
-/// The machines that `evacuation` has yet to take off its hosts or, if it is a return, to bring back.
-///
-/// If the evacuation holds its moves, the operator migrates the machines. A machine also stays if the
-/// move of one of its disks was aborted.
-pub(crate) fn machines_left<'a>(
-    cluster: &Cluster<'a>,
-    evacuation: &EvacuationEntry,
-) -> Vec<NamedMachine<'a>> {
-    if evacuation.hold {
-        return Vec::new();
-    }
-    let machines = &cluster.catalog.machines;
-    let mut left = BTreeMap::new();
-    if evacuation.is_return() {
-        let may_be_filled = may_be_filled(cluster, evacuation);
-        let overtaken = overtaken(cluster, evacuation);
-        let is_wanted = |vm| !(cluster.catalog.of_vm(vm)).any(|it| overtaken.contains(&it.id));
-        for (vm, home) in (evacuation.machine_homes.iter()).filter(|(vm, _)| is_wanted(vm)) {
-            // A machine that has come back once is its operator's to move again.
-            left.extend(machines.named(vm).filter(|(_, entry)| {
-                let has_arrived = entry.moved_by.as_ref() == Some(&evacuation.id);
-                entry.host != *home && !has_arrived && may_be_filled(home)
-            }));
-        }
-    }
-    for host in &evacuation.hosts {
-        left.extend(machines.concerning(host).filter(|(_, entry)| {
-            entry.host == *host || entry.migration.as_ref().is_some_and(|it| it.to == *host)
-        }));
-    }
-    left.retain(|vm, _| {
-        let mut disks = cluster.catalog.of_vm(vm).peekable();
-        disks.peek().is_some()
-            && !disks.any(|it| it.moving.is_none() && is_spared(cluster, &evacuation.id, it.id))
-    });
-    Vec::from_iter(left)
 }

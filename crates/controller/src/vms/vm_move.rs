@@ -1,17 +1,16 @@
 //! Orders the move of one VM, either for an operator or because its machine has left its disks behind.
 //!
-//! Such a move is an evacuation entry with a fixed destination, as a return is. So the planner copies the
+//! Such a move is an intent that puts the VM on one host. So the planner copies the
 //! disks, migrates the machine and hands the disks over, and nothing depends on the request.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{HostName, Refusal};
 
 use super::restart::has_failed_to_start;
 use super::{order_restart, store};
-use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
+use crate::changes::GIVE_UP_SECONDS;
 use crate::checks::{expect_settled, expect_usable};
 use crate::cluster::Cluster;
 use crate::domains::namesake_problem;
@@ -20,7 +19,7 @@ use crate::placement::{self, Seat, Unfit};
 use crate::planner::{self, Disk};
 use crate::reconciler::{planner_disk, sites};
 use crate::standbys::{self, active_replacement};
-use crate::store::{EvacuationEntry, Home, RegistryUpdate, VmEntry};
+use crate::store::{Group, Intent, Producer, Put, RegistryUpdate, VmEntry, Wish};
 use crate::{intents, vms};
 
 /// Checks that `to` can take the whole VM or, without `to`, chooses a host that can.
@@ -30,9 +29,7 @@ pub(crate) fn choose_host(
     to: Option<&HostName>,
 ) -> ApiResult<HostName> {
     let machine = cluster.catalog.machines.get(vm);
-    let is_open = |host: &&HostName| {
-        (cluster.catalog.hosts.get(*host)).is_some_and(|it| !it.cordoned) && cluster.is_up(host)
-    };
+    let is_open = |host: &&HostName| !cluster.is_closed(host) && cluster.is_up(host);
     // A VM whose disks are not with its machine is first of all brought together.
     let is_apart = |host: &&HostName| {
         is_open(host) && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
@@ -105,9 +102,9 @@ pub(crate) fn order_vm_move(
     let mut update = cluster.new_update();
     let earlier = cluster.catalog.move_of_vm(vm);
     if let Some(earlier) = earlier {
-        if earlier.vm.as_ref().is_some_and(|(_, there)| there == to) {
+        if earlier.moved_vm().is_some_and(|(_, there)| there == to) {
             return Ok((update, earlier.id.clone()));
-        } else if machine.is_none() || !earlier.machine_homes.is_empty() {
+        } else if machine.is_none() || !moves_only_disks(earlier) {
             let id = &earlier.id;
             return Err(refuse(format!(
                 "it is being moved already. Wait for that, or run `tidewater evacuation cancel {id}`"
@@ -129,13 +126,12 @@ pub(crate) fn order_vm_move(
         // Of two requests that come at once, only one may be stored.
         update = update.replace(&record.id, Some(record), &record.value);
     }
-    let entry = EvacuationEntry {
+    let entry = Intent {
         give_up_seconds: give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        machine_homes: BTreeMap::from_iter(machine.map(|_| (vm.to_owned(), to.clone()))),
-        ..move_of_disks(cluster, vm, to)
+        ..new_move(cluster, vm, to, machine.is_none())
     };
     let note = format!("{vm} is to move to {to}, as evacuation {}", entry.id);
-    let update = update.replace(entry.id.as_str(), None, &entry).note(note);
+    let update = intents::store(cluster, update, &entry).note(note);
     Ok((update, entry.id))
 }
 
@@ -144,8 +140,8 @@ pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Reg
     let host = &entry.host;
     let status = cluster.libvirt(host)?;
     if let Some(earlier) = cluster.catalog.move_of_vm(vm) {
-        let leads_here = earlier.vm.as_ref().is_some_and(|(_, to)| to == host);
-        let is_outdated = !leads_here && earlier.machine_homes.is_empty();
+        let leads_here = earlier.moved_vm().is_some_and(|(_, to)| to == host);
+        let is_outdated = !leads_here && moves_only_disks(earlier);
         return is_outdated.then(|| cancel(cluster, earlier));
     }
     let disks = || cluster.catalog.of_vm(vm);
@@ -167,47 +163,34 @@ pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Reg
     if !is_due {
         return Some(update);
     }
-    let moving = move_of_disks(cluster, vm, host);
+    let moving = new_move(cluster, vm, host, true);
     let note = format!(
         "the disks of {vm} follow it to {host}, as evacuation {}",
         moving.id
     );
-    Some(update.replace(moving.id.as_str(), None, &moving).note(note))
+    Some(intents::store(cluster, update, &moving).note(note))
 }
 
-/// A new entry that moves every disk of `vm` to `to`.
-fn move_of_disks(cluster: &Cluster, vm: &str, to: &HostName) -> EvacuationEntry {
-    let home = Home {
+/// A new intent that moves every disk of `vm` to `to`.
+fn new_move(cluster: &Cluster, vm: &str, to: &HostName, leaves_machine: bool) -> Intent {
+    let put = Put {
+        group: Group::Vm(vm.to_owned()),
         owner: Some(to.clone()),
         standby: None,
+        leaves_machine,
+        rank: 0,
     };
-    EvacuationEntry {
-        id: new_evacuation_id(),
-        hosts: Vec::new(),
-        state: EvacuationState::Running,
-        hold: false,
-        all_at_once: false,
-        give_up_seconds: GIVE_UP_SECONDS,
-        started_at: intents::start_time(cluster),
-        ended_at: None,
-        error: None,
-        is_preparing: false,
-        homes: (cluster.catalog.of_vm(vm).map(|it| (it.id, home.clone()))).collect(),
-        machine_homes: BTreeMap::new(),
-        vm: Some((vm.to_owned(), to.clone())),
-        returns: None,
-        returned_by: None,
-        bytes_seeded: None,
-    }
+    Intent::new(cluster, Wish::Put(put), Producer::Operator)
 }
 
-fn cancel(cluster: &Cluster, entry: &EvacuationEntry) -> RegistryUpdate {
-    let cancelled = EvacuationEntry {
-        state: EvacuationState::Cancelled,
-        ended_at: Some(Timestamp::now()),
+fn moves_only_disks(intent: &Intent) -> bool {
+    intent.put().is_some_and(|put| put.leaves_machine)
+}
+
+fn cancel(cluster: &Cluster, intent: &Intent) -> RegistryUpdate {
+    let cancelled = Intent {
         error: Some("its VM has moved on".to_owned()),
-        ..entry.clone()
+        ..intents::ended(cluster, intent, EvacuationState::Cancelled)
     };
-    let id = entry.id.as_str();
-    (cluster.new_update()).replace(id, cluster.catalog.evacuations.get(id), &cancelled)
+    intents::store(cluster, cluster.new_update(), &cancelled)
 }

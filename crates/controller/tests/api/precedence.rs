@@ -173,7 +173,7 @@ async fn a_cancellation_that_is_only_stored_leaves_the_standby_where_it_is(clust
         .standby_until("db", |it| it.moving_to.is_some())
         .await;
 
-    let key = format!("evacuation/{id}");
+    let key = format!("intent/{id}");
     let stored = cluster.registry.get(&key).await.unwrap().unwrap();
     let mut entry: serde_json::Value = serde_json::from_slice(&stored.value).unwrap();
     entry["state"] = "cancelled".into();

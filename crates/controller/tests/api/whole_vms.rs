@@ -313,6 +313,8 @@ async fn a_return_takes_along_a_standby_that_its_unit_has_gained(cluster: Cluste
 }
 
 async fn an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned(cluster: Cluster) {
+    // Only the previous version lists every disk in that entry.
+    crate::upgrades::set_cluster_version(&cluster, crate::upgrades::PREVIOUS).await;
     cluster.create("db", "ash").await;
     let id = until_completed(&cluster, cluster.client.evacuate(&of("ash")).await).await;
     // Machines stand in for thousands of disks, since a return lists them even if they have gone.

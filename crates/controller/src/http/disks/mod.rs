@@ -21,7 +21,9 @@ use self::in_use::{await_guest_counts, expect_unused};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::reconciler::plan_once;
+use crate::reconciler::Subject;
+use crate::reconciler::stepping::take_steps;
+use crate::store::Group;
 use crate::{checks, disks, vms};
 
 pub(super) fn routes() -> Routes {
@@ -125,14 +127,19 @@ async fn delete_disk(
         left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_released).await;
-    // If the owner's host has turned out to be down, plan at once. That marks its copy as kept
+    // If the owner's host has turned out to be down, reconcile at once. That marks its copy as kept
     // before the host can return and delete it.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);
         record.is_some_and(|record| disks::keep_unreached_copy(cluster, record).is_some())
     });
-    if is_unreached && let Err(error) = plan_once(&controller).await {
-        tracing::warn!(%disk, %error, "cannot plan after deleting a disk");
+    if is_unreached {
+        controller
+            .agenda
+            .wake(vec![Subject::Group(Group::Disk(deleted.id))]);
+        if let Err(error) = take_steps(&controller).await {
+            tracing::warn!(%disk, %error, "cannot reconcile after deleting a disk");
+        }
     }
     Ok(Json(deleted))
 }

@@ -1,0 +1,34 @@
+//! Copies that have just been retired, and whose images are not durable yet.
+
+use tidewater_api::agent::CopyState;
+use tidewater_ownership::{HostName, Retired};
+
+use crate::clock;
+use crate::cluster::Cluster;
+
+/// How long after a copy's retirement its host is given to make its image durable. That takes a few
+/// syncs, and the value is a judgement.
+const RETIRING_SECONDS_MAX: u64 = 10;
+
+/// Whether `retired` is a copy whose host is about to make its image durable. If that host were
+/// powered off now, a return would have more to send.
+fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
+    let is_recent = clock::unix_seconds().abs_diff(retired.since) <= RETIRING_SECONDS_MAX;
+    retired.is_tracked
+        && retired.is_expendable()
+        && is_recent
+        && cluster.is_up(&retired.location.host)
+        && cluster.copy_report(&retired.location).is_some_and(|copy| {
+            let has_yet_to_hear = matches!(
+                copy.state,
+                CopyState::Serving | CopyState::Closed | CopyState::Replica
+            );
+            has_yet_to_hear || copy.is_retiring
+        })
+}
+
+/// Whether any copy on `host` [`is_retiring`].
+pub(crate) fn has_retiring_copies(cluster: &Cluster, host: &HostName) -> bool {
+    let mut retired = cluster.catalog.on_host(host).flat_map(|it| &it.retired);
+    retired.any(|retired| retired.location.host == *host && is_retiring(cluster, retired))
+}

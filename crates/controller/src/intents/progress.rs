@@ -1,0 +1,264 @@
+//! How far an intent has got, and what holds it up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_api::{Blocked, EvacuationState};
+use tidewater_ownership::{DiskId, DiskRecord, HostName, Move};
+
+use super::claims::move_in_the_way;
+use super::demand::{demand, groups, must_stay, scope};
+use super::figures;
+use super::goal::{goal, own_move};
+use super::homes::home;
+use crate::cluster::Cluster;
+use crate::fleet::Seconds;
+use crate::moves::is_copied;
+use crate::standbys::{bytes_lacking, is_seeded};
+use crate::store::{Group, Intent, Versioned, Wish};
+use crate::{hosts, planner};
+
+/// An intent's figures. [`tidewater_api::Evacuation`] describes them.
+#[derive(Debug)]
+pub(crate) struct Progress<'a> {
+    pub remaining: RemainingWork<'a>,
+    pub bytes_sent: u64,
+    pub bytes_seeded: Option<u64>,
+    pub bytes_remaining: u64,
+    pub is_unheard: bool,
+    pub seconds_left: Option<Seconds>,
+    pub blocked: Vec<Blocked>,
+    /// The moves of other orders that the intent waits for.
+    pub other_moves: Vec<&'a Move>,
+}
+
+/// What is not yet where an intent wants it.
+#[derive(Debug, Default)]
+pub(crate) struct RemainingWork<'a> {
+    /// The disks whose owners must move. For an evacuation, that includes those on their way to its hosts.
+    pub disks: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+    /// The destinations of those, if the intent names any.
+    pub destinations: BTreeMap<DiskId, HostName>,
+    /// The disks whose standbys must move.
+    pub standbys: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+    /// The VMs whose machines must migrate.
+    pub machines: BTreeSet<String>,
+}
+
+impl<'a> RemainingWork<'a> {
+    /// Each record once, even if both the disk and its standby have to leave.
+    pub(crate) fn records(&self) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
+        let standbys = self
+            .standbys
+            .iter()
+            .filter(|(id, _)| !self.disks.contains_key(id));
+        self.disks.iter().chain(standbys).map(|(_, record)| *record)
+    }
+}
+
+/// How far `intent` has got.
+pub(crate) fn progress<'a>(cluster: &'a Cluster, intent: &Intent) -> Progress<'a> {
+    // An evacuation that was cancelled or has failed must not appear to have emptied its hosts.
+    let remaining = match intent.state {
+        EvacuationState::Completed => RemainingWork::default(),
+        _ => remaining_work(cluster, intent),
+    };
+    let (mut blocked, mut other_moves) = (Vec::new(), Vec::new());
+    for record in remaining.records().filter(|_| intent.is_active()) {
+        let must_move = remaining.disks.contains_key(&record.id);
+        let rival = must_move.then(|| rival(cluster, intent, record)).flatten();
+        if let Some(Rival::Move(job)) = rival {
+            other_moves.push(job);
+        }
+        blocked.extend(why_blocked(cluster, intent, record, rival).map(|reason| {
+            let disk = record.name.clone();
+            Blocked { disk, reason }
+        }));
+    }
+    let (sites, disks) = figures::work_left(cluster, intent, &remaining);
+    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, intent);
+    let is_unreported = (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none());
+    Progress {
+        bytes_sent,
+        bytes_seeded: bytes_seeded(cluster, intent),
+        bytes_remaining: planner::bytes_left(&sites, &disks),
+        is_unheard: is_unheard || is_unreported,
+        seconds_left: figures::seconds_left(cluster, intent, &remaining, &sites, &disks)
+            .filter(|_| blocked.is_empty()),
+        blocked,
+        other_moves,
+        remaining,
+    }
+}
+
+/// Whether nothing is left that `intent` could move.
+pub(crate) fn is_done(cluster: &Cluster, intent: &Intent) -> bool {
+    let catalog = cluster.catalog;
+    let stays = |record: &DiskRecord| {
+        must_stay(cluster, &intent.id, record.id) && move_in_the_way(cluster, record).is_none()
+    };
+    let is_fulfilled = scope(cluster, intent).all(|group| {
+        let demand = demand(cluster, intent, &group);
+        demand.machine.is_none()
+            && demand.standbys.is_empty()
+            && catalog.records(demand.owners.keys()).all(|it| stays(it))
+            && (intent.avoid().is_some() || group.records(catalog).all(|it| catalog.is_settled(it)))
+    });
+    // A record that was rolled back may not show that its disk is on one of these hosts. And a host
+    // that is powered off before its retired copies are synced makes a return slow. Guests that
+    // still wait for a replaced standby would stall if the controllers were powered off too.
+    let mut emptied = intent.avoid().into_iter().flat_map(|it| &it.hosts);
+    is_fulfilled
+        && emptied.all(|host| {
+            !cluster.has_unsettled_disks(host)
+                && !hosts::has_retiring_copies(cluster, host)
+                && !hosts::has_awaited_retired_standby(cluster, host)
+        })
+}
+
+/// The sum of the intent's demands.
+pub(super) fn remaining_work<'a>(cluster: &'a Cluster, intent: &Intent) -> RemainingWork<'a> {
+    let mut remaining = RemainingWork::default();
+    let record = |disk: &DiskId| (*disk, &cluster.catalog.disks[disk]);
+    for group in groups(cluster, intent) {
+        let demand = demand(cluster, intent, &group);
+        remaining.disks.extend(demand.owners.keys().map(record));
+        let fixed =
+            (demand.owners.iter()).filter_map(|(disk, to)| Some((*disk, to.host()?.clone())));
+        remaining.destinations.extend(fixed);
+        remaining
+            .standbys
+            .extend(demand.standbys.keys().map(record));
+        remaining
+            .machines
+            .extend(demand.machine.and(group.vm()).cloned());
+    }
+    remaining
+}
+
+/// What keeps an intent from moving a disk.
+#[derive(Clone, Copy)]
+enum Rival<'a> {
+    Move(&'a Move),
+    Intent(&'a Intent),
+}
+
+fn rival<'a>(cluster: &'a Cluster, intent: &Intent, record: &'a DiskRecord) -> Option<Rival<'a>> {
+    own_move(intent, record).is_none().then_some(())?;
+    let goal = goal(cluster, &Group::of(record), None);
+    let disk = goal.disks.iter().find(|it| it.record.id == record.id)?;
+    let mut acting = disk.awaits_standby.into_iter().chain(disk.mover());
+    match &record.moving {
+        _ if acting.clone().any(|it| it.id == intent.id) => None,
+        Some(job) => Some(Rival::Move(job)),
+        None => acting.next().map(Rival::Intent),
+    }
+}
+
+/// Why the disk does not advance, if it has no move of `intent` or has met an obstacle.
+fn why_blocked(
+    cluster: &Cluster,
+    intent: &Intent,
+    record: &DiskRecord,
+    rival: Option<Rival>,
+) -> Option<String> {
+    let obstacle = cluster.fleet.obstacles.blocked.get(&record.id);
+    let obstacle = obstacle.map(|(reason, _)| reason.clone());
+    match rival {
+        Some(Rival::Move(job)) => Some(wait_for_move(cluster, job)),
+        _ if record.moving.is_some() => obstacle,
+        _ if must_stay(cluster, &intent.id, record.id) => Some("its move was aborted".to_owned()),
+        Some(Rival::Intent(rival)) => Some(format!("{rival} comes first")),
+        None => cluster.fleet.waiting.get(&record.id).cloned().or(obstacle),
+    }
+}
+
+/// Names the move of another order, and says what ends the wait for it.
+pub(super) fn wait_for_move(cluster: &Cluster, job: &Move) -> String {
+    let (id, to) = (job.id, &job.to.host);
+    let order = (job.evacuation.as_ref()).and_then(|id| cluster.catalog.intents.get(id));
+    let order = order
+        .map(|it| format!(" of {}", it.value))
+        .unwrap_or_default();
+    match awaits_operator(cluster, job) {
+        true => format!(
+            "move {id}{order} to {to} is held. Run `tidewater move complete {id}` or `tidewater move abort {id}`"
+        ),
+        false => format!("it waits for move {id}{order} to {to}"),
+    }
+}
+
+/// Whether only an operator releases the hold of `job`.
+pub(super) fn awaits_operator(cluster: &Cluster, job: &Move) -> bool {
+    let holds = |id: &String| (cluster.catalog.intents.get(id)).is_some_and(|it| it.hold);
+    job.held && !job.background && !job.may_fail_over && job.evacuation.as_ref().is_none_or(holds)
+}
+
+/// Whether everything that a preparation can copy ahead has been copied once. That leaves out a disk
+/// that an operator has spared or has let go, and a standby whose disk must move first.
+pub(super) fn is_prepared(
+    cluster: &Cluster,
+    evacuation: &Intent,
+    remaining: &RemainingWork,
+) -> bool {
+    let is_disk_ready = |record: &&Versioned<DiskRecord>| match own_move(evacuation, record) {
+        Some(job) => !job.background || is_copied(cluster, record, job),
+        None => must_stay(cluster, &evacuation.id, record.id),
+    };
+    let is_standby_ready = |record: &&Versioned<DiskRecord>| {
+        let replacement = record.standby_locations().nth(1);
+        cluster.catalog.evacuation_of(&record.owner.host).is_some()
+            || replacement.is_some_and(|location| is_seeded(cluster, record, location))
+    };
+    let mut hosts = evacuation.hosts();
+    hosts.all(|host| !cluster.has_unsettled_disks(host))
+        && remaining.disks.values().all(is_disk_ready)
+        && remaining.standbys.values().all(is_standby_ready)
+}
+
+/// How much data the intent's new standbys have been given. It is not known while some disk's owner has not
+/// reported.
+pub(super) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
+    if !intent.is_active() {
+        return intent.bytes_seeded;
+    }
+    let mut sum = 0_u64;
+    for group in groups(cluster, intent) {
+        let leaving = demand(cluster, intent, &group).standbys;
+        for record in group.records(cluster.catalog) {
+            let Some(standby) = &record.standby else {
+                continue;
+            };
+            let seeding =
+                (standby.replacement.as_ref()).filter(|_| leaving.contains_key(&record.id));
+            if seeding.is_some() || has_seeded(cluster, intent, record, &standby.location.host) {
+                let whole = cluster.copy_report(&record.owner)?.allocated_bytes;
+                let lacking = seeding.map(|at| bytes_lacking(cluster, record, at).unwrap_or(whole));
+                sum = sum.saturating_add(whole.saturating_sub(lacking.unwrap_or(0)));
+            }
+        }
+    }
+    Some(sum)
+}
+
+/// Whether the disk's standby on `host` is one that `intent` has had seeded.
+fn has_seeded(cluster: &Cluster, intent: &Intent, record: &DiskRecord, host: &HostName) -> bool {
+    let (catalog, owner) = (cluster.catalog, &record.owner.host);
+    match &intent.wish {
+        Wish::Avoid(avoid) => {
+            let first =
+                (catalog.homes.of_disk(&intent.id, record.id)).and_then(|it| it.standby.as_ref());
+            let had_to_leave = first.is_some_and(|it| avoid.hosts.contains(it) || it == owner);
+            had_to_leave && !avoid.hosts.contains(host)
+        }
+        // A promotion leaves a standby behind, and sends it nothing.
+        Wish::Put(put) => {
+            let moved = catalog.completed_move(&intent.id, record.id);
+            put.standby.as_ref() == Some(host) && moved.is_none_or(|it| it.from != *host)
+        }
+        // A standby that has gone ahead of its disk is on the disk's home.
+        Wish::Return { .. } => home(cluster, intent, record).is_some_and(|home| {
+            let is_ahead = |first| first == owner && home.owner.as_ref() == Some(host);
+            (home.standby.as_ref()).is_some_and(|first| first == host || is_ahead(first))
+        }),
+    }
+}

@@ -1,0 +1,175 @@
+//! The leader's loop that works the agenda off, and commits the steps that it finds.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::agenda::Subject;
+use super::step::{Note, step};
+use super::sweep::Sweep;
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::fleet::{Fleet, Seconds, Unprotected};
+use crate::reading::ITEMS_PER_HOLD;
+use crate::store::{Group, RegistryUpdate};
+
+/// Bounds the rest after work that was long only because the process was paused.
+const REST_MAX: Duration = Duration::from_millis(100);
+
+/// A period in which the leader has seen every change. An election, a reloaded catalog, a pause of the process and a
+/// new generation or version each begin another, in which everything is looked at once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Term {
+    clock: u64,
+    listening_since: Seconds,
+    generation_since: Seconds,
+}
+
+/// What one pass has decided.
+#[derive(Default)]
+struct Pass {
+    updates: Vec<RegistryUpdate>,
+    /// The subjects that those updates are for.
+    changing: Vec<Subject>,
+    notes: Vec<Note>,
+}
+
+/// Runs for as long as this controller leads.
+pub(crate) async fn run(controller: &Controller) {
+    let mut sweep = Sweep::new();
+    loop {
+        let sweeps = sweep.is_due();
+        if let Err(error) = take_steps(controller).await {
+            tracing::warn!(%error, "cannot reconcile");
+        }
+        if sweeps {
+            sweep.advance(controller).await;
+        }
+        controller.agenda.until_due().await;
+    }
+}
+
+/// Looks at everything that is due, and commits its next steps. Returns whether there were any.
+pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
+    let agenda = &controller.agenda;
+    let mut term = agenda.pass.lock().await;
+    controller.notice_pause();
+    controller.read(|cluster| {
+        let now = Term::of(cluster.fleet);
+        if term.replace(now) != Some(now) {
+            agenda.wake(everything(cluster));
+        }
+    });
+    let began = Instant::now();
+    let Some(pass) = decide(controller) else {
+        return Ok(false);
+    };
+    let rest = rest_after(began.elapsed());
+    if !pass.notes.is_empty() {
+        take_notes(&mut controller.state.write().fleet, pass.notes);
+    }
+    controller.reconciled.send_replace(());
+    let has_steps = !pass.updates.is_empty();
+    if commit(controller, pass.updates).await? {
+        agenda.wake(pass.changing);
+    }
+    drop(term);
+    rest.await;
+    Ok(has_steps)
+}
+
+/// Commits `updates`, and returns whether any has conflicted. The catalog then has what it conflicted with.
+pub(super) async fn commit(
+    controller: &Controller,
+    updates: Vec<RegistryUpdate>,
+) -> ApiResult<bool> {
+    if updates.is_empty() {
+        return Ok(false);
+    }
+    // This fails if the store has gone back, where it might accept what the lost one would have refused.
+    controller.catch_up().await?;
+    let stored = controller.store.commit_all(updates, "controller").await?;
+    match stored.conflicts {
+        0 => controller.reach(stored.latest).await.map(|()| false),
+        _ => controller.catch_up().await.map(|()| true),
+    }
+}
+
+/// Ends once as much time has passed as some `work` under the state's lock took, so that reports get at least half of
+/// that lock. Work that is too short for the timer needs no rest.
+pub(super) fn rest_after(work: Duration) -> impl Future<Output = Option<()>> {
+    let is_long = work >= Duration::from_millis(1);
+    futures_util::future::OptionFuture::from(is_long.then(|| sleep(work.min(REST_MAX))))
+}
+
+/// Takes the due subjects off the agenda, and puts back those that are not at rest. Nothing is awaited in between,
+/// so none is lost if the caller is dropped.
+fn decide(controller: &Controller) -> Option<Pass> {
+    let agenda = &controller.agenda;
+    let mut due = agenda.take(Instant::now());
+    let mut pass = due.first().map(|_| Pass::default())?;
+    while !due.is_empty() {
+        controller.read(|cluster| {
+            for _ in 0..ITEMS_PER_HOLD {
+                let Some(subject) = due.pop_first() else {
+                    break;
+                };
+                let next = step(cluster, &subject);
+                (pass.changing).extend(next.updates.first().map(|_| subject.clone()));
+                if let Some(seconds) = next.seconds_until_due() {
+                    agenda.wake_after(subject, Instant::now() + Duration::from_secs_f64(seconds));
+                }
+                pass.updates.extend(next.updates);
+                pass.notes.extend(next.notes);
+                due.extend(next.affected);
+            }
+        });
+    }
+    Some(pass)
+}
+
+fn everything(cluster: &Cluster) -> Vec<Subject> {
+    let catalog = cluster.catalog;
+    let hosts = catalog.hosts.keys().chain(catalog.waivers.keys());
+    let machines = catalog.machines.busy().map(|(vm, _)| Group::Vm(vm.clone()));
+    let groups = catalog
+        .disks
+        .values()
+        .map(|it| Group::of(it))
+        .chain(machines);
+    let intents = catalog
+        .intents
+        .all()
+        .map(|it| Subject::Intent(it.id.clone()));
+    (hosts.cloned().map(Subject::Host))
+        .chain(groups.map(Subject::Group))
+        .chain(intents)
+        .collect()
+}
+
+fn take_notes(fleet: &mut Fleet, notes: Vec<Note>) {
+    for note in notes {
+        match note {
+            Note::CreationFailed(disk, reason) => fleet.note_creation_failure(disk, reason),
+            Note::SeededFor(copy, intent) => drop(fleet.seeded_for.insert(copy, intent)),
+            Note::Unprotected(disk) => {
+                let (since, obstacle) = (fleet.now(), None);
+                fleet
+                    .unprotected
+                    .insert(disk, Unprotected { since, obstacle });
+            }
+            Note::Protected(disk) => drop(fleet.unprotected.remove(&disk)),
+        }
+    }
+}
+
+impl Term {
+    fn of(fleet: &Fleet) -> Self {
+        Self {
+            clock: fleet.stamp().clock,
+            listening_since: fleet.listening_since,
+            generation_since: fleet.generation_since,
+        }
+    }
+}

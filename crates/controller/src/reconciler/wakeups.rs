@@ -1,0 +1,125 @@
+//! Says which subjects a change in the registry or a report affects.
+//!
+//! A subject that waits has a deadline, so a wake-up only makes its step prompt. One that is at rest depends on it.
+
+use tidewater_api::agent::{CopyReport, Report, StandbyReport};
+use tidewater_ownership::{DiskRecord, HostName};
+
+use super::agenda::Subject;
+use super::step::groups_on;
+use crate::cluster::Cluster;
+use crate::intents;
+use crate::store::{CatalogChange, Group};
+
+/// The subjects that `change` affects. The catalog already contains it.
+pub(crate) fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {
+    let catalog = cluster.catalog;
+    let mut subjects = Vec::new();
+    match change {
+        CatalogChange::Disk { id, before } => {
+            let after = catalog.disks.get(id).map(|it| &it.value);
+            for record in before.as_deref().into_iter().chain(after) {
+                subjects.push(Subject::Group(Group::of(record)));
+                let removed = record.hosts().filter(|it| !catalog.hosts.contains_key(it));
+                subjects.extend(removed.cloned().map(Subject::Host));
+            }
+        }
+        CatalogChange::Host { name, .. } => subjects.extend(all_on(cluster, name)),
+        CatalogChange::Machine { vm, .. } => {
+            subjects.push(Subject::Group(Group::Vm(vm.clone())));
+            subjects.extend((catalog.machines.get(vm)).map(|it| Subject::Host(it.host.clone())));
+        }
+        CatalogChange::Intent { id, before } => {
+            subjects.push(Subject::Intent(id.clone()));
+            let after = catalog.intents.get(id).map(|it| &it.value);
+            let groups = before
+                .as_deref()
+                .or(after)
+                .map(|it| intents::scope(cluster, it));
+            subjects.extend(groups.into_iter().flatten().map(Subject::Group));
+        }
+        CatalogChange::Homes { intent } => subjects.push(Subject::Intent(intent.clone())),
+        _ => {}
+    }
+    subjects
+}
+
+/// The subjects about which `report` has news. The fleet does not contain it yet.
+pub(crate) fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Subject> {
+    let catalog = cluster.catalog;
+    let previous = cluster.host_status(host).filter(|previous| {
+        let has_as_many =
+            report.changed_since.is_some() || previous.copies.len() == report.copies.len();
+        let has_same_copies =
+            has_as_many && (report.copies.iter()).all(|it| previous.copies.contains_key(&it.copy));
+        previous.is_up(cluster.now) && has_same_copies
+    });
+    let Some(previous) = previous else {
+        return all_on(cluster, host).collect();
+    };
+    let moves = report
+        .moves
+        .iter()
+        .filter(|now| (previous.moves.get(&now.id)).is_none_or(|before| before.phase != now.phase));
+    // A replacement takes over in several steps, each of which follows from another part of a report.
+    let is_rehoming = |disk| catalog.index.rehoming.contains(disk);
+    let copies = report.copies.iter().filter(|now| {
+        is_rehoming(&now.disk)
+            || previous
+                .copies
+                .get(&now.copy)
+                .is_none_or(|it| differs(it, now))
+    });
+    let standbys = report.standbys.iter().filter(|now| {
+        is_rehoming(&now.disk)
+            || (catalog.disks.get(&now.disk)).is_some_and(|it| may_be_failing(cluster, it, now))
+    });
+    let disks = (moves.filter_map(|it| Some(&catalog.moves.get(&it.id)?.disk)))
+        .chain(copies.map(|it| &it.disk))
+        .chain(standbys.map(|it| &it.disk));
+    let has_own_news = !report.differing.is_empty()
+        || !report.host_tasks.is_empty()
+        || report.guests != previous.guests;
+    let groups = catalog
+        .records(disks)
+        .map(|it| Subject::Group(Group::of(it)));
+    groups
+        .chain(has_own_news.then(|| Subject::Host(host.clone())))
+        .collect()
+}
+
+/// The subjects that news from the libvirt service on `host` affects.
+pub(crate) fn of_libvirt_report(cluster: &Cluster, host: &HostName) -> Vec<Subject> {
+    let machines = cluster.catalog.machines.concerning(host);
+    let groups = machines.map(|(vm, _)| Subject::Group(Group::Vm(vm.clone())));
+    groups.chain([Subject::Host(host.clone())]).collect()
+}
+
+fn all_on(cluster: &Cluster, host: &HostName) -> impl Iterator<Item = Subject> {
+    groups_on(cluster, host).chain([Subject::Host(host.clone())])
+}
+
+/// Whether a copy has changed in more than its figures.
+fn differs(before: &CopyReport, now: &CopyReport) -> bool {
+    let condition = |it: &CopyReport| {
+        let flags = [
+            it.error.is_some(),
+            it.imported_path.is_some(),
+            it.is_retiring,
+        ];
+        (it.state, it.drive, it.epochs.won, flags)
+    };
+    condition(before) != condition(now)
+}
+
+/// Whether the owner's `report` may leave a standby of `record` out of service.
+fn may_be_failing(cluster: &Cluster, record: &DiskRecord, report: &StandbyReport) -> bool {
+    let mut standbys = record.standby_locations();
+    !report.caught_up
+        && (report.error.is_some()
+            || standbys.any(|at| {
+                !cluster.is_up(&at.host)
+                    || cluster.copy_report(at).is_some_and(|it| it.error.is_some())
+                    || cluster.is_missing(at)
+            }))
+}
