@@ -44,6 +44,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
 | [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
+| [threads-for-queues](threads-for-queues.md) | a guest's busy queues are lent to other threads |
 | [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
 | [nbd](nbd.md) | serving NBD |
 | [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |

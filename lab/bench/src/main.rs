@@ -57,6 +57,8 @@ enum Benchmark {
     Serving(serving::Options),
     /// What a held move or a standby costs the guest of a 2 TiB disk
     Mirroring(serving::Options),
+    /// PostgreSQL under pgbench, during a move and with a standby
+    Database(serving::Options),
     /// The pause that guests see across many handoffs
     Handoff(handoff::Options),
     /// What it takes to return a disk to a host that still has its stale copy
@@ -106,6 +108,7 @@ fn main() -> Result<()> {
         Benchmark::Evacuate(options) => evacuate::round(&setup, options, &mut report),
         Benchmark::Serving(options) => serving::against_qemu(&setup, options, &mut report),
         Benchmark::Mirroring(options) => serving::while_mirrored(&setup, options, &mut report),
+        Benchmark::Database(options) => serving::database::round(&setup, options, &mut report),
         Benchmark::Handoff(options) => handoff::round(&setup, options, &mut report),
         Benchmark::TripBack(options) => trip::round(&setup, options, &mut report),
         Benchmark::Return(options) => returning::round(&setup, options, &mut report),

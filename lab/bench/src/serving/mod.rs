@@ -1,6 +1,7 @@
 //! How fast guests are served with no evacuation: beside the bare drive and QEMU, and while their
 //! disk is mirrored.
 
+pub(crate) mod database;
 mod surroundings;
 
 use std::{fs::File, path::PathBuf, slice, time::Duration};

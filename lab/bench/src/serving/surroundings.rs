@@ -50,6 +50,11 @@ pub(super) const HELD_MOVE: Surroundings = Surroundings {
     moved: Moved::Held,
     ..ALONE
 };
+pub(super) const MOVING: Surroundings = Surroundings {
+    name: "moving",
+    moved: Moved::Copying,
+    ..ALONE
+};
 pub(super) const ASYNC_STANDBY: Surroundings = Surroundings {
     name: "async standby",
     standby: Some(&[]),
@@ -74,11 +79,7 @@ pub(super) const SERVED: [Surroundings; 8] = [
         moved: Moved::Before,
         ..ALONE
     },
-    Surroundings {
-        name: "moving",
-        moved: Moved::Copying,
-        ..ALONE
-    },
+    MOVING,
     ASYNC_STANDBY,
     Surroundings {
         name: "async with neighbours",
