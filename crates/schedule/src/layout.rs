@@ -42,6 +42,7 @@ pub(crate) struct Book {
     pub senders: Senders,
     /// The groups of which it has a stale copy, oldest first.
     stale: Vec<usize>,
+    has_lost_copies: bool,
     /// The room that it would have with no copies.
     pub limit_bytes: i64,
     /// The room that it will have once every transfer has ended and every berth is taken.
@@ -157,6 +158,14 @@ impl Layout {
     pub fn coming_to(&self, host: usize) -> impl Iterator<Item = Slot> {
         let book = &self.books[host];
         book.arriving.iter().chain(&book.expected).copied()
+    }
+
+    /// Whether `host` is out, or has copies that are leaving or have left since the layout was made.
+    pub fn has_departures(&self, host: usize) -> bool {
+        let mut residents = self.books[host].residents.iter();
+        self.fleet.hosts[host].stage.is_out()
+            || self.books[host].has_lost_copies
+            || residents.any(|slot| self.place(*slot).target().is_some())
     }
 
     /// The groups beside whose VMs a newcomer to `host` would run.
@@ -343,6 +352,7 @@ impl Layout {
             self.fleet.hosts[from].room_bytes += self.place(slot).space_bytes;
             self.fleet.groups[slot.group].seeds.push(from);
             self.books[from].stale.push(slot.group);
+            self.books[from].has_lost_copies = true;
         }
     }
 

@@ -15,7 +15,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) const BLOCK_BYTES: usize = 16 << 10;
 /// Data lies in islands, spread evenly over the disk.
-const ISLAND_BLOCKS: usize = 64;
+const ISLAND_BYTES: usize = 1 << 20;
+/// A guest that commits flushes after this many writes.
+const WRITES_PER_FLUSH: u64 = 8;
+/// Its writes follow Zipf's law with this exponent.
+const SKEW: f64 = 1.1;
 /// A guest that was delayed catches up on at most this much of its schedule.
 const CATCH_UP_MAX: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -24,6 +28,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct Guest {
     seed: u64,
     size_bytes: u64,
+    block_bytes: usize,
     versions: Vec<u32>,
     security: Security,
 }
@@ -68,9 +73,23 @@ impl Guest {
         Self {
             seed,
             size_bytes,
+            block_bytes: BLOCK_BYTES,
             versions: vec![0; data_bytes.div_ceil(BLOCK_BYTES)],
             security,
         }
+    }
+
+    /// A guest whose disk is full of data, in blocks of 4 KiB.
+    pub(crate) fn full(seed: u64, size_bytes: u64, security: Security) -> Self {
+        Self {
+            block_bytes: 4096,
+            versions: (0..size_bytes / 4096).map(|_| 0).collect(),
+            ..Self::new(seed, size_bytes, 0, security)
+        }
+    }
+
+    fn island_blocks(&self) -> usize {
+        ISLAND_BYTES / self.block_bytes
     }
 
     async fn connect(&self, uri: &str) -> Result<Client> {
@@ -102,7 +121,7 @@ impl Guest {
         record: impl Fn(Write),
     ) -> Experience {
         let mut random = Rng::with_seed(self.seed ^ crowd.written_bytes.load(Relaxed));
-        let interval = Duration::from_secs_f64(BLOCK_BYTES as f64 / rate);
+        let interval = Duration::from_secs_f64(self.block_bytes as f64 / rate);
         let mut due = Instant::now() + interval.mul_f64(random.f64());
         let mut experience = Experience::default();
         let mut client = None;
@@ -125,7 +144,40 @@ impl Guest {
                 version: self.versions[block],
                 acknowledged_at: Instant::now(),
             });
-            crowd.written_bytes.fetch_add(BLOCK_BYTES as u64, Relaxed);
+            crowd
+                .written_bytes
+                .fetch_add(self.block_bytes as u64, Relaxed);
+            due = (due + interval).max(Instant::now() - CATCH_UP_MAX);
+        }
+        experience
+    }
+
+    /// Writes to a few blocks far more often than to the rest, and flushes often, until the crowd stops.
+    /// `uri` must follow the disk.
+    pub(crate) async fn commit(&mut self, uri: &str, rate: f64, crowd: &Crowd) -> Experience {
+        let mut random = Rng::with_seed(self.seed);
+        let mut blocks = Vec::from_iter(0..self.versions.len());
+        random.shuffle(&mut blocks);
+        let weights = Vec::from_iter((1..=blocks.len()).scan(0.0, |sum, rank| {
+            *sum += (rank as f64).powf(-SKEW);
+            Some(*sum)
+        }));
+        let interval = Duration::from_secs_f64(self.block_bytes as f64 / rate);
+        let (mut due, mut experience, mut client) = (Instant::now(), Experience::default(), None);
+        for count in (1..).take_while(|_| !crowd.is_stopping.load(Relaxed)) {
+            sleep_until(due).await;
+            let drawn = random.f64() * weights[weights.len() - 1];
+            let block = blocks[weights.partition_point(|sum| *sum < drawn)];
+            let started = Instant::now();
+            let mut is_sound = self.write(block, uri, &mut client, &mut experience).await;
+            if let Some(client) = client.as_ref().filter(|_| count % WRITES_PER_FLUSH == 0) {
+                is_sound &= client.execute(Request::Flush).await.is_ok();
+            }
+            experience.disturbances += usize::from(!is_sound);
+            experience.longest_write = experience.longest_write.max(started.elapsed());
+            crowd
+                .written_bytes
+                .fetch_add(self.block_bytes as u64, Relaxed);
             due = (due + interval).max(Instant::now() - CATCH_UP_MAX);
         }
         experience
@@ -191,7 +243,7 @@ impl Guest {
 
     pub(crate) async fn read_block(&self, uri: &str, block: usize) -> Result<Vec<u8>> {
         let client = self.connect(uri).await?;
-        let found = read(&client, self.offset(block), BLOCK_BYTES).await?;
+        let found = read(&client, self.offset(block), self.block_bytes).await?;
         Ok(found.as_ref().to_vec())
     }
 
@@ -219,7 +271,7 @@ impl Guest {
                 let pages = data.step_by(4096);
                 let is_foreign = |at: &u64| {
                     starts
-                        .binary_search(&(at - at % BLOCK_BYTES as u64))
+                        .binary_search(&(at - at % self.block_bytes as u64))
                         .is_err()
                 };
                 for at in pages.filter(is_foreign) {
@@ -237,8 +289,8 @@ impl Guest {
 
     fn islands(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
         (0..)
-            .step_by(ISLAND_BLOCKS)
-            .zip(self.versions.chunks(ISLAND_BLOCKS))
+            .step_by(self.island_blocks())
+            .zip(self.versions.chunks(self.island_blocks()))
             .map(|(first, all)| {
                 let blocks = (first..)
                     .zip(all)
@@ -248,14 +300,15 @@ impl Guest {
     }
 
     fn offset(&self, block: usize) -> u64 {
-        let islands = self.versions.len().div_ceil(ISLAND_BLOCKS) as u64;
+        let islands = self.versions.len().div_ceil(self.island_blocks()) as u64;
         let stride = (self.size_bytes / islands) >> 20 << 20;
-        (block / ISLAND_BLOCKS) as u64 * stride + (block % ISLAND_BLOCKS * BLOCK_BYTES) as u64
+        (block / self.island_blocks()) as u64 * stride
+            + (block % self.island_blocks() * self.block_bytes) as u64
     }
 
     /// Incompressible, and unlike any other disk's, block's or version's.
     pub(crate) fn content(&self, block: usize, version: u32) -> Vec<u8> {
-        let mut data = vec![0; BLOCK_BYTES];
+        let mut data = vec![0; self.block_bytes];
         Rng::with_seed(self.seed ^ ((block as u64) << 32 | u64::from(version))).fill(&mut data);
         data
     }

@@ -76,6 +76,8 @@ pub struct Builder {
     has_nbd_sockets: bool,
     namespaces: bool,
     egress_mbit: u64,
+    /// The hosts whose link, in Mbit/s, and whose device, in bytes, are not like the others'.
+    sizes: HashMap<String, (u64, u64)>,
     are_agents_nice: bool,
     file_systems: Option<(FileSystem, u64)>,
     has_faulty_devices: bool,
@@ -104,6 +106,7 @@ impl Cluster {
             has_nbd_sockets: false,
             namespaces: false,
             egress_mbit: 0,
+            sizes: HashMap::new(),
             are_agents_nice: false,
             file_systems: None,
             has_faulty_devices: false,
@@ -189,6 +192,12 @@ impl Builder {
             file_systems: Some((kind, size_bytes)),
             ..self.namespaces()
         }
+    }
+
+    /// With `file_systems`, gives the agent `host` a limit on its egress and a size of device of its own.
+    pub fn sized(mut self, host: &str, egress_mbit: u64, device_bytes: u64) -> Self {
+        self.sizes.insert(host.into(), (egress_mbit, device_bytes));
+        self
     }
 
     /// With `file_systems`, serves each agent's device through FUSE, so that it can be slow, fail,
@@ -289,7 +298,7 @@ impl Builder {
         let mut machines = HashMap::new();
         let add = |(name, role): (String, Role)| {
             let place = network.add(if role == Role::Agent {
-                self.egress_mbit
+                self.sizes.get(&name).map_or(self.egress_mbit, |it| it.0)
             } else {
                 0
             })?;
@@ -343,7 +352,7 @@ impl Builder {
         let has_agent = self.hosts.iter().any(|(host, _)| host == name);
         let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
             kind,
-            size_bytes,
+            size_bytes: self.sizes.get(name).map_or(size_bytes, |it| it.1),
             is_faulty: self.has_faulty_devices && has_agent,
         });
         let has_import_volume = self.has_import_volumes && has_agent;

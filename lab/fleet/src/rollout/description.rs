@@ -15,6 +15,10 @@ pub(super) const GOODPUT: f64 = 0.99;
 pub(super) struct Description {
     pub name: String,
     pub max_hosts_out: usize,
+    /// How much larger each file system is than its host's capacity for data. On a host of 80 MiB, the agent's reserve
+    /// and its copies' own files take 4%. On a real one they take 0.3%.
+    #[serde(default)]
+    pub slack_percent: u64,
     #[serde(default)]
     pub lower_bound: Bound,
     #[serde(default)]
@@ -134,6 +138,11 @@ impl Description {
             Ok(this)
         };
         read().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// What the file system of `host` has free when it is empty.
+    pub(super) fn usable_bytes(&self, host: &Host) -> u64 {
+        host.capacity_mib * MIB / 100 * (100 + self.slack_percent)
     }
 
     pub(super) fn links(&self) -> Links {

@@ -86,6 +86,8 @@ impl Draft<'_> {
     fn make(options: &Options, random: &mut Rng) -> Description {
         let fleet = Description {
             max_hosts_out: options.max_out.into(),
+            // Without it, two fifths of the free space would be gone, and no host could be emptied.
+            slack_percent: 4 * u64::from(options.kind == Kind::Full),
             ..Description::default()
         };
         let mut draft = Draft {

@@ -1,10 +1,13 @@
 //! Rollouts of fleets that files describe: making such files, playing them in the scheduler's model, and
 //! running them with real agents.
 
+mod audit;
 mod best;
 mod description;
 mod generate;
 mod modelled;
+mod run;
+mod site;
 
 use std::path::PathBuf;
 
@@ -26,6 +29,8 @@ pub(crate) enum Command {
     },
     /// Plays fleets in the scheduler's model, and prints a line for each.
     Model(modelled::Options),
+    /// Patches a fleet of real agents under writing guests, and checks its rules and every byte. It needs root.
+    Run(run::Options),
 }
 
 /// The options of `rollout start` that both the model and a real run take.
@@ -56,6 +61,7 @@ pub(crate) fn perform(command: Command, seed: u64, figures: &Figures) -> Result<
             Ok(())
         }
         Command::Model(options) => modelled::run(&options, seed, figures),
+        Command::Run(options) => run::run(&options, seed, figures),
     }
 }
 

@@ -62,7 +62,7 @@ fn fleet_of(description: &Description, links: &Links) -> Fleet {
             rack,
             bytes_per_second: bytes_per_second(host.link_mbit),
             reboot_seconds: host.reboot_s,
-            room_bytes: Account::empty(host.capacity_mib * MIB)
+            room_bytes: Account::empty(description.usable_bytes(host))
                 .room_bytes(FillMax::default())
                 .cast_signed(),
             freeing_bytes: 0,
@@ -130,9 +130,9 @@ fn play(description: &Description, options: &Options, seed: u64) -> Forecast {
 
 pub(super) fn run(options: &Options, seed: u64, figures: &Figures) -> Result<()> {
     println!(
-        "| fleet | seconds | over the bound | over the best | bytes over the least | over the best | handoffs a VM | third handoffs | fills at the end, % | CPU, s |"
+        "| fleet | seconds | after the last host | over the bound | over the best | bytes over the least | over the best | handoffs a VM | third handoffs | fills at the end, % | CPU, s |"
     );
-    println!("|{}", " --- |".repeat(10));
+    println!("|{}", " --- |".repeat(11));
     for file in &options.files {
         let mut description = Description::read(file)?;
         options.order.apply(&mut description);
@@ -142,8 +142,14 @@ pub(super) fn run(options: &Options, seed: u64, figures: &Figures) -> Result<()>
         let (seconds, mib) = (forecast.seconds, forecast.bytes / MIB as f64);
         let percents = || forecast.fills.iter().map(|fill| 100.0 * fill);
         println!(
-            "| {} | {seconds:.1} | {:.2} | {:.2} | {:.2} | {:.2} | {:.2} | {} | {:.0} to {:.0} | {:.2} |",
+            "| {} | {seconds:.1} | {:.1} | {:.2} | {:.2} | {:.2} | {:.2} | {:.2} | {} | {:.0} to {:.0} | {:.2} |",
             description.name,
+            seconds
+                - forecast
+                    .turns
+                    .values()
+                    .map(|it| it.back_at)
+                    .fold(0.0, f64::max),
             seconds / bound.seconds,
             seconds / best.map_or(f64::NAN, |best| best.seconds),
             mib / bound.least_mib_sent as f64,

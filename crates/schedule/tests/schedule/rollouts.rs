@@ -1,0 +1,175 @@
+//! Rollouts from their first host to their last.
+
+use fastrand::Rng;
+use tidewater_schedule::{Limits, Obstacle, Slot, Stage, Strategy, forecast, improve};
+
+use crate::world::{Apart, World, add, fill, hosts, limits};
+
+/// A fleet of any shape that is at most 80% full, under any options.
+fn any_world(seed: u64) -> World {
+    println!("seed {seed}");
+    let mut random = Rng::with_seed(seed);
+    let mut fleet = hosts(random.usize(12..24), random.usize(3..6));
+    let pairs = Vec::from_iter(
+        (0..4).map(|host| (add(&mut fleet, 3, &[host]), add(&mut fleet, 4, &[host + 1]))),
+    );
+    fill(&mut fleet, random.i64(20..60), &mut random);
+    let limits = Limits {
+        max_out: random.usize(1..6),
+        max_down: random.usize(1..4),
+        canary: random.usize(..3),
+        keep_standbys: random.bool(),
+        go_home: random.u8(..3) == 0,
+    };
+    let mut world = World {
+        random,
+        rules: Apart(pairs),
+        ..World::new(fleet, limits)
+    };
+    world.terms.quorums.push((vec![0, 1, 2], 1));
+    world
+}
+
+#[test]
+fn every_rollout_completes_within_its_limits_with_two_handoffs_a_vm() {
+    for seed in 0..150 {
+        let mut world = any_world(seed);
+        let last = world.play(|_| {});
+        world.assert_completed(&last);
+        assert!(world.handoffs_max() <= 2);
+        let mut places = world.fleet.groups.iter().flat_map(|it| &it.places);
+        assert!(!world.terms.limits.go_home || places.all(|it| it.host == it.home));
+    }
+}
+
+#[test]
+fn a_rollout_completes_although_leaders_forget_and_destinations_fail() {
+    for seed in 1000..1150 {
+        let mut world = any_world(seed);
+        let last = world.play(|world| {
+            world
+                .fleet
+                .hosts
+                .iter_mut()
+                .for_each(|host| host.is_open = true);
+            let host = world.random.usize(..world.fleet.hosts.len());
+            match world.random.u8(..20) {
+                0 => {
+                    world
+                        .fleet
+                        .hosts
+                        .iter_mut()
+                        .for_each(|host| host.turn = None);
+                    world
+                        .fleet
+                        .groups
+                        .iter_mut()
+                        .flat_map(|it| &mut it.places)
+                        .for_each(|it| it.berth = None);
+                    world.strategy = Strategy::new(&world.fleet, world.terms.limits);
+                }
+                1 if world.count(|it| matches!(it, Stage::Down { .. })) > 0 => world.close(host),
+                _ => {}
+            }
+        });
+        world.assert_completed(&last);
+    }
+}
+
+#[test]
+fn a_fleet_that_is_ninety_percent_full_is_patched_without_a_deadlock() {
+    for seed in 0..30 {
+        println!("seed {seed}");
+        let mut fleet = hosts(16, 4);
+        fill(&mut fleet, 10, &mut Rng::with_seed(seed));
+        let mut world = World::new(fleet, limits(6));
+        let last = world.play(|_| {});
+        world.assert_completed(&last);
+    }
+}
+
+#[test]
+fn room_is_made_for_a_vm_that_fits_nowhere() {
+    let mut fleet = hosts(4, 1);
+    let giant = add(&mut fleet, 90, &[0]);
+    for host in 1..4 {
+        fleet.hosts[host].stage = Stage::Skipped;
+        for _ in 0..5 {
+            add(&mut fleet, 10, &[host]);
+        }
+    }
+    let mut world = World::new(fleet, limits(1));
+    let mut was_away = false;
+    let last = world.play(|world| was_away |= world.fleet.groups[giant].places[0].host != 0);
+    world.assert_completed(&last);
+    assert!(was_away && world.handoffs_max() <= 2);
+}
+
+#[test]
+fn a_vm_that_no_host_could_take_blocks_only_its_own_host_and_is_named() {
+    let mut fleet = hosts(6, 3);
+    fill(&mut fleet, 50, &mut Rng::with_seed(1));
+    fleet.hosts[2].room_bytes += 200;
+    let slot = Slot {
+        group: add(&mut fleet, 150, &[2]),
+        place: 0,
+    };
+    let obstacle = Obstacle::NoPlace {
+        slot,
+        closed: 0,
+        full: 5,
+        refusal: None,
+    };
+    let mut world = World::new(fleet, limits(2));
+    let foreseen = forecast(&world.fleet, &world.rules, &world.terms, &world.strategy).blocked;
+    assert_eq!(foreseen, [(2, obstacle)].into());
+    assert_eq!(world.play(|_| {}).blocked, foreseen);
+    assert_eq!(world.count(|it| it == Stage::Done), 5);
+}
+
+#[test]
+fn disks_with_standbys_that_stay_are_not_copied() {
+    let mut fleet = hosts(2, 2);
+    add(&mut fleet, 50, &[0, 1]);
+    add(&mut fleet, 50, &[1, 0]);
+    let mut world = World::new(fleet, limits(2));
+    let last = world.play(|_| {});
+    world.assert_completed(&last);
+    assert_eq!((world.copied_bytes, world.handoffs_max()), (0, 2));
+}
+
+#[test]
+fn the_model_ends_near_the_bound_and_in_balance() {
+    for (count, max_out) in [(18, 3), (400, 10)] {
+        let mut fleet = hosts(count, 6);
+        fill(&mut fleet, 30, &mut Rng::with_seed(7));
+        let unprotected = fleet.groups.iter().filter(|it| !it.can_hand_over);
+        let least_bytes: f64 = unprotected.map(|it| it.places[0].data_bytes).sum();
+        let bound = (least_bytes / 10.0 + 2.0 * count as f64) / max_out as f64;
+        let (mut strategy, mut tries) = (Strategy::new(&fleet, limits(max_out)), 0..1200 / count);
+        let found = improve(
+            &fleet,
+            &Apart::default(),
+            &limits(max_out).into(),
+            &mut strategy,
+            0,
+            |_| tries.next().is_some(),
+        );
+        assert_eq!((found.turns.len(), found.excess_handoffs), (count, 0));
+        assert!(
+            (bound..1.25 * bound).contains(&found.seconds),
+            "{} s, and the bound is {bound}",
+            found.seconds
+        );
+        assert!(
+            (least_bytes..1.15 * least_bytes).contains(&found.bytes),
+            "{} bytes for {least_bytes}",
+            found.bytes
+        );
+        assert!(
+            found.fills.iter().all(|fill| (0.54..=0.86).contains(fill)),
+            "{:?}",
+            found.fills
+        );
+    }
+}
