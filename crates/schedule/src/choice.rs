@@ -75,6 +75,19 @@ impl Layout {
         self.books[host].sending.iter().filter_map(seconds).sum()
     }
 
+    /// Whether `host` has only one copy to send, which something other than its own link slows.
+    pub(crate) fn is_held_back(&self, host: usize) -> bool {
+        let transfers = self.books[host]
+            .sending
+            .iter()
+            .filter_map(|it| self.place(*it).transfer);
+        let mut copies = transfers.filter(|it| it.way == Way::Copy);
+        let is_slow = |it: crate::fleet::Transfer| {
+            self.rate(host, it.to, false) < self.fleet.hosts[host].bytes_per_second
+        };
+        copies.clone().count() < 3 && copies.all(is_slow)
+    }
+
     /// The least effort at which `slot` may go to `to`, as far as its own group is concerned.
     pub(crate) fn effort_for(&self, slot: Slot, to: usize) -> Option<Effort> {
         let (group, place) = (self.group(slot), self.place(slot));
@@ -277,7 +290,7 @@ impl Planner<'_> {
             }
         }
         if way == Way::Copy {
-            let fill = book.fill_with(need);
+            let fill = book.fill_with(need + book.owed_bytes * i64::from(self.is_returning));
             price += whole * (strategy.evenness * fill - strategy.evenness.min(0.0));
         }
         if self.is_returning

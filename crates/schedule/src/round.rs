@@ -283,6 +283,7 @@ impl<'a> Planner<'a> {
             layout.books[sender].limit_bytes as f64 / layout.fleet.hosts[sender].bytes_per_second;
         layout.way(slot, to) != Way::Copy
             || layout.queued_seconds(sender) < LOOKAHEAD_SECONDS.max(LOOKAHEAD_SHARE * whole)
+            || layout.is_held_back(sender)
     }
 
     pub(crate) fn order(&mut self, order: Move) {

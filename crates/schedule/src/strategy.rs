@@ -108,7 +108,7 @@ impl Strategy {
         let mut pick = |values: &[f64]| values[random.usize(..values.len())];
         match attempt {
             0 => next.returns_from = if self.returns_from == 0 { hosts } else { 0 },
-            1 => next.detour = if self.detour < 1.0 { 1.0 } else { 0.2 },
+            1 => (next.returns_from, next.detour, next.trespass) = (hosts, 0.3, 1.0),
             2 => next.evenness = -self.evenness,
             _ if hosts > 1 && !attempt.is_multiple_of(4) => {
                 let (from, to) = (random.usize(..hosts), random.usize(..hosts));
