@@ -101,11 +101,11 @@ impl Planner<'_> {
         self.give_last_turn(host);
         let expected = self.layout.books[host].expected.iter().copied();
         let mut slots = Vec::from_iter(self.unordered(host).chain(expected));
+        let least_seconds = self.outlook(host).empty_in;
         let packed = self.pack(&mut slots, effort).map_err(Some).and_then(|()| {
-            let outlook = self.outlook(host);
-            let turn_seconds = outlook.busy + self.layout.fleet.hosts[host].reboot_seconds;
-            let is_prompt =
-                outlook.empty_in - outlook.busy <= self.strategy.patience * turn_seconds;
+            let turn_seconds = least_seconds + self.layout.fleet.hosts[host].reboot_seconds;
+            let is_prompt = self.outlook(host).empty_in - least_seconds
+                <= self.strategy.patience * turn_seconds;
             (is_prompt || effort > Effort::Prompt)
                 .then_some(())
                 .ok_or(None)

@@ -11,6 +11,8 @@ const CANDIDATES_MIN: usize = 48;
 const HANDOFF_WEIGHT: f64 = 0.05;
 /// Likewise, the price of a host that is next to go out over one that is last.
 const NEARNESS_WEIGHT: f64 = 0.2;
+/// Likewise, the worth of the bytes that a handover or a stale copy saves, beside their time.
+const THRIFT_WEIGHT: f64 = 1.0;
 /// The price of what [`Effort`] allows only as a last resort. It outweighs all else.
 const LAST_RESORT_SECONDS: f64 = 1e9;
 
@@ -268,7 +270,7 @@ impl Planner<'_> {
         let whole = layout.seconds(slot, Way::Copy).max(f64::EPSILON);
         let seconds = match way {
             Way::Copy => place.data_bytes / layout.rate(layout.sender(slot), to, aim == Aim::Berth),
-            Way::Changes | Way::Handover => 0.0,
+            Way::Changes | Way::Handover => -whole * THRIFT_WEIGHT,
         };
         let mut price = seconds;
         if host.stage.is_out() {
@@ -311,10 +313,7 @@ impl Planner<'_> {
     /// When `host` will be empty. A copy with no berth is taken to be free to go at once.
     pub(crate) fn outlook(&self, host: usize) -> Outlook {
         let layout = &self.layout;
-        let mut outlook = Outlook {
-            busy: layout.queued_seconds(host),
-            ..Outlook::default()
-        };
+        let mut outlook = Outlook::default();
         let mut later = Vec::new();
         for slot in self.leaving(host) {
             let place = layout.place(slot);
@@ -328,12 +327,17 @@ impl Planner<'_> {
                 }
                 (None, None) => Way::Copy,
             };
-            let seconds =
-                layout.seconds(slot, way) * place.transfer.map_or(1.0, |it| it.share_left);
+            let seconds = match place.target().filter(|_| way == Way::Copy) {
+                Some(to) => {
+                    place.data_bytes
+                        / layout.rate(layout.sender(slot), to, place.transfer.is_none())
+                }
+                None => layout.seconds(slot, way),
+            } * place.transfer.map_or(1.0, |it| it.share_left);
             let begins = place.berth.map_or(0.0, |berth| self.back_in[berth]);
             if way != Way::Copy || !slot.is_owner() {
                 outlook.empty_in = outlook.empty_in.max(begins + seconds);
-            } else if place.transfer.is_none() {
+            } else {
                 outlook.busy += seconds;
                 later.extend((begins > 0.0).then_some((begins, seconds)));
             }

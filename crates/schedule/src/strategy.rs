@@ -31,7 +31,7 @@ pub struct Strategy {
     pub trespass: f64,
     /// Likewise, the price of a full host over an empty one. If it is negative, disks are packed tightly.
     pub evenness: f64,
-    /// A host is passed over if its link would be idle for more than this share of its turn.
+    /// A host is passed over if waits and slow paths would make its turn longer by more than this share.
     pub patience: f64,
 }
 
@@ -87,7 +87,7 @@ impl Strategy {
             detour: 1.0,
             trespass: 0.5,
             evenness: 0.2,
-            patience: 0.2,
+            patience: 0.05,
         }
     }
 
@@ -124,7 +124,7 @@ impl Strategy {
                 0 => next.detour = pick(&[0.0, 0.2, 0.5, 1.0, 2.0, 4.0]),
                 1 => next.evenness = pick(&[-1.0, -0.2, 0.05, 0.2, 1.0]),
                 2 => next.trespass = pick(&[0.0, 0.2, 0.5, 1.0, 2.0]),
-                3 => next.patience = pick(&[0.0, 0.1, 0.2, 0.5, 10.0]),
+                3 => next.patience = pick(&[0.01, 0.1, 0.2, 0.5, 10.0]),
                 _ => next.returns_from = random.usize(..=hosts),
             },
         }
