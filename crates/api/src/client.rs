@@ -5,6 +5,7 @@ mod backups;
 mod libvirt;
 mod placement;
 mod protection;
+mod rebalancings;
 mod vms;
 
 use std::collections::BTreeMap;

@@ -104,6 +104,8 @@ pub(crate) struct Controller {
     pub reconciled: watch::Sender<()>,
     /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
     pub planning: tokio::sync::Mutex<()>,
+    /// Held while a rebalancing is planned and stored, or cancelled.
+    pub rebalancing: tokio::sync::Mutex<()>,
     /// Held while an evacuation is checked and stored, so that two orders do not count on the same room.
     pub ordering_evacuation: tokio::sync::Mutex<()>,
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
@@ -205,6 +207,7 @@ impl Controller {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
             last_catch_up: tokio::sync::Mutex::default(),
+            rebalancing: tokio::sync::Mutex::default(),
             state: StateLock::new(State::new(
                 security.is_tls(),
                 config.waive_after,

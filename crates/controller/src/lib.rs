@@ -44,9 +44,12 @@ mod moves;
 pub mod placement;
 pub mod planner;
 mod reading;
+mod rebalance;
 mod reconciler;
 mod relay;
 mod roll_call;
+#[expect(dead_code, unused_imports, reason = "rollouts are about to use it")]
+mod schedule;
 mod standbys;
 mod state_lock;
 mod store;

@@ -14,6 +14,9 @@ use crate::hosts;
 use crate::planner::{DriveKey, Holding, Ledger, Need};
 use crate::store::Versioned;
 
+/// How long both ends of a move may take to report its handoff. It is a judgement.
+const SETTLING_SECONDS: u64 = 3;
+
 /// The ledger of `host`. It has no drive if the host has not reported.
 pub(crate) fn ledger(cluster: &Cluster, host: &HostName) -> Ledger {
     let mut ledger = Ledger::new(
@@ -95,6 +98,28 @@ fn account(
 /// The report of the copy at `location`, if that copy is open.
 fn open_copy<'a>(cluster: &'a Cluster, location: &CopyLocation) -> Option<&'a CopyReport> {
     (cluster.copy_report(location)).filter(|it| !it.is_unreadable && !cluster.is_missing(location))
+}
+
+/// The space of the stale copies on `host` that is not reclaimable yet, and soon will be. That goes for copies which
+/// have just been left, and for those of a host that `is_rebooting` or has yet to open them.
+pub(crate) fn freeing_bytes(cluster: &Cluster, host: &HostName, is_rebooting: bool) -> u64 {
+    let freeing = records_in_flux(cluster, host).flat_map(|record| {
+        let here = record
+            .retired
+            .iter()
+            .filter(|it| it.location.host == *host && it.is_expendable());
+        here.filter_map(|retired| {
+            let copy = cluster.copy_report(&retired.location)?;
+            if copy.is_unreadable {
+                return copy.error.is_none().then(|| data_bytes(cluster, record));
+            }
+            let is_recent =
+                crate::clock::unix_seconds().abs_diff(retired.since) <= SETTLING_SECONDS;
+            let is_pending = fate(cluster, record, retired, copy) == Fate::MaySeed;
+            (is_pending && (is_recent || is_rebooting)).then_some(copy.allocated_bytes)
+        })
+    });
+    freeing.fold(0, u64::saturating_add)
 }
 
 fn enter_old_images(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &mut Ledger) {
@@ -204,7 +229,7 @@ pub(crate) fn thick_bytes(record: &DiskRecord) -> u64 {
 }
 
 /// The space that the image of a further copy of the disk would take.
-fn data_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
+pub(crate) fn data_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     // An owner that is being rebuilt reports no size.
     let sources = record
         .standby_locations()

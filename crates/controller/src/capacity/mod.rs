@@ -10,7 +10,9 @@ mod shortage;
 mod stale;
 mod view;
 
-pub(crate) use accounts::{copy_bytes, has_plenty, ledger, placements, thick_bytes};
+pub(crate) use accounts::{
+    copy_bytes, data_bytes, freeing_bytes, has_plenty, ledger, placements, thick_bytes,
+};
 pub use admission::Overcommit;
 pub(crate) use admission::{
     Policy, expect_may_provision, expect_room, expect_room_to_become, is_overcommitted_by, no_room,

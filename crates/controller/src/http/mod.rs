@@ -25,6 +25,7 @@ mod monitoring;
 mod moves;
 mod parameters;
 mod placement;
+mod rebalancings;
 mod relayed_reports;
 mod reply;
 mod revocations;
@@ -99,6 +100,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(failovers::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
+        .merge(rebalancings::routes())
         .merge(monitoring::routes())
         .merge(upgrades::routes())
         .merge(agents::routes())

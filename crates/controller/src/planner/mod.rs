@@ -20,6 +20,7 @@ mod preparation;
 mod standbys;
 mod transfers;
 
+pub(crate) use admission::ASSUMED_UPLINK;
 pub use estimate::seconds_left;
 pub use evacuation::plan;
 pub use fitness::{NoPlace, Wants};

@@ -14,6 +14,7 @@ mod hook;
 mod hosts;
 mod manual;
 mod moves;
+mod rebalance;
 mod registry;
 mod revocation;
 mod tls;
@@ -55,6 +56,8 @@ pub(crate) enum OperatorCommand {
     /// Follow, pause and cancel evacuations
     #[command(subcommand)]
     Evacuation(evacuations::EvacuationCommand),
+    /// Move a few VMs, so that the hosts are about equally full and no rule of placement is broken
+    Rebalance(rebalance::Rebalance),
     /// Keep a second copy of a disk current, and fail over to it
     #[command(subcommand)]
     Standby(disks::StandbyCommand),
@@ -83,6 +86,7 @@ impl OperatorCommand {
             Self::Move(command) => command.run(client, output).await,
             Self::Evacuate(command) => command.run(client, output).await,
             Self::Evacuation(command) => command.run(client, output).await,
+            Self::Rebalance(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
             Self::Backup(command) => command.run(client, output).await,
             Self::Failover(command) => command.run(client, output).await,

@@ -10,9 +10,11 @@ mod hosts;
 mod layout;
 mod monitoring;
 mod moves;
+mod rebalancings;
 mod upgrades;
 mod vms;
 
+pub(crate) use self::rebalancings::step_subject;
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::{table, wrap};
 pub(crate) use moves::{evacuation_left, move_note, show_left};

@@ -8,6 +8,7 @@ mod adoption;
 mod creation;
 mod host;
 mod progress;
+mod rebalancing;
 
 use std::convert::Infallible;
 use std::time::Duration;

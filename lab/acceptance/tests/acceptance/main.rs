@@ -65,6 +65,7 @@ mod package;
 mod preparation;
 mod progress;
 mod protected_disks;
+mod rebalancing;
 mod registries;
 mod relay;
 mod replacements;

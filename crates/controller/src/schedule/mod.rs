@@ -1,0 +1,92 @@
+//! Joins the pure scheduler in [`tidewater_schedule`] to the cluster.
+//!
+//! `survey` turns the records and the reports into the scheduler's plain data, with `groups` for each VM, and
+//! `rules` answers its questions about placement. A [`Scheduler`] asks it what a rollout should do next, and has it
+//! search for a better strategy meanwhile. `words` says what it has found in an operator's terms.
+
+mod groups;
+mod rules;
+mod scheduler;
+mod search;
+mod survey;
+mod words;
+
+use std::collections::BTreeMap;
+
+use tidewater_ownership::HostName;
+pub(crate) use tidewater_schedule::{Limits, Stage};
+
+pub(crate) use self::scheduler::Scheduler;
+pub(crate) use self::survey::Survey;
+use crate::store::Group;
+
+/// How far a rollout has got.
+#[derive(Clone, Debug)]
+pub(crate) struct Roll {
+    /// Its hosts. Any other is left alone, apart from taking disks.
+    pub hosts: BTreeMap<HostName, Stage>,
+    pub limits: Limits,
+    /// Whether further hosts may go out now.
+    pub may_start: bool,
+    /// Sets of hosts, each with how many of them may be down at once.
+    pub quorums: Vec<(Vec<HostName>, usize)>,
+    /// How long a host is down, if that is known.
+    pub reboot_seconds: Option<f64>,
+    /// The groups that it has moved or is moving.
+    pub journeys: BTreeMap<Group, Journey>,
+}
+
+/// What a rollout has done with one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Journey {
+    pub home: HostName,
+    pub standby_home: Option<HostName>,
+    /// How many handoffs have been ordered, with that to `owner_to`.
+    pub handoffs: u8,
+    /// Where the owners have been ordered to, until they are there.
+    pub owner_to: Option<HostName>,
+    pub standby_to: Option<HostName>,
+}
+
+/// Which of a group's copies move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Owner,
+    Standby,
+}
+
+/// A move to order. It replaces any earlier one for the same copies.
+#[derive(Clone, Debug)]
+pub(crate) struct Wish {
+    pub group: Group,
+    pub role: Role,
+    pub to: HostName,
+    /// The group's journey with this move.
+    pub journey: Journey,
+}
+
+/// What a rollout should do now.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Next {
+    /// The hosts that go out.
+    pub drain: Vec<HostName>,
+    /// The new moves, the most urgent first.
+    pub moves: Vec<Wish>,
+    /// Why hosts cannot advance, or will never have their turns.
+    pub blocked: BTreeMap<HostName, String>,
+    /// Whether no move is under way, and none must follow once the hosts are back.
+    pub is_settled: bool,
+    /// There is none if the rollout cannot complete.
+    pub forecast: Option<Forecast>,
+}
+
+/// What the rest of a rollout will take.
+#[derive(Clone, Debug)]
+pub(crate) struct Forecast {
+    pub seconds: f64,
+    pub bytes: u64,
+    /// How long each host was taken to be down.
+    pub reboot_seconds: f64,
+    /// In how many seconds each host goes out, goes down and is back.
+    pub hosts: Vec<(HostName, f64, f64, f64)>,
+}
