@@ -11,6 +11,8 @@ const CANDIDATES_MIN: usize = 48;
 const HANDOFF_WEIGHT: f64 = 0.05;
 /// Likewise, the price of a host that is next to go out over one that is last.
 const NEARNESS_WEIGHT: f64 = 0.2;
+/// Likewise, the worth of the bytes that a handover or a stale copy saves, beside their time.
+const THRIFT_WEIGHT: f64 = 1.0;
 /// The price of what [`Effort`] allows only as a last resort. It outweighs all else.
 const LAST_RESORT_SECONDS: f64 = 1e9;
 
@@ -73,6 +75,19 @@ impl Layout {
             Some(self.seconds(*slot, Way::Copy) * transfer.share_left)
         };
         self.books[host].sending.iter().filter_map(seconds).sum()
+    }
+
+    /// Whether `host` has only one copy to send, which something other than its own link slows.
+    pub(crate) fn is_held_back(&self, host: usize) -> bool {
+        let transfers = self.books[host]
+            .sending
+            .iter()
+            .filter_map(|it| self.place(*it).transfer);
+        let mut copies = transfers.filter(|it| it.way == Way::Copy);
+        let is_slow = |it: crate::fleet::Transfer| {
+            self.rate(host, it.to, false) < self.fleet.hosts[host].bytes_per_second
+        };
+        copies.clone().count() < 3 && copies.all(is_slow)
     }
 
     /// The least effort at which `slot` may go to `to`, as far as its own group is concerned.
@@ -255,7 +270,7 @@ impl Planner<'_> {
         let whole = layout.seconds(slot, Way::Copy).max(f64::EPSILON);
         let seconds = match way {
             Way::Copy => place.data_bytes / layout.rate(layout.sender(slot), to, aim == Aim::Berth),
-            Way::Changes | Way::Handover => 0.0,
+            Way::Changes | Way::Handover => -whole * THRIFT_WEIGHT,
         };
         let mut price = seconds;
         if host.stage.is_out() {
@@ -277,7 +292,7 @@ impl Planner<'_> {
             }
         }
         if way == Way::Copy {
-            let fill = book.fill_with(need);
+            let fill = book.fill_with(need + book.owed_bytes * i64::from(self.is_returning));
             price += whole * (strategy.evenness * fill - strategy.evenness.min(0.0));
         }
         if self.is_returning
@@ -298,10 +313,7 @@ impl Planner<'_> {
     /// When `host` will be empty. A copy with no berth is taken to be free to go at once.
     pub(crate) fn outlook(&self, host: usize) -> Outlook {
         let layout = &self.layout;
-        let mut outlook = Outlook {
-            busy: layout.queued_seconds(host),
-            ..Outlook::default()
-        };
+        let mut outlook = Outlook::default();
         let mut later = Vec::new();
         for slot in self.leaving(host) {
             let place = layout.place(slot);
@@ -315,12 +327,17 @@ impl Planner<'_> {
                 }
                 (None, None) => Way::Copy,
             };
-            let seconds =
-                layout.seconds(slot, way) * place.transfer.map_or(1.0, |it| it.share_left);
+            let seconds = match place.target().filter(|_| way == Way::Copy) {
+                Some(to) => {
+                    place.data_bytes
+                        / layout.rate(layout.sender(slot), to, place.transfer.is_none())
+                }
+                None => layout.seconds(slot, way),
+            } * place.transfer.map_or(1.0, |it| it.share_left);
             let begins = place.berth.map_or(0.0, |berth| self.back_in[berth]);
             if way != Way::Copy || !slot.is_owner() {
                 outlook.empty_in = outlook.empty_in.max(begins + seconds);
-            } else if place.transfer.is_none() {
+            } else {
                 outlook.busy += seconds;
                 later.extend((begins > 0.0).then_some((begins, seconds)));
             }
