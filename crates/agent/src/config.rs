@@ -55,7 +55,7 @@ pub struct Config {
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub uplink: Option<u64>,
-    /// The rate above which a copy to another host uses four more connections. Lower it if one
+    /// The rate above which a copy to another host uses more connections. Lower it if one
     /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub lanes_above: Option<u64>,

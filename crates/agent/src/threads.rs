@@ -34,10 +34,10 @@ pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
 pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
 /// Copies the first contents of new disks. Each has up to eight reads and one write under way.
 pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);
-/// Sends the lanes of fast streams. Two streams can fill theirs at once.
-pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 6, 1);
-/// Receives the lanes of fast streams.
-pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 6, 1);
+/// Reads and sends for the lanes of fast streams. One stream can have all of a drive's threads.
+pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 16, 1);
+/// Receives and writes for the lanes of fast streams.
+pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 16, 1);
 
 /// Returns the group of threads for a copy on the device `drive`, whose image is on the device `image`.
 pub(crate) fn group_of(drive: u64, image: u64) -> u64 {

@@ -6,7 +6,7 @@
 //! copies the whole image once, and later passes copy the blocks that have become dirty since. A
 //! *checkpoint* asks the peer to make everything so far durable, so that the next stream can resume
 //! from there. A *recovery point* tells a standby that what it has received equals the disk at one
-//! instant. A fast stream also has *lanes*, which are extra connections for its large payloads.
+//! instant. A fast stream also has *lanes*, which are extra connections for its large frames.
 //!
 //! The crate has four parts:
 //!
@@ -33,12 +33,13 @@ pub use pacing::drive_share::DriveShare;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
 pub use protocol::compression::{Codec, decompress_frame};
 pub use protocol::error::ProtocolError;
-pub use protocol::lane::LaneId;
+pub use protocol::lane::{LaneId, Placeholder};
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
 pub use receiver::inbound::{Inbound, Step};
 pub use receiver::lanes::{IncomingLane, LaneTable};
+pub use receiver::order::{Clearance, Order};
 pub use sender::compressor::Compression;
 pub use sender::cutover::{
     Cutover, OtherCopies, StandbyBacklogs, StandbySeed, export_standby_state,

@@ -269,6 +269,10 @@ impl StateFile {
 
     /// Raises [`State::reached`], and writes the state without a sync.
     pub(crate) fn raise_reached(&self, position: Position) -> io::Result<()> {
+        // This saves waiting for an update that is being synced.
+        if self.get().reached >= position {
+            return Ok(());
+        }
         self.update_without_sync(|state| state.reached = state.reached.max(position))
     }
 

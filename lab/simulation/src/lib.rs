@@ -39,6 +39,7 @@ mod drives;
 mod failover;
 mod guest;
 mod host;
+mod lanes;
 mod random;
 mod registry;
 mod seeds;

@@ -3,7 +3,7 @@
 //! Each method is one step that a thread of the real sender or receiver takes. An error ends the
 //! stream.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,6 +13,8 @@ use tidewater_mirror::{
 };
 use tidewater_ownership::{Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, Runs, Volume};
+
+use crate::lanes::Lanes;
 
 /// What one of a handoff's operations asks of the stream's thread.
 #[derive(Debug)]
@@ -40,13 +42,14 @@ pub(crate) struct Stream {
     pub outbound: Outbound,
     inbound: Inbound,
     replica: Arc<Volume>,
-    /// The frames that have been planned and not yet sent. An entry is `None` while its copy batch
-    /// is being read.
-    queue: VecDeque<Option<Item>>,
-    /// How many frames have left `queue`. A frame's number is this plus its place in the queue.
+    /// The frames that have been planned and not yet sent, by their numbers. An entry is `None` while its
+    /// copy batch is being read.
+    unsent: BTreeMap<usize, Option<Item>>,
+    planned: usize,
+    /// How many frames, or placeholders for them, have gone to the stream's own connection.
     sent: usize,
     /// The frames that are on their way to the receiver.
-    frames: VecDeque<Frame>,
+    lanes: Lanes,
     /// The replies that are on their way to the sender.
     replies: VecDeque<Reply>,
     /// The checkpoint that the receiver has yet to make durable.
@@ -89,9 +92,10 @@ impl Stream {
             outbound: outbound?,
             inbound,
             replica: Arc::clone(replica),
-            queue: VecDeque::new(),
+            unsent: BTreeMap::new(),
+            planned: 0,
             sent: 0,
-            frames: VecDeque::new(),
+            lanes: Lanes::new(replica),
             replies: VecDeque::new(),
             unsaved: None,
             saved_checkpoint: None,
@@ -111,17 +115,17 @@ impl Stream {
     /// Takes any one of the copy batches that wait to be read, with its frame's number.
     pub(crate) fn take_copy_batch(&mut self) -> Option<(usize, CopyBatch)> {
         self.collect_items();
-        let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
-        let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
-        let Some(Item::Unread(batch)) = self.queue[place].take() else {
-            unreachable!("only the places of unread batches were chosen from")
+        let unread = (self.unsent.iter_mut()).filter(|(_, it)| matches!(it, Some(Item::Unread(_))));
+        let (number, item) = fastrand::choice(unread.collect::<Vec<_>>())?;
+        let Some(Item::Unread(batch)) = item.take() else {
+            unreachable!("only unread batches were chosen from")
         };
-        Some((self.sent + place, batch))
+        Some((*number, batch))
     }
 
     /// Puts the frame that was read for a copy batch back in its place in the queue.
     pub(crate) fn put_read(&mut self, number: usize, frame: Frame) {
-        self.queue[number - self.sent] = Some(Item::Ready(frame));
+        self.unsent.insert(number, Some(Item::Ready(frame)));
     }
 
     /// Reads any one copy batch, and returns whether there was one.
@@ -134,28 +138,50 @@ impl Stream {
         Ok(true)
     }
 
-    /// Sends the frames at the front of the queue, up to the first that has yet to be read.
+    /// Sends frames or their placeholders in order, up to the first that must be read before it can go.
+    /// The lanes then send what they have read.
     pub(crate) fn send(&mut self, now: Instant) {
         self.collect_items();
-        while let Some(Some(Item::Ready(frame))) = self
-            .queue
-            .pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
-        {
-            if let Message::Blocks(spans) = &frame.message {
-                let data = spans.iter().filter(|span| span.content == Content::Data);
-                self.data.extend(data.map(|span| span.bytes.clone()));
-                let copies = |content| matches!(content, Content::Data | Content::Hashes);
-                let spans = spans.iter().filter(|span| copies(span.content));
-                self.copied.extend(spans.map(|span| span.bytes.clone()));
+        while let Some(Some(item)) = self.unsent.get(&self.sent) {
+            if self.lanes.wants(item) {
+                let placeholder = item.placeholder(self.replica.size_bytes());
+                self.lanes.send(placeholder.into());
+            } else if let Some(frame) = self.take_frame(self.sent) {
+                self.lanes.send(frame);
+            } else {
+                break;
             }
             self.outbound.sending(now);
             self.sent += 1;
-            self.frames.push_back(frame);
+        }
+        for number in Vec::from_iter(self.unsent.range(..self.sent).map(|(number, _)| *number)) {
+            if let Some(frame) = self.take_frame(number) {
+                self.lanes.send_on_lane(number, frame);
+            }
         }
     }
 
+    /// Takes frame `number` for sending, if it has been read.
+    fn take_frame(&mut self, number: usize) -> Option<Frame> {
+        let is_read = |_: &usize, item: &mut Option<Item>| matches!(item, Some(Item::Ready(_)));
+        let (_, Some(Item::Ready(frame))) =
+            self.unsent.extract_if(number..=number, is_read).next()?
+        else {
+            unreachable!("it has been read")
+        };
+        if let Message::Blocks(spans) = &frame.message {
+            let data = spans.iter().filter(|span| span.content == Content::Data);
+            self.data.extend(data.map(|span| span.bytes.clone()));
+            let copies = |content| matches!(content, Content::Data | Content::Hashes);
+            let spans = spans.iter().filter(|span| copies(span.content));
+            self.copied.extend(spans.map(|span| span.bytes.clone()));
+        }
+        Some(frame)
+    }
+
+    /// Returns whether the receiver has a frame whose turn has come.
     pub(crate) fn has_frames(&self) -> bool {
-        !self.frames.is_empty()
+        self.lanes.has_next()
     }
 
     /// Returns whether the cutover has been planned, after which the sender plans nothing more.
@@ -203,9 +229,7 @@ impl Stream {
             && let Some(Frame {
                 message: Message::Blocks(spans),
                 payload,
-            }) = self
-                .frames
-                .pop_front_if(|frame| matches!(frame.message, Message::Blocks(_)))
+            }) = (self.lanes).next_if(|message| matches!(message, Message::Blocks(_)))
         {
             batch.push((spans, payload.concat().into()));
         }
@@ -222,10 +246,10 @@ impl Stream {
 
     /// Applies the next frame or batch of frames, and returns what that asks of the copy's task.
     pub(crate) fn receive(&mut self) -> Result<Option<ReceiverCall>, Error> {
-        if self.receive_blocks()? {
+        if self.lanes.run_ahead()? || self.receive_blocks()? {
             return Ok(None);
         }
-        let Some(Frame { message, payload }) = self.frames.pop_front() else {
+        let Some(Frame { message, payload }) = self.lanes.next_if(|_| true) else {
             return Ok(None);
         };
         if matches!(message, Message::Cutover(_)) {
@@ -303,7 +327,9 @@ impl Stream {
     }
 
     fn collect_items(&mut self) {
-        self.queue
-            .extend(std::iter::from_fn(|| self.outbound.next_item()).map(Some));
+        while let Some(item) = self.outbound.next_item() {
+            self.unsent.insert(self.planned, Some(item));
+            self.planned += 1;
+        }
     }
 }

@@ -129,8 +129,8 @@ pub(crate) async fn take_stream(
     .await
 }
 
-/// Reads one lane of the stream that `copy` is receiving, on another thread. The lane writes
-/// nothing itself and ends with its stream, so the copy's task need not know of it.
+/// Reads one lane of the stream that `copy` is receiving, on another thread. A stream does not end
+/// until its lanes have stopped writing, so the copy's task need not know of it.
 pub(crate) async fn take_lane(
     copy: &LocalCopy,
     id: LaneId,
@@ -143,14 +143,14 @@ pub(crate) async fn take_lane(
     send_response(&mut connection, &PeerResponse::Mirror).await?;
     let revoked = copy.context.security.revoked(connection.peer());
     threads::RECEIVE_LANE
-        .serve(threads::NO_DRIVE, connection, async move |connection| {
+        .serve(copy.thread_group, connection, async move |connection| {
             tokio::select! {
                 biased;
-                () = revoked => {}
-                () = lane.run(LowWaterReader::new(connection)) => {}
+                () = revoked => Ok(()),
+                result = lane.run(LowWaterReader::new(connection)) => result,
             }
         })
-        .await
+        .await?
 }
 
 impl CopyTask {

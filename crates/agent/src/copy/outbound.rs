@@ -381,6 +381,7 @@ impl Sender {
             to,
             copy.volume.identity(),
             epoch,
+            copy.thread_group,
         );
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();

@@ -19,6 +19,7 @@ use tidewater_ownership::{
     Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
+use tidewater_version::Version;
 use tidewater_volume::RecoveryPoint;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -330,7 +331,7 @@ async fn connect(
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    exchange_versions(&mut connection).await?;
+    expect_understood(hello, exchange_versions(&mut connection).await?)?;
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
@@ -360,9 +361,18 @@ async fn ask(
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<PeerHello> {
-    exchange_versions(connection).await?;
+    let version = exchange_versions(connection).await?;
     let (hello, _) = FrameReader::new(connection, BYTES_MAX).read().await?;
-    Ok(hello)
+    expect_understood(&hello, version).map(|()| hello)
+}
+
+/// Fails if the two ends, which have agreed on `version`, would mean different things by `hello`.
+fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
+    if matches!(hello.request, PeerRequest::Lane { .. }) && version < Version::WHOLE_FRAME_LANES {
+        let why = "a stream has only one connection until both of its agents have been upgraded";
+        return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+    }
+    Ok(())
 }
 
 /// Completes the accepting side of the handshake.

@@ -28,6 +28,8 @@ pub(crate) struct SocketRoute {
     disk: DiskId,
     from: CopyId,
     epoch: Epoch,
+    /// The group of threads for the drive that the lanes read.
+    thread_group: u64,
     overhead: f64,
     /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
     /// from its counters.
@@ -57,6 +59,7 @@ impl SocketRoute {
         to: &CopyLocation,
         from: &Identity,
         epoch: Epoch,
+        thread_group: u64,
     ) -> Self {
         Self {
             context: Arc::clone(context),
@@ -64,6 +67,7 @@ impl SocketRoute {
             disk: from.disk,
             from: from.copy,
             epoch,
+            thread_group,
             overhead: overhead(connection),
             socket: socket_to_sample(connection, context),
             lane_sockets: Mutex::default(),
@@ -114,7 +118,7 @@ impl LaneDialer for SocketRoute {
         (self.lane_sockets.lock()).extend(socket.as_ref().map(Arc::downgrade));
         let revoked = self.context.security.revoked(connection.peer());
         threads::SEND_LANE
-            .serve(threads::NO_DRIVE, connection, async move |connection| {
+            .serve(self.thread_group, connection, async move |connection| {
                 tokio::select! {
                     biased;
                     () = revoked => Err(io::Error::other("the peer has been revoked")),

@@ -27,6 +27,13 @@ const DRAIN_GAIN: f64 = 0.9;
 /// A socket has a standing queue once this much has been waiting in it for [`QUEUE_TIME`].
 const QUEUE_BYTES: u64 = 32 << 10;
 const QUEUE_TIME: Duration = Duration::from_millis(50);
+/// On a fast link some frames are always on their way into the sockets. So a queue must also hold what is
+/// delivered in this time.
+const QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// Only a queue in this last part of a period counts. An earlier one has already drained.
+const QUEUE_NOTICED_FOR: Duration = Duration::from_millis(25);
+/// Reading a socket's counters waits for the thread that is sending on it, so it is done only this often.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What the kernel reports about the sending side of one socket.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +59,7 @@ pub(crate) struct DeliverySample {
 #[derive(Debug, Default)]
 pub(crate) struct SocketSampler {
     last: SocketCounters,
+    sampled_at: Option<Instant>,
     queued_since: Option<Instant>,
 }
 
@@ -79,13 +87,21 @@ enum Phase {
 }
 
 impl SocketSampler {
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        self.sampled_at.is_none_or(|at| now >= at + SAMPLE_INTERVAL)
+    }
+
     pub(crate) fn sample(&mut self, counters: SocketCounters, now: Instant) -> DeliverySample {
         let last = std::mem::replace(&mut self.last, counters);
         let delivered_bytes = counters
             .delivered_bytes
             .saturating_sub(last.delivered_bytes);
-        let is_waiting =
-            counters.waiting_bytes >= QUEUE_BYTES && counters.held_by_peer == last.held_by_peer;
+        let elapsed = now.saturating_duration_since(self.sampled_at.replace(now).unwrap_or(now));
+        let is_long = u128::from(counters.waiting_bytes) * elapsed.as_micros()
+            >= u128::from(delivered_bytes) * QUEUE_DELAY.as_micros();
+        let is_waiting = is_long
+            && counters.waiting_bytes >= QUEUE_BYTES
+            && counters.held_by_peer == last.held_by_peer;
         self.queued_since = is_waiting.then(|| self.queued_since.unwrap_or(now));
         // A peer that is cut off has a queue too, but it doesn't move.
         let is_standing = self
@@ -102,8 +118,8 @@ impl BandwidthEstimator {
     /// Adds a sample. `overhead` is the number of bytes on the link for each that was delivered.
     pub(crate) fn observe(&mut self, sample: DeliverySample, overhead: f64, now: Instant) {
         self.delivered_bytes += sample.delivered_bytes as f64 * overhead;
-        self.is_queued |= sample.is_queued;
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
+        self.is_queued |= sample.is_queued && elapsed + QUEUE_NOTICED_FOR >= PERIOD;
         if elapsed >= PERIOD {
             self.end_period(self.delivered_bytes / elapsed.as_secs_f64());
             self.started = Some(now);

@@ -1,17 +1,20 @@
-//! Keeps bulk copy from building a queue in the network while guests' requests are being forwarded.
+//! Spaces a copy's frames out, so that they leave no queue on the drive or in the network.
 //!
 //! The token bucket lets a copy make up for a slow moment with a burst, and the queue that this leaves
-//! on a full link takes seconds to drain. A forwarded request waits in that queue whatever its
-//! priority was. So while there are such requests, copy batches are also paced as they go to the
-//! socket, a little below the link's rate. `journal/forwarding.md` has the measurements.
+//! on a full link takes seconds to drain. A guest's request waits in that queue whatever its priority was.
+//! So a lane books its frame's time on the link, and reads the blocks only then. While guests wait for the
+//! link, because their requests are forwarded or go to a sync standby, copies without lanes are paced too,
+//! and all stay a little below the link's rate. `journal/forwarding.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
-/// The limit applies for this long after a request was forwarded. The value is a judgement.
+/// Guests count as waiting for the link for this long after a request has crossed it. The value is a judgement.
 const APPLIES_FOR: Duration = Duration::from_millis(200);
 /// How far the senders may be ahead of the link. A timer may be a millisecond late, so less would
 /// leave the link idle.
 const AHEAD_MAX: Duration = Duration::from_micros(1500);
+/// Traffic that never waits could otherwise book the link for ever, if its rate is underestimated.
+const BOOKED_MAX: Duration = Duration::from_millis(12);
 /// Everything counts as this much larger, so that a queue which forms anyway soon drains.
 const COST_FACTOR: f64 = 1.02;
 
@@ -19,7 +22,7 @@ const COST_FACTOR: f64 = 1.02;
 #[derive(Debug, Default)]
 pub(crate) struct BurstLimit {
     applies_until: Option<Instant>,
-    /// When the link will have carried everything that was sent while the limit applied.
+    /// When the link will have carried everything that has been sent or booked.
     busy_until: Option<Instant>,
 }
 
@@ -36,13 +39,28 @@ impl BurstLimit {
     /// Records that data which takes `time` on the link is being sent.
     pub(crate) fn sending(&mut self, time: Duration, now: Instant) {
         let start = self.busy_until.map_or(now, |until| until.max(now));
-        self.busy_until = self.applies(now).then(|| start + time.mul_f64(COST_FACTOR));
+        let end = start + time.mul_f64(self.cost_factor(now));
+        // One frame of a very slow link may take longer than the bound.
+        self.busy_until = Some(end.min(now + BOOKED_MAX + time));
     }
 
-    /// Returns how long the next copy batch must wait.
-    pub(crate) fn delay(&self, now: Instant) -> Duration {
+    /// Takes back `time` that was booked and is not needed.
+    pub(crate) fn cancel(&mut self, time: Duration) {
+        self.busy_until = self.busy_until.and_then(|until| until.checked_sub(time));
+    }
+
+    /// Returns how long the next frame must wait, so that it is not too far ahead of the link.
+    pub(crate) fn time_to_wait(&self, now: Instant) -> Duration {
         let until = self.busy_until.unwrap_or(now);
         until.saturating_duration_since(now + AHEAD_MAX)
+    }
+
+    /// Returns how long the next copy batch of a stream without lanes must wait.
+    pub(crate) fn delay(&self, now: Instant) -> Duration {
+        match self.applies(now) {
+            true => self.time_to_wait(now),
+            false => Duration::ZERO,
+        }
     }
 
     fn applies(&self, now: Instant) -> bool {
@@ -68,6 +86,7 @@ mod tests {
         let mut limit = BurstLimit::default();
         let now = Instant::now();
         assert_eq!(burst(&mut limit, now), 100);
+        let now = now + APPLIES_FOR;
         limit.note_forwarding(now);
         assert_eq!(burst(&mut limit, now), 14);
         assert_eq!(burst(&mut limit, now + APPLIES_FOR), 100);

@@ -246,9 +246,39 @@ impl PriorityTokenBucket {
     /// Records that `bytes` are going to a socket now, however long ago they were charged.
     pub fn note_sending(&self, bytes: u64, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
-        if let Some(rate) = bucket.bytes_per_second {
-            let time = Duration::from_secs_f64(bytes as f64 * overhead / rate as f64);
+        if let Some(time) = bucket.time_for(bytes, overhead) {
             bucket.burst_limit.sending(time, now);
+        }
+    }
+
+    /// Books the link's next free time for `bytes` that were charged at `paid_at`, and returns how long
+    /// their sender should wait.
+    pub(crate) fn book(
+        &self,
+        bytes: u64,
+        overhead: f64,
+        paid_at: Instant,
+        now: Instant,
+    ) -> Duration {
+        let mut bucket = self.bucket.lock();
+        let Some(time) = bucket.time_for(bytes, overhead) else {
+            return Duration::ZERO;
+        };
+        let delay = bucket.burst_limit.time_to_wait(now);
+        bucket.burst_limit.sending(time, now);
+        // Tokens are saved up during a slow moment, but the link's time is not. The frames that they have
+        // bought would stay queued for good, so tokens are a little scarcer until those have gone.
+        if !delay.is_zero() && now > paid_at + STEP {
+            bucket.level -= bytes as f64 / 16.0;
+        }
+        delay
+    }
+
+    /// Frees the time that was booked for `bytes`, which have not been sent.
+    pub(crate) fn cancel_booking(&self, bytes: u64, overhead: f64) {
+        let mut bucket = self.bucket.lock();
+        if let Some(time) = bucket.time_for(bytes, overhead) {
+            bucket.burst_limit.cancel(time);
         }
     }
 
@@ -282,6 +312,12 @@ impl PriorityTokenBucket {
 }
 
 impl Bucket {
+    /// Returns how long `bytes` take on the link, if its rate is known.
+    fn time_for(&self, bytes: u64, overhead: f64) -> Option<Duration> {
+        let rate = self.bytes_per_second? as f64;
+        Some(Duration::from_secs_f64(bytes as f64 * overhead / rate))
+    }
+
     /// Adds the tokens earned up to `now`. Returns the rate and the step in bytes, if there is a
     /// limit.
     fn refill(&mut self, now: Instant) -> Option<(f64, f64)> {

@@ -17,6 +17,9 @@ const LEAD_TIME: Duration = Duration::from_millis(150);
 /// A move that started less than this long ago is still speeding up, so the room that it leaves means
 /// nothing.
 const WARM_UP: Duration = Duration::from_millis(300);
+/// A move has reached its drive's speed this long after its stream has opened. A move on a drive that no
+/// other is reading need not wait for longer.
+const RAMP_TIME: Duration = Duration::from_millis(40);
 /// Room may go unused for this share of the wait that a move still has before it. A short stall of a
 /// long move therefore does not start the next one.
 const PATIENCE_SHARE: f64 = 0.02;
@@ -34,6 +37,9 @@ const ASSUMED_BYTES_PER_SECOND: u64 = 3_125_000_000;
 pub(crate) struct Observation {
     /// The move's priority. The lowest value goes first.
     pub rank: u64,
+    /// Tells apart the drives that the moves read.
+    pub drive: usize,
+    pub is_connected: bool,
     pub bytes_remaining: u64,
     /// The rate of the narrowest shared link on the move's way, if it is known.
     pub link_bytes_per_second: Option<u64>,
@@ -52,8 +58,8 @@ pub(crate) struct Observation {
 pub(crate) enum Stage {
     /// The move has no stream, and has lately left this much room unused.
     Waiting { unused: Duration },
-    /// The move was allowed to open its stream this long ago.
-    Started { age: Duration },
+    /// The move was allowed to open its stream `age` ago, and it has been `running` for this long.
+    Started { age: Duration, running: Duration },
 }
 
 impl Stage {
@@ -62,14 +68,26 @@ impl Stage {
     };
     pub(crate) const STARTED: Self = Self::Started {
         age: Duration::ZERO,
+        running: Duration::ZERO,
     };
 }
 
 /// The totals of the moves that are ahead of another.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 struct Ahead {
     bytes_remaining: u64,
     is_warming_up: bool,
+    /// Whether the first of them has yet to reach its drive's speed.
+    is_ramping_up: bool,
+    /// The drives of those that have started.
+    drives: Vec<usize>,
+}
+
+impl Ahead {
+    /// Whether it is too early to tell that these moves leave room for one on `drive`.
+    fn is_too_early_for(&self, drive: usize) -> bool {
+        self.is_warming_up && (self.is_ramping_up || self.drives.contains(&drive))
+    }
 }
 
 /// Brings the stages of all of a host's moves up to date, `elapsed` after the last call.
@@ -78,20 +96,31 @@ pub(crate) fn advance(moves: &mut [(Observation, &mut Stage)], elapsed: Duration
     let mut ahead = Ahead::default();
     for equals in moves.chunk_by_mut(|(one, _), (other, _)| one.rank == other.rank) {
         for (observation, stage) in equals.iter_mut() {
-            **stage = next_stage(**stage, observation, ahead, elapsed);
+            **stage = next_stage(**stage, observation, &ahead, elapsed);
         }
         for (observation, stage) in equals.iter().filter(|(seen, _)| seen.wants_link) {
             ahead.bytes_remaining += observation.bytes_remaining;
-            ahead.is_warming_up |= matches!(stage, Stage::Started { age } if *age < WARM_UP);
+            if let Stage::Started { age, running } = **stage {
+                ahead.is_warming_up |= age < WARM_UP;
+                ahead.is_ramping_up |= ahead.drives.is_empty() && running < RAMP_TIME;
+                ahead.drives.push(observation.drive);
+            }
         }
     }
 }
 
-fn next_stage(stage: Stage, own: &Observation, ahead: Ahead, elapsed: Duration) -> Stage {
+fn next_stage(stage: Stage, own: &Observation, ahead: &Ahead, elapsed: Duration) -> Stage {
     let unused = match stage {
         Stage::Started { .. } if own.is_resuming => return Stage::STARTED,
-        Stage::Started { age } => return Stage::Started { age: age + elapsed },
-        Stage::Waiting { unused } if own.has_room && !ahead.is_warming_up => unused + elapsed,
+        Stage::Started { age, running } => {
+            return Stage::Started {
+                age: age + elapsed,
+                running: running + elapsed * own.is_connected.into(),
+            };
+        }
+        Stage::Waiting { unused } if own.has_room && !ahead.is_too_early_for(own.drive) => {
+            unused + elapsed
+        }
         Stage::Waiting { unused } => unused.saturating_sub(elapsed / FORGETTING_DIVISOR),
     };
     let rate = own
@@ -117,6 +146,8 @@ mod tests {
     fn disk(rank: u64, seconds_on_link: u64) -> Observation {
         Observation {
             rank,
+            drive: 0,
+            is_connected: true,
             bytes_remaining: seconds_on_link * LINK,
             link_bytes_per_second: Some(LINK),
             wants_link: true,
@@ -172,6 +203,17 @@ mod tests {
             seen[2].has_room = true;
         });
         assert_eq!(times, [Some(0), None, Some(330)]);
+    }
+
+    #[test]
+    fn each_drive_soon_has_a_move_if_the_first_cannot_fill_the_link() {
+        let disks = [1, 2, 3, 4].map(|rank| disk(rank, 1));
+        let times = start_times(disks, |_, seen| {
+            for (seen, drive) in seen.iter_mut().zip([0, 1, 2, 0]) {
+                (seen.drive, seen.has_room) = (drive, drive > 0);
+            }
+        });
+        assert_eq!(times, [Some(0), Some(60), Some(70), None]);
     }
 
     #[test]

@@ -46,9 +46,12 @@ pub enum ProtocolError {
     /// The stream's first message was not [`crate::Message::Start`].
     #[error("the sender did not start the stream")]
     NotStarted,
-    /// A frame named a lane on which its payload was not the next to arrive.
-    #[error("a frame's payload did not arrive on the connection that the frame named")]
+    /// A placeholder's frame did not arrive on any lane.
+    #[error("a frame did not arrive on the stream's other connections")]
     MissingFromLane,
+    /// A frame on a lane had no placeholder, or did something that its placeholder had not announced.
+    #[error("a frame on one of the stream's other connections is not what was announced")]
+    NotAsAnnounced,
     /// A second [`crate::Message::Start`] arrived on one stream.
     #[error("the sender started the stream twice")]
     StartedTwice,

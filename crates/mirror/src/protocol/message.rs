@@ -13,6 +13,9 @@ use tidewater_volume::{
     ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
+use crate::protocol::error::ProtocolError;
+use crate::protocol::lane::Placeholder;
+
 /// How many bytes of a block's keyed BLAKE3 hash are sent.
 pub(crate) const HASH_BYTES: usize = 16;
 
@@ -82,14 +85,8 @@ pub enum Message {
     /// Tells a receiver with no recovery point how far the disk has got, before it gets the data.
     /// The receiver can then tell if its owner is rolled back to before a write that it holds.
     Reached(Position),
-    /// Stands for a [`Message::Blocks`] whose payload was sent on a lane, which is an extra
-    /// connection of the same stream.
-    BlocksOnLane {
-        /// What the payload holds.
-        spans: Vec<Span>,
-        /// The lane on which the payload is the next to arrive.
-        index: u8,
-    },
+    /// In version 9 this stood for blocks on a lane. A stream of that version now has no lanes.
+    RetiredBlocksOnLane,
     /// Like [`Message::Point`], at an instant that may be later than the point's position. It must
     /// follow another point of the same stream, with no catch-up in between.
     EarlyPoint {
@@ -112,6 +109,8 @@ pub enum Message {
     /// Tells a standby that the stream so far equals the disk at a cut of its whole VM. A durable
     /// recovery point follows in the same round.
     Cut(Cut),
+    /// Keeps the place of a frame that is sent on a lane, which is an extra connection of the same stream.
+    OnLane(Placeholder),
 }
 
 impl Message {
@@ -128,6 +127,41 @@ pub struct Span {
     pub bytes: ByteRange,
     /// What the payload holds for the range.
     pub content: Content,
+}
+
+impl Span {
+    /// Whether the range is to be compared, and not written.
+    pub(crate) fn compares(&self) -> bool {
+        matches!(self.content, Content::Hashes | Content::ExpectZeroes)
+    }
+
+    pub(crate) fn expect_within(&self, size_bytes: u64) -> Result<(), ProtocolError> {
+        match self.bytes.start < self.bytes.end && self.bytes.end <= size_bytes {
+            true => Ok(()),
+            false => Err(ProtocolError::SpanOutsideDisk),
+        }
+    }
+
+    /// If this span is a write that is not compressed, returns that with its data from `payload`.
+    pub(crate) fn take_write(&self, payload: &mut Bytes) -> Result<Option<WriteOp>, ProtocolError> {
+        let (offset, length) = (self.bytes.start, self.bytes.end - self.bytes.start);
+        Ok(match self.content {
+            Content::Data => {
+                let data = take_payload(payload, length)?;
+                Some(WriteOp::Data { offset, data })
+            }
+            Content::Zeroes => Some(WriteOp::Zero { offset, length }),
+            _ => None,
+        })
+    }
+}
+
+/// Splits the first `length` bytes off `payload`.
+pub(crate) fn take_payload(payload: &mut Bytes, length: u64) -> Result<Bytes, ProtocolError> {
+    match usize::try_from(length) {
+        Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
+        _ => Err(ProtocolError::ShortPayload),
+    }
 }
 
 /// What a frame's payload holds for one [`Span`].

@@ -117,6 +117,10 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         Ok((self.held.len() - held_bytes) as u64)
     }
 
+    pub(crate) fn held_bytes(&self) -> u64 {
+        self.held.len() as u64
+    }
+
     /// Sends and flushes the frames that have been held.
     pub(crate) async fn write_held(&mut self) -> io::Result<()> {
         let frames = std::mem::take(&mut self.held);

@@ -6,6 +6,7 @@
 //!
 //! The constants are judgements, and were not tuned by measurement.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -13,22 +14,20 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 
 use crate::pacing::awake::Awake;
 use crate::pacing::cpu::CpuShare;
 use crate::pacing::drive_share::DriveShare;
-use crate::protocol::lane::StreamId;
+use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
-use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
-use crate::receiver::decompressor::{Arrival, Decompressor, PendingArrival};
+use crate::protocol::wire::FrameWriter;
+use crate::receiver::decompressor::{Arrival, Decompressor};
 use crate::receiver::inbound::{Inbound, Step};
-use crate::receiver::lanes::{JoinedLanes, LaneTable};
-
-/// The stream ends if no frame arrives for this long. A sender sends at least once a second, but a
-/// low rate limit can delay a frame for much longer.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::receiver::intake::{Intake, PendingArrival, SILENCE_TIMEOUT};
+use crate::receiver::lanes::{LaneTable, Lanes};
+use crate::receiver::order::Order;
 
 /// How long a failed stream tries to tell the sender why it failed.
 const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -36,8 +35,10 @@ const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause once nothing is left to fold, so that a guest's flushes do not each start a fold.
 const FOLD_PAUSE: Duration = Duration::from_millis(5);
-/// How many frames may be read ahead of those that are being applied. They are applied together.
-const WAITING_FRAMES_MAX: usize = 32;
+/// How many frames are applied and acknowledged together.
+const BATCH_FRAMES_MAX: usize = 32;
+/// How long such a batch waits for frames that are already on their way on lanes.
+const BATCH_TIME_MAX: Duration = Duration::from_micros(500);
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
@@ -78,6 +79,8 @@ pub struct ReceivedCutover<C> {
     /// The message. Every write before it is durable.
     pub message: Box<CutoverMessage>,
     replies: FrameWriter<WriteHalf<C>>,
+    /// The lanes' threads would otherwise end during the handoff's pause.
+    _lanes: Lanes,
     _spare_buffers: SpareBuffers,
 }
 
@@ -114,15 +117,26 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
 ) -> io::Result<Option<ReceivedCutover<C>>> {
     let spare_buffers = SpareBuffers;
     let (reader, writer) = tokio::io::split(connection);
+    let decompressor = Decompressor::new(target.cpu());
     let receiver = Receiver {
         volume,
         replies: Mutex::new(FrameWriter::new(writer)),
-        decompressor: Decompressor::new(target.cpu()),
+        lanes: Lanes::new(volume, CopyQueue::new(&target.drive().queue), &decompressor),
+        order: RefCell::default(),
+        decompressor,
         background_work: Arc::default(),
         ordered_work: Arc::default(),
         cut_arrived: Notify::new(),
     };
-    let (arrive, arrivals) = mpsc::channel(WAITING_FRAMES_MAX);
+    let (arrive, arrivals) = mpsc::unbounded_channel();
+    let intake = Intake {
+        volume,
+        table: lanes,
+        lanes: &receiver.lanes,
+        order: &receiver.order,
+        decompressor: &receiver.decompressor,
+        arrivals: arrive,
+    };
     let (unsaved, to_save) = watch::channel(None);
     let (retire, to_retire) = watch::channel(());
     let result = tokio::select! {
@@ -132,11 +146,12 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
-        never = read_frames(reader, lanes, target, &receiver.decompressor, arrive) => match never {},
+        never = intake.run(reader, target) => match never {},
     };
     // Work on other threads holds these locks, so taking them waits until that work has ended.
     drop(receiver.ordered_work.lock().await);
     drop(receiver.background_work.lock().await);
+    receiver.lanes.writes_ended().await;
     if let Err(error) = &result {
         let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
         // If this reply cannot be sent, the sender still sees the connection close, and the caller
@@ -149,82 +164,18 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     Ok(result?.map(|message| ReceivedCutover {
         message,
         replies,
+        _lanes: receiver.lanes,
         _spare_buffers: spare_buffers,
     }))
-}
-
-/// Reads frames into `arrivals`. It never returns, because the loop that applies them ends the
-/// stream.
-async fn read_frames(
-    reader: impl AsyncRead + Unpin,
-    lane_table: &LaneTable,
-    target: &impl HandoffTarget,
-    decompressor: &Decompressor,
-    arrivals: mpsc::Sender<PendingArrival>,
-) -> Infallible {
-    let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
-    // This counts what earlier streams and this stream's lanes have brought.
-    let mut other_bytes = target.bytes_received();
-    let mut lanes = None;
-    for number in 0.. {
-        let reading = read_frame(&mut frames, lanes.as_mut(), number);
-        let frame = tokio::time::timeout(SILENCE_TIMEOUT, reading)
-            .await
-            .map_err(io::Error::from)
-            .flatten();
-        let mut pause = Duration::ZERO;
-        if let Ok(((message, payload), lane_bytes)) = &frame {
-            if !payload.is_empty() {
-                pause = target.pause_after(payload.len() as u64);
-            }
-            if let (
-                0,
-                Message::Start {
-                    bytes_sent, key, ..
-                },
-            ) = (number, message)
-            {
-                other_bytes = *bytes_sent;
-                lanes = Some(lane_table.open(StreamId::of(key)));
-            }
-            other_bytes = other_bytes.saturating_add(*lane_bytes);
-            target.heard(other_bytes.saturating_add(frames.bytes_read()));
-        }
-        // An error is queued like a frame, so that all frames before it are applied first.
-        let has_failed = frame.is_err();
-        let arrival = decompressor.start(frame.map(|(arrival, _)| arrival)).await;
-        if arrivals.send(arrival).await.is_err() || has_failed {
-            break;
-        }
-        if !pause.is_zero() {
-            tokio::time::sleep(pause).await;
-        }
-    }
-    std::future::pending().await
-}
-
-/// Reads frame `number`, and joins it with its payload if that was sent on a lane. It also returns
-/// how many bytes came from the lane.
-async fn read_frame(
-    frames: &mut FrameReader<impl AsyncRead + Unpin>,
-    lanes: Option<&mut JoinedLanes<'_>>,
-    number: u64,
-) -> io::Result<(Arrival, u64)> {
-    match (frames.read().await?, lanes) {
-        ((Message::BlocksOnLane { spans, index }, _), Some(lanes)) => {
-            let payload = lanes.payload(index, number).await?;
-            let lane_bytes = payload.len() as u64;
-            Ok(((Message::Blocks(spans), payload), lane_bytes))
-        }
-        (arrival, _) => Ok((arrival, 0)),
-    }
 }
 
 /// What the loops of one stream share.
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
     replies: Mutex<FrameWriter<W>>,
-    decompressor: Decompressor,
+    lanes: Lanes,
+    order: RefCell<Order>,
+    decompressor: Arc<Decompressor>,
     /// Held by work on another thread that overlaps with later frames.
     background_work: Arc<Mutex<()>>,
     /// Held by work on another thread that the next frame waits for.
@@ -237,7 +188,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     /// Sends the hello, and then applies and acknowledges frames in order, up to the cutover.
     async fn apply_frames(
         &self,
-        mut arrivals: mpsc::Receiver<PendingArrival>,
+        mut arrivals: mpsc::UnboundedReceiver<PendingArrival>,
         target: &impl HandoffTarget,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
@@ -249,6 +200,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
+        // The frame after `next`, if a batch has stopped waiting for it.
+        let mut late = None;
         let mut awake = Awake::default();
         let mut follows_point = false;
         let mut has_unsealed_cut = false;
@@ -256,10 +209,14 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if next.is_none() {
                 // Only a standby that guests wait for gets one recovery point right after another.
                 let is_awaited = std::mem::take(&mut follows_point);
-                let pending = awake.wait_for(is_awaited, arrivals.recv()).await;
+                let pending = match late.take() {
+                    None => awake.wait_for(is_awaited, arrivals.recv()).await,
+                    late => late,
+                };
                 let pending = pending.ok_or(io::ErrorKind::BrokenPipe)?;
-                next = Some(self.while_busy(pending.finish()).await?);
+                next = Some(self.wait_for_frame(pending).await);
             }
+            let batch_ends = tokio::time::Instant::now() + BATCH_TIME_MAX;
             let mut batch = Vec::new();
             let joins_batch = |next: &mut io::Result<Arrival>| {
                 next.as_ref()
@@ -267,11 +224,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             };
             while let Some(arrival) = next.take_if(joins_batch) {
                 batch.push(arrival?);
-                // More frames can arrive while this loop waits for one to be decompressed.
-                if batch.len() <= WAITING_FRAMES_MAX
-                    && let Ok(pending) = arrivals.try_recv()
+                if batch.len() < BATCH_FRAMES_MAX
+                    && let Ok(mut pending) = arrivals.try_recv()
                 {
-                    next = Some(self.while_busy(pending.finish()).await?);
+                    next = tokio::time::timeout_at(batch_ends, &mut pending).await.ok();
+                    late = next.is_none().then_some(pending);
                 }
             }
             if !batch.is_empty() {
@@ -305,7 +262,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 // silence.
                 Message::Start { .. }
                 | Message::Blocks(_)
-                | Message::BlocksOnLane { .. }
+                | Message::OnLane(_)
+                | Message::RetiredBlocksOnLane
                 | Message::CatchUp
                 | Message::Repair { .. }
                 | Message::Reached(_)
@@ -335,6 +293,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     return Ok(cutover);
                 }
             }
+            self.order.borrow_mut().applied(1);
             self.reply(Reply::Applied {
                 differing,
                 durable: self.volume.durable_position(),
@@ -351,6 +310,22 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
+    /// Waits for the next frame. The sender is told that this end is busy, unless it is a lane's
+    /// connection that is holding the frame up.
+    async fn wait_for_frame(&self, mut pending: PendingArrival) -> io::Result<Arrival> {
+        let mut silence = Duration::ZERO;
+        while silence < SILENCE_TIMEOUT {
+            match tokio::time::timeout(BUSY_INTERVAL, &mut pending).await {
+                Ok(arrival) => return arrival,
+                Err(_) if pending.is_on_lane() && !self.lanes.are_writing() => {
+                    silence += BUSY_INTERVAL
+                }
+                Err(_) => self.reply(Reply::Busy).await?,
+            }
+        }
+        Err(ProtocolError::MissingFromLane.into())
+    }
+
     /// Applies frames that had queued up, and holds an acknowledgement ready for each of them.
     async fn apply_batch(&self, mut inbound: Inbound, batch: Vec<Arrival>) -> io::Result<Inbound> {
         let is_plain_data = |(message, _): &Arrival| matches!(message, Message::Blocks(spans) if spans.iter().all(|span| span.content == Content::Data));
@@ -365,6 +340,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             Ok((inbound, differing))
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
+        self.order.borrow_mut().applied(differing.len());
         let durable = self.volume.durable_position();
         let mut replies = self.replies.lock().await;
         for differing in differing {

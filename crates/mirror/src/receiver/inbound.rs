@@ -14,7 +14,7 @@ use tidewater_volume::{
 use crate::protocol::compression::decompress_frame;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{
-    Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
+    Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span, take_payload,
 };
 use crate::receiver::compare;
 
@@ -284,7 +284,9 @@ impl Inbound {
         match message {
             Message::Start { .. } => return Err(ProtocolError::StartedTwice.into()),
             Message::Blocks(_) => unreachable!("applied above"),
-            Message::BlocksOnLane { .. } => return Err(ProtocolError::MissingFromLane.into()),
+            Message::OnLane(_) | Message::RetiredBlocksOnLane => {
+                return Err(ProtocolError::MissingFromLane.into());
+            }
             Message::CatchUp => {
                 self.is_catching_up = true;
                 replica.begin_catch_up()?;
@@ -326,9 +328,7 @@ impl Inbound {
             }
             Message::Ping => {}
             Message::Repair { id, spans } => {
-                let compares =
-                    |span: &Span| matches!(span.content, Content::Hashes | Content::ExpectZeroes);
-                if !spans.iter().all(compares) {
+                if !spans.iter().all(Span::compares) {
                     return Err(ProtocolError::InvalidComparison.into());
                 }
                 let differing =
@@ -399,42 +399,32 @@ impl Inbound {
         key: &Key,
         pending: &mut PendingWrites,
     ) -> io::Result<Runs> {
-        let mut take = |length: u64| match usize::try_from(length) {
-            Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
-            _ => Err(ProtocolError::ShortPayload),
-        };
         let replica = self.volume.replica();
         let mut differing = Runs::new();
         let mut compared_bytes = 0;
-        let compares =
-            |span: &Span| matches!(span.content, Content::Hashes | Content::ExpectZeroes);
-        if spans.iter().any(compares) {
+        if spans.iter().any(Span::compares) {
             self.volume.image().check_length()?;
         }
-        for Span { bytes, content } in spans {
-            if bytes.start >= bytes.end || bytes.end > self.volume.size_bytes() {
-                return Err(ProtocolError::SpanOutsideDisk.into());
+        for span in spans {
+            span.expect_within(self.volume.size_bytes())?;
+            if let Some(write) = span.take_write(&mut payload)? {
+                pending.push(write, self)?;
+                continue;
             }
-            let offset = bytes.start;
-            let length = bytes.end - bytes.start;
-            if matches!(content, Content::Hashes | Content::ExpectZeroes) {
-                pending.write(self)?;
-            }
+            pending.write(self)?;
+            let Span { bytes, content } = span;
+            let (offset, length) = (bytes.start, bytes.end - bytes.start);
             match content {
-                Content::Data => {
-                    let data = take(length)?;
-                    pending.push(WriteOp::Data { offset, data }, self)?;
+                Content::Data | Content::Zeroes | Content::Compressed(_) | Content::Zstd(_) => {
+                    unreachable!("the caller has decompressed the writes")
                 }
-                Content::Compressed(_) | Content::Zstd(_) => {
-                    unreachable!("decompressed by the caller")
-                }
-                Content::Zeroes => pending.push(WriteOp::Zero { offset, length }, self)?,
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {
                         return Err(ProtocolError::InvalidComparison.into());
                     }
-                    let theirs = take(length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64)?;
+                    let hash_bytes = length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64;
+                    let theirs = take_payload(&mut payload, hash_bytes)?;
                     compare::by_hash(replica, key, bytes.clone(), &theirs, &mut differing)?;
                 }
                 Content::ExpectZeroes => {

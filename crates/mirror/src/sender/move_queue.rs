@@ -157,6 +157,8 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
     let for_links = config.links.iter().map(|link| link.delay(class, now));
     Observation {
         rank,
+        drive: Arc::as_ptr(&mirror.drive).addr(),
+        is_connected: mirror.status.borrow().is_connected,
         bytes_remaining,
         link_bytes_per_second,
         wants_link: !is_limited && (is_resuming || !is_silent),

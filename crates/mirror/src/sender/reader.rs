@@ -33,12 +33,21 @@ impl Reader {
         copy_batch: &CopyBatch,
         turns: &CopyQueue,
     ) -> io::Result<Frame> {
-        crash::point("claim-before-read");
-        let writes = self.peer_tracker.read(copy_batch, turns).await?;
-        Ok(self.encode(copy_batch, writes))
+        Ok(self.encode(copy_batch, self.read_writes(copy_batch, turns).await?))
     }
 
-    fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {
+    /// The part of [`Reader::read_in_turns`] that waits for the drive.
+    pub(crate) async fn read_writes(
+        &self,
+        copy_batch: &CopyBatch,
+        turns: &CopyQueue,
+    ) -> io::Result<Vec<WriteOp>> {
+        crash::point("claim-before-read");
+        self.peer_tracker.read(copy_batch, turns).await
+    }
+
+    /// Returns the frame for the `writes` that were read for `copy_batch`.
+    pub(crate) fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {
         let mut parts = Vec::new();
         for write in writes {
             match &write {

@@ -84,7 +84,7 @@ impl Bare {
                 (0..drives.len()).map(|drive| bytes_on(drive) as f64 / rates[drive]),
             ),
             guest_rates,
-            plain_copy: PlainCopy::measure(&pairs)?,
+            plain_copy: PlainCopy::measure(&pairs, workload.link_mbit)?,
         })
     }
 }

@@ -22,6 +22,8 @@ use crate::{
 /// This many connections keep a pair of drives busy.
 const CONNECTIONS: u64 = 8;
 const PIECE_BYTES: u64 = 512 << 10;
+/// Headers take 4.4% of a link whose packets have 1,500 bytes.
+const GOODPUT_PERCENT: u64 = 94;
 const TIME: Duration = Duration::from_secs(1);
 
 /// A file that is all data, and the host that has it.
@@ -37,20 +39,26 @@ pub(super) struct PlainCopy {
 
 impl PlainCopy {
     /// Copies the first file of each pair over the second, all pairs at once and again and again.
-    pub(super) fn measure(pairs: &[[End; 2]]) -> Result<Self> {
+    ///
+    /// It keeps just under `link_mbit`, because a queue at the rig's cap would double its CPU time.
+    pub(super) fn measure(pairs: &[[End; 2]], link_mbit: u64) -> Result<Self> {
         let mut ends = Vec::new();
         for [(source, from), (destination, to)] in pairs {
             let address = (destination.address(), 0);
             let listener = destination.within(|| Ok(TcpListener::bind(address)?))?;
+            let from_here = |[from, _]: &&[End; 2]| from.0.address() == source.address();
+            let sharing = CONNECTIONS * pairs.iter().filter(from_here).count() as u64;
+            let bits = sharing * PIECE_BYTES * 8 * 100 / GOODPUT_PERCENT;
+            let interval = Duration::from_nanos((1000 * bits).checked_div(link_mbit).unwrap_or(0));
             for number in 0..CONNECTIONS {
                 let socket = source.connect(listener.local_addr()?, TIMEOUT)?;
-                ends.push((true, socket, from, number));
-                ends.push((false, listener.accept()?.0, to, number));
+                ends.push((Some(interval), socket, from, number));
+                ends.push((None, listener.accept()?.0, to, number));
             }
         }
         let started = Instant::now();
-        let outcomes = direct::in_parallel(ends, |(is_source, socket, path, number)| {
-            let bytes = run_end(is_source, socket, path, number, started + TIME)?;
+        let outcomes = direct::in_parallel(ends, |(interval, socket, path, number)| {
+            let bytes = run_end(interval, socket, path, number, started)?;
             let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?;
             Ok((bytes, cpu))
         })?;
@@ -63,13 +71,14 @@ impl PlainCopy {
     }
 }
 
-/// Runs one end of connection `number`, and returns how much it has written to its file.
+/// Runs one end of connection `number`, and returns how much it has written to its file. The sending
+/// end has an `interval` between its pieces.
 fn run_end(
-    is_source: bool,
+    interval: Option<Duration>,
     mut socket: TcpStream,
     path: &Path,
     number: u64,
-    deadline: Instant,
+    started: Instant,
 ) -> Result<u64> {
     let file = direct::open(path)?;
     let size_bytes = file.metadata()?.len();
@@ -78,10 +87,12 @@ fn run_end(
     let mut written_bytes = 0;
     for piece in (number..).step_by(index(CONNECTIONS)) {
         let offset = piece * PIECE_BYTES % size_bytes;
-        if is_source {
+        if let Some(interval) = interval {
+            let due = started + interval.mul_f64(piece as f64 / CONNECTIONS as f64);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
             file.read_exact_at(buffer, offset)?;
             socket.write_all(buffer)?;
-            if Instant::now() >= deadline {
+            if Instant::now() >= started + TIME {
                 break;
             }
         } else {

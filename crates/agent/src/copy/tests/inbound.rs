@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
-use tidewater_mirror::{Content, CutoverMessage, LaneId, Message, Reply, Span};
+use tidewater_mirror::{Content, CutoverMessage, Frame, LaneId, Message, Placeholder, Reply, Span};
 use tidewater_ownership::{Change, Epoch, Event, MoveStats, Position, Sequence};
 use tidewater_volume::{Checkpoint, WriteOp};
 use tokio::io::AsyncReadExt;
@@ -225,7 +225,7 @@ async fn a_lane_is_accepted_only_from_the_owner_and_ends_with_its_stream() {
 }
 
 #[tokio::test]
-async fn a_frame_waits_for_its_payload_on_a_lane_and_so_does_the_frame_after_it() {
+async fn a_write_waits_for_an_earlier_frame_that_is_late_on_its_lane() {
     let cluster = destination().await;
     let (ash, birch) = (&cluster.ash.copy, &cluster.birch);
     let mut stream = open_stream(&cluster).await;
@@ -245,15 +245,17 @@ async fn a_frame_waits_for_its_payload_on_a_lane_and_so_does_the_frame_after_it(
             content: Content::Data,
         }]
     };
-    let earlier = Message::BlocksOnLane {
-        spans: spans(0..8192),
-        index: 2,
+    let earlier = Frame {
+        message: Message::Blocks(spans(0..8192)),
+        payload: vec![vec![1; 8192].into()],
     };
-    frames.write(&earlier, &[]).await.unwrap();
+    let placeholder = Message::OnLane(Placeholder::of_frame(&earlier));
+    frames.write(&placeholder, &[]).await.unwrap();
     let later = Message::Blocks(spans(0..4096));
     frames.write(&later, &[vec![2; 4096].into()]).await.unwrap();
     let mut lane = FrameWriter::new(lane);
-    lane.write(&1_u64, &[vec![1; 8192].into()]).await.unwrap();
+    let numbered = (1_u64, earlier.message);
+    lane.write(&numbered, &earlier.payload).await.unwrap();
 
     let expected = [[2; 4096], [1; 4096]].concat();
     let image = birch.copy.volume.image();

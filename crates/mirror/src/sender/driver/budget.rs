@@ -7,6 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_device::SECTOR_BYTES;
+
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
 use crate::pacing::precedence::Bottleneck;
@@ -46,7 +48,7 @@ pub(super) struct Budget<'a> {
     mirror: &'a Mirror,
     route: &'a dyn Route,
     /// The stream's own `--limit`.
-    limit: PriorityTokenBucket,
+    limit: Arc<PriorityTokenBucket>,
     sampler: RefCell<SocketSampler>,
     /// The buckets in which the stream is queued as a bulk copy, and its rank there.
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
@@ -60,12 +62,43 @@ pub(super) struct Budget<'a> {
     standby_membership: RefCell<Option<Arc<()>>>,
 }
 
+/// What has been paid for one frame on a lane. The lane books its time on the links, and then settles.
+#[derive(Debug)]
+pub(super) struct Fare {
+    links: Vec<Arc<PriorityTokenBucket>>,
+    limit: Arc<PriorityTokenBucket>,
+    overhead: f64,
+    bytes: u64,
+    paid_at: Instant,
+}
+
+impl Fare {
+    /// Takes the next free time on each link, and returns how far off the last of those is.
+    pub(super) fn book(&self, now: Instant) -> Duration {
+        let delays =
+            (self.links.iter()).map(|it| it.book(self.bytes, self.overhead, self.paid_at, now));
+        delays.max().unwrap_or_default()
+    }
+
+    /// Gives back what the frame has not needed, because zeroes were left out or the data was compressed.
+    pub(super) fn settle(self, sent_bytes: u64) {
+        let unused_bytes = self.bytes.saturating_sub(sent_bytes);
+        if unused_bytes > 0 {
+            self.limit.refund(unused_bytes);
+            for link in &self.links {
+                link.refund(unused_bytes);
+                link.cancel_booking(unused_bytes, self.overhead);
+            }
+        }
+    }
+}
+
 impl<'a> Budget<'a> {
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
         Self {
             mirror,
             route,
-            limit: PriorityTokenBucket::default(),
+            limit: Arc::default(),
             sampler: RefCell::default(),
             queued_on: RefCell::default(),
             waited_at: Cell::default(),
@@ -81,7 +114,9 @@ impl<'a> Budget<'a> {
         let class = self.copy_class();
         let mirror_config = self.mirror.mirror_config.borrow().clone();
         self.limit.set_rate(mirror_config.limit_bytes_per_second);
-        if let Some(counters) = self.route.socket_counters() {
+        if self.sampler.borrow().is_due(now)
+            && let Some(counters) = self.route.socket_counters()
+        {
             let sample = self.sampler.borrow_mut().sample(counters, now);
             mirror_config
                 .links
@@ -108,8 +143,8 @@ impl<'a> Budget<'a> {
             mirror_config
                 .links
                 .iter()
-                .map(|link| &**link)
                 .chain([&self.limit])
+                .map(Arc::as_ref)
         };
         let bytes_per_second = links().filter_map(PriorityTokenBucket::rate).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
@@ -196,10 +231,10 @@ impl<'a> Budget<'a> {
     }
 
     /// Keeps later copies off the drive that this one is waiting for. That is the source's drive if
-    /// the copy `has_unread_batches`, and otherwise the destination's.
-    pub(super) fn claim_drive(&self, has_unread_batches: bool, progressed_at: Instant) {
+    /// that `is_source_slow`, and otherwise the destination's.
+    pub(super) fn claim_drive(&self, is_source_slow: bool, progressed_at: Instant) {
         let class = self.copy_class();
-        let bottleneck = if has_unread_batches {
+        let bottleneck = if is_source_slow {
             Some(Bottleneck::Source)
         } else {
             let to = self.mirror.mirror_config.borrow().to.clone();
@@ -222,7 +257,7 @@ impl<'a> Budget<'a> {
             link.note_sending(bytes, self.route.overhead(), Instant::now());
         }
         if bytes >= charged {
-            self.charge(self.write_class(), bytes - charged, Instant::now());
+            self.charge_writes(bytes - charged);
         } else {
             // Blocks of zeroes were left out, or the data was compressed.
             self.limit.refund(charged - bytes);
@@ -233,6 +268,30 @@ impl<'a> Budget<'a> {
                 .iter()
                 .for_each(|link| link.refund(charged - bytes));
         }
+    }
+
+    /// Pays for a frame with up to `bytes` that a lane is to send, of which `charged` were paid for in advance.
+    pub(super) fn fare(&self, bytes: u64, charged: u64) -> Fare {
+        if bytes > charged {
+            self.charge_writes(bytes - charged);
+        }
+        Fare {
+            links: self.mirror.mirror_config.borrow().links.clone(),
+            limit: Arc::clone(&self.limit),
+            overhead: self.route.overhead(),
+            bytes,
+            paid_at: Instant::now(),
+        }
+    }
+
+    fn charge_writes(&self, bytes: u64) {
+        let now = Instant::now();
+        // A heartbeat is smaller than any write.
+        if bytes >= SECTOR_BYTES && self.mirror.volume.sync_acks().awaits(self.mirror.peer) {
+            let links = &self.mirror.mirror_config.borrow().links;
+            links.iter().for_each(|link| link.note_forwarding(now));
+        }
+        self.charge(self.write_class(), bytes, now);
     }
 
     /// Waits until the token buckets allow a frame that was not paid for in advance.

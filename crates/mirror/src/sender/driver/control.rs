@@ -10,7 +10,7 @@ use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
-use super::{Queued, SILENCE_TIMEOUT, Stream, respond};
+use super::{Queued, SILENCE_TIMEOUT, Stream, Way, respond};
 use crate::pacing::awake::Awake;
 use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::{CommandError, Error};
@@ -22,6 +22,8 @@ use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 /// A stream that waits this long for its peer, or for a read, is reported as lost. This is a
 /// judgement between stalling guests and dropping a sync standby too readily.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
+/// A lane's read that takes this long is taken to be why the peer is silent. The value is a judgement.
+const SLOW_READ: Duration = Duration::from_millis(100);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(2);
@@ -151,6 +153,7 @@ impl<'a> ControlLoop<'a> {
             ..
         } = self.stream;
         let outbound = &mut *outbound.borrow_mut();
+        self.follow_lanes(outbound, now);
         if outbound
             .silence(now)
             .min(now.saturating_duration_since(busy_at.get()))
@@ -219,10 +222,22 @@ impl<'a> ControlLoop<'a> {
             outbound.expect_cuts(self.stream.mirror.is_cut_regularly());
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }
-        if let Some(progressed_at) = outbound.last_progress_at_full_depth() {
-            budget.claim_drive(self.stream.reads.has_waiting(), progressed_at);
-        }
         self.dispatch_items(outbound, &allowance, now)?;
+        // A round copies one batch, and every lane can do with one.
+        let lanes = &self.stream.lanes;
+        for _ in 1..lanes.count() {
+            let has_tokens = allowance.may_copy && budget.copy_delay(now).is_zero();
+            if self.has_sent_cutover || !has_tokens || !outbound.wants_to_copy() {
+                break;
+            }
+            outbound.plan_frames(now, unix_millis, &allowance)?;
+            self.dispatch_items(outbound, &allowance, now)?;
+        }
+        if let Some(progressed_at) = outbound.last_progress_at_full_depth() {
+            let is_source_slow = self.stream.reads.has_waiting()
+                || 2 * lanes.jobs.reading_count() > lanes.count().into();
+            budget.claim_drive(is_source_slow, progressed_at);
+        }
         budget.steer(&outbound.reader().compressor, now);
 
         // The guest's pause includes a sync on this host too. So the handoff waits, for a limited
@@ -248,6 +263,20 @@ impl<'a> ControlLoop<'a> {
         } else {
             outbound.deadline(now)
         })
+    }
+
+    /// Takes in what the lanes have done, and asks for more of them if the stream's rate needs that.
+    fn follow_lanes(&self, outbound: &mut Outbound, now: Instant) {
+        let lanes = &self.stream.lanes;
+        if (lanes.jobs.reading_since()).is_some_and(|since| now >= since + SLOW_READ) {
+            outbound.excuse_silence(now);
+        }
+        let sent_bytes = lanes.jobs.take_sent_bytes();
+        if sent_bytes > 0 {
+            outbound.count_sent(sent_bytes);
+            let is_compressing = outbound.reader().compressor.is_compressing();
+            lanes.keep_up_with(outbound.bytes_per_second(), is_compressing);
+        }
     }
 
     /// Returns the mode of the verification that is running, or else of the one that is to begin now.
@@ -280,36 +309,36 @@ impl<'a> ControlLoop<'a> {
         }
     }
 
-    /// Queues the planned frames for the writer, and starts reading the copy batches among them.
+    /// Queues the planned frames for the writer, and starts reading the copy batches that no lane will.
     fn dispatch_items(
         &self,
         outbound: &mut Outbound,
         allowance: &SendAllowance,
         now: Instant,
     ) -> io::Result<()> {
-        let budget = &self.stream.budget;
+        let Stream { budget, lanes, .. } = self.stream;
         // A planning round may take more copy batches than there are tokens for. The rest wait for
         // their tokens when they are written.
         let mut may_prepay = allowance.may_copy;
         while let Some(item) = outbound.next_item() {
-            let queued = match item {
-                Item::Ready(frame) => Queued::Ready(frame),
-                Item::Unread(copy_batch) => {
-                    let bytes = if copy_batch.compare {
-                        0
-                    } else {
-                        copy_batch.data_bytes()
-                    };
-                    let prepaid = may_prepay.then_some(bytes);
-                    if may_prepay {
-                        budget.charge_copy_batch(bytes, now);
-                    }
-                    may_prepay = may_prepay && budget.copy_delay(now).is_zero();
-                    Queued::Reading(self.stream.reads.push(copy_batch), prepaid)
+            let bytes = item.payload_bytes();
+            let mut prepaid = None;
+            if matches!(item, Item::Unread(_)) && may_prepay {
+                budget.charge_copy_batch(bytes, now);
+                prepaid = Some(bytes);
+                may_prepay = budget.copy_delay(now).is_zero();
+                if bytes > 0 {
+                    let remaining = || outbound.bytes_remaining();
+                    lanes.note_copying(remaining, allowance.bytes_per_second, now);
                 }
+            }
+            let way = match (lanes.take(bytes), item) {
+                (true, item) => Way::OnLane(item),
+                (false, Item::Ready(frame)) => Way::Ready(frame),
+                (false, Item::Unread(batch)) => Way::Reading(self.stream.reads.push(batch)),
             };
             self.queue
-                .send(queued)
+                .send(Queued { way, prepaid })
                 .map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
         Ok(())
@@ -351,7 +380,7 @@ impl<'a> ControlLoop<'a> {
         let is_copied = outbound.is_copied();
         let is_sending_instants = outbound.is_sending_instants();
         let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();
-        let reading_since = self.stream.reading_since.get();
+        let reading_since = self.stream.reading_since();
         let is_yielding = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
             && !self.stream.budget.is_link_bound(now);

@@ -1,24 +1,23 @@
-//! The sender's end of a stream's [lanes](crate::protocol::lane).
+//! Decides how many [lanes](crate::protocol::lane) a stream has, and which frames go on them.
 //!
-//! Lanes are opened when the stream becomes fast, and closed when it has been slow for a while. So a
-//! slow or idle stream has only its own connection and thread. The constants are judgements.
+//! Lanes are opened as the stream becomes fast, and closed when it has been slow for a while. So a
+//! slow or idle stream has only its own connection and thread. The constants are judgements, except where
+//! they name `journal/lanes.md`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use futures_util::future::try_join_all;
-use tokio::io::AsyncWrite;
-use tokio::sync::{Notify, mpsc, oneshot};
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
+use super::lane::{Jobs, OutgoingLane};
 use crate::pacing::bytes_in;
-use crate::protocol::lane::{LANES, LaneId, StreamId};
-use crate::protocol::message::{Frame, Message};
-use crate::protocol::wire::FrameWriter;
+use crate::protocol::lane::{LANES_MAX, LaneId, StreamId};
 
 /// A smaller payload is sent sooner by the stream's own thread than by waking another. It still
 /// counts as large if it is enough by itself to make the stream fast.
@@ -27,10 +26,18 @@ const PAYLOAD_BYTES_MIN: u64 = 64 << 10;
 /// is 2.7 Gb/s, or about a quarter of what one connection can carry.
 const FAST_BYTES: u64 = 16 << 20;
 const FAST_PERIOD: Duration = Duration::from_millis(50);
+/// A fast stream has a lane for this much of its rate. That is about half of what one can read and send, so
+/// a stream that its lanes hold back gets more (`journal/lanes.md`).
+const LANE_BYTES_PER_SECOND: u64 = 400_000_000;
+const LANES_MIN: u8 = 4;
+/// Lanes that compress are several times slower.
+const COMPRESSING_LANES_MIN: u8 = 8;
+/// A smaller copy would be over before lanes had paid for their handshakes.
+const LARGE_COPY_BYTES: u64 = 64 << 20;
 /// Lanes are closed once the stream has not been fast for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(2);
-/// How many payloads may wait for one lane's thread.
-const QUEUED_PAYLOADS_MAX: usize = 4;
+/// After a lane has ended, the peer has this long to acknowledge its frames, or to say why it cannot.
+const LAST_WORD_TIME: Duration = Duration::from_millis(200);
 
 /// What a stream needs from the agent in order to open lanes.
 pub trait LaneDialer {
@@ -39,93 +46,64 @@ pub trait LaneDialer {
     fn run_lane(&self, id: LaneId, lane: OutgoingLane) -> impl Future<Output = io::Result<()>>;
 }
 
-/// The work of one lane's thread at the sender.
-#[derive(Debug)]
-pub struct OutgoingLane {
-    payloads: mpsc::Receiver<(u64, Vec<Bytes>)>,
-    started: oneshot::Sender<()>,
-    /// Its sender is dropped when the lane must end, even in the middle of a write.
-    closed: oneshot::Receiver<Infallible>,
-}
-
-impl OutgoingLane {
-    /// Sends payloads on `connection`, until the stream closes the lane or ends.
-    pub async fn run(mut self, connection: impl AsyncWrite + Unpin) -> io::Result<()> {
-        self.started.send(()).ok();
-        let mut writer = FrameWriter::new(connection);
-        let sending = async {
-            while let Some((frame_number, payload)) = self.payloads.recv().await {
-                writer.write(&frame_number, &payload).await?;
-            }
-            Ok(())
-        };
-        tokio::select! {
-            biased;
-            _ = self.closed => Ok(()),
-            result = sending => result,
-        }
-    }
-}
-
-#[derive(Clone)]
-struct OpenLane {
-    index: u8,
-    payloads: mpsc::Sender<(u64, Vec<Bytes>)>,
-}
-
-/// The lanes of one stream. The stream passes every frame through [`Lanes::divert`] and every
-/// acknowledgement to [`Lanes::acknowledged`], while [`Lanes::maintain`] runs beside them.
+/// The lanes of one stream. The stream offers them every frame with [`Lanes::take`], and tells them of
+/// every acknowledgement, while [`Lanes::maintain`] runs beside it.
 pub(super) struct Lanes {
     stream: StreamId,
+    pub jobs: Arc<Jobs>,
     /// The stream is fast if it sends this much in large payloads within [`FAST_PERIOD`].
     fast_bytes: u64,
-    /// The lanes that take new payloads, with the one that was used longest ago first.
-    open: RefCell<Vec<OpenLane>>,
-    sent_frames: Cell<u64>,
+    /// How many lanes there should be. While this is zero, those that are open take no new frames.
+    wanted: watch::Sender<u8>,
+    open: Cell<u8>,
+    offered_frames: Cell<u64>,
     acknowledged_frames: Cell<u64>,
     /// The lanes are empty once this many frames have been acknowledged.
     empty_after_frames: Cell<u64>,
     /// When the current measurement of the rate began, and the bytes since then.
     period: Cell<(Instant, u64)>,
     fast_at: Cell<Instant>,
-    is_fast: Notify,
+    has_copied: Cell<bool>,
 }
 
 impl Lanes {
     /// Lanes will open above `bytes_per_second`, or above the default rate if that is `None`.
-    pub(super) fn new(stream: StreamId, bytes_per_second: Option<u64>, now: Instant) -> Self {
+    pub(super) fn new(
+        stream: StreamId,
+        jobs: Arc<Jobs>,
+        bytes_per_second: Option<u64>,
+        now: Instant,
+    ) -> Self {
         let fast_bytes = bytes_per_second.map_or(FAST_BYTES, |rate| bytes_in(FAST_PERIOD, rate));
         Self {
             stream,
+            jobs,
             fast_bytes: fast_bytes.max(1),
-            open: RefCell::default(),
-            sent_frames: 0.into(),
+            wanted: watch::Sender::new(0),
+            open: 0.into(),
+            offered_frames: 0.into(),
             acknowledged_frames: 0.into(),
             empty_after_frames: 0.into(),
             period: (now, 0).into(),
             fast_at: now.into(),
-            is_fast: Notify::new(),
+            has_copied: false.into(),
         }
     }
 
-    /// Gives the payload of the stream's next frame to a lane, if that is worthwhile. Returns what
-    /// must be written to the stream's own connection, and how many bytes the lane has taken.
-    pub(super) async fn divert(&self, frame: Frame) -> io::Result<(Frame, u64)> {
-        let number = self.sent_frames.replace(self.sent_frames.get() + 1);
-        let bytes = frame.payload_bytes();
-        let lane = (bytes >= PAYLOAD_BYTES_MIN.min(self.fast_bytes)).then(|| {
-            self.measure(bytes, Instant::now());
-            self.choose()
-        });
-        match (frame.message, lane.flatten()) {
-            (Message::Blocks(spans), Some(OpenLane { index, payloads })) => {
-                self.empty_after_frames.set(number + 1);
-                let sent = payloads.send((number, frame.payload)).await;
-                sent.or(Err(io::ErrorKind::BrokenPipe))?;
-                Ok((Message::BlocksOnLane { spans, index }.into(), bytes))
-            }
-            (message, _) => Ok((Frame { message, ..frame }, 0)),
+    /// Returns how many lanes take new frames.
+    pub(super) fn count(&self) -> u8 {
+        self.open.get().min(*self.wanted.borrow())
+    }
+
+    /// Returns whether the stream's next frame, with a payload of `bytes`, is to go on a lane. The lanes
+    /// then stay open until it has been acknowledged.
+    pub(super) fn take(&self, bytes: u64) -> bool {
+        self.offered_frames.update(|frames| frames + 1);
+        let is_taken = self.is_large(bytes) && self.count() > 0;
+        if is_taken {
+            self.empty_after_frames.set(self.offered_frames.get());
         }
+        is_taken
     }
 
     /// Records that the peer has acknowledged another frame.
@@ -133,64 +111,11 @@ impl Lanes {
         self.acknowledged_frames.update(|frames| frames + 1);
     }
 
-    /// Opens and closes lanes as the stream's rate changes. It fails if an open lane fails.
-    pub(super) async fn maintain(&self, dialer: &impl LaneDialer) -> io::Result<Infallible> {
-        loop {
-            self.is_fast.notified().await;
-            let lanes = try_join_all((0..LANES).map(|index| self.run_lane(dialer, index)));
-            tokio::select! {
-                Err(error) = lanes => return Err(error),
-                () = self.drain_when_slow() => {}
-            }
+    /// Counts a payload of `bytes` that is being sent, on any connection.
+    pub(super) fn measure(&self, bytes: u64, now: Instant) {
+        if !self.is_large(bytes) {
+            return;
         }
-    }
-
-    /// Opens one lane, which stays open until this future is dropped. A lane that cannot be opened
-    /// is not an error, because the stream works without it.
-    async fn run_lane(&self, dialer: &impl LaneDialer, index: u8) -> io::Result<()> {
-        let id = LaneId {
-            stream: self.stream,
-            index,
-        };
-        loop {
-            let (sender, payloads) = mpsc::channel(QUEUED_PAYLOADS_MAX);
-            let (started, has_started) = oneshot::channel();
-            let (_keep_open, closed) = oneshot::channel();
-            let lane = OutgoingLane {
-                payloads,
-                started,
-                closed,
-            };
-            let mut running = pin!(dialer.run_lane(id, lane));
-            tokio::select! {
-                Ok(()) = has_started => {
-                    let payloads = sender.clone();
-                    self.open.borrow_mut().push(OpenLane { index, payloads });
-                    return running.await.and(Err(io::ErrorKind::BrokenPipe.into()));
-                }
-                _ = &mut running => sleep(CLOSE_AFTER).await,
-            }
-        }
-    }
-
-    /// Returns once the stream is slow, no lane takes payloads, and the peer has all that they took.
-    async fn drain_when_slow(&self) {
-        loop {
-            sleep(CLOSE_AFTER / 4).await;
-            if self.fast_at.get().elapsed() < CLOSE_AFTER {
-                continue;
-            }
-            loop {
-                self.open.borrow_mut().clear();
-                if self.acknowledged_frames.get() >= self.empty_after_frames.get() {
-                    return;
-                }
-                sleep(FAST_PERIOD).await;
-            }
-        }
-    }
-
-    fn measure(&self, bytes: u64, now: Instant) {
         let (mut started, mut sent_bytes) = self.period.get();
         if now > started + FAST_PERIOD {
             (started, sent_bytes) = (now, 0);
@@ -200,151 +125,119 @@ impl Lanes {
         } else {
             self.period.set((now, 0));
             self.fast_at.set(now);
-            self.is_fast.notify_waiters();
+            self.want(LANES_MIN);
         }
     }
 
-    /// Returns the open lane with the shortest queue. Lanes with equal queues take turns.
-    fn choose(&self) -> Option<OpenLane> {
-        let mut open = self.open.borrow_mut();
-        let queued = |lane: &OpenLane| QUEUED_PAYLOADS_MAX - lane.payloads.capacity();
-        let best = (0..open.len()).min_by_key(|&place| queued(&open[place]))?;
-        open[best..].rotate_left(1);
-        open.last().cloned()
+    /// Records that blocks are being copied, with `bytes_remaining` to go. The first time, a large copy
+    /// whose links are known to be fast gets its lanes without having to prove its rate.
+    pub(super) fn note_copying(
+        &self,
+        bytes_remaining: impl FnOnce() -> u64,
+        link_bytes_per_second: Option<u64>,
+        now: Instant,
+    ) {
+        if !self.has_copied.replace(true)
+            && let Some(rate) = link_bytes_per_second
+            && bytes_in(FAST_PERIOD, rate) >= self.fast_bytes
+            && bytes_remaining() >= LARGE_COPY_BYTES
+        {
+            self.fast_at.set(now);
+            self.want(lanes_for(rate));
+        }
+    }
+
+    /// Adds lanes to a fast stream, if its rate calls for more.
+    pub(super) fn keep_up_with(&self, bytes_per_second: u64, is_compressing: bool) {
+        if self.count() > 0 {
+            let least = if is_compressing {
+                COMPRESSING_LANES_MIN
+            } else {
+                0
+            };
+            self.want(lanes_for(bytes_per_second).max(least));
+        }
+    }
+
+    /// Opens and closes lanes as the stream's rate changes. It fails if a lane has lost a frame.
+    pub(super) async fn maintain(&self, dialer: &impl LaneDialer) -> io::Result<Infallible> {
+        loop {
+            self.until_wanted(0).await;
+            let lanes = (0..LANES_MAX).map(|index| self.keep_open(dialer, index));
+            let mut lanes = FuturesUnordered::from_iter(lanes);
+            tokio::select! {
+                Err(error) = lanes.try_next() => return Err(error),
+                () = self.drain_when_slow() => self.open.set(0),
+            }
+        }
+    }
+
+    /// Keeps one lane open from when it is wanted until this future is dropped. A lane that cannot be
+    /// opened is not an error, because the stream works without it.
+    async fn keep_open(&self, dialer: &impl LaneDialer, index: u8) -> io::Result<Infallible> {
+        self.until_wanted(index).await;
+        let stream = self.stream;
+        loop {
+            let (started, has_started) = oneshot::channel();
+            let (_keep_open, closed) = oneshot::channel();
+            let lane = OutgoingLane {
+                jobs: Arc::clone(&self.jobs),
+                started,
+                closed,
+            };
+            let running = dialer.run_lane(LaneId { stream, index }, lane);
+            let is_open = Cell::new(false);
+            let (result, ()) = tokio::join!(running, async {
+                is_open.set(has_started.await.is_ok());
+                self.open.update(|open| open + u8::from(is_open.get()));
+            });
+            if is_open.get() {
+                self.open.update(|open| open - 1);
+                let frames = self.empty_after_frames.get();
+                sleep(LAST_WORD_TIME).await;
+                if self.acknowledged_frames.get() < frames {
+                    return result.and(Err(io::ErrorKind::BrokenPipe.into()));
+                }
+            }
+            // Only the first lane goes on asking a peer that takes none.
+            sleep(CLOSE_AFTER).await;
+            while index > 0 && self.open.get() == 0 {
+                sleep(CLOSE_AFTER).await;
+            }
+        }
+    }
+
+    /// Returns once the stream is slow, no lane takes frames, and the peer has all that they took.
+    async fn drain_when_slow(&self) {
+        loop {
+            sleep(CLOSE_AFTER / 4).await;
+            if self.fast_at.get().elapsed() >= CLOSE_AFTER {
+                self.wanted.send_replace(0);
+                if self.acknowledged_frames.get() >= self.empty_after_frames.get() {
+                    return;
+                }
+            }
+        }
+    }
+
+    async fn until_wanted(&self, index: u8) {
+        let mut wanted = self.wanted.subscribe();
+        let waited = wanted.wait_for(|wanted| *wanted > index).await;
+        waited.expect("the sender is a field of this value");
+    }
+
+    fn want(&self, count: u8) {
+        if count > *self.wanted.borrow() {
+            self.wanted.send_replace(count);
+        }
+    }
+
+    fn is_large(&self, bytes: u64) -> bool {
+        bytes >= PAYLOAD_BYTES_MIN.min(self.fast_bytes)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::protocol::error::ProtocolError;
-    use crate::receiver::lanes::{JoinedLanes, LaneTable};
-
-    /// Connects lanes in memory. Each is cut when `cut` is notified.
-    #[derive(Default)]
-    struct Network {
-        table: LaneTable,
-        cut: Notify,
-    }
-
-    impl LaneDialer for Network {
-        async fn run_lane(&self, id: LaneId, lane: OutgoingLane) -> io::Result<()> {
-            let incoming = self.table.join(id).ok_or(io::ErrorKind::NotFound)?;
-            // Buffers of different sizes make the lanes run at different speeds.
-            let (near, far) = tokio::io::duplex(1024 << (3 * id.index));
-            let receiving = tokio::spawn(incoming.run(far));
-            let mut sending = pin!(lane.run(near));
-            tokio::select! {
-                result = &mut sending => return result,
-                () = self.cut.notified() => receiving.abort(),
-            }
-            sending.await
-        }
-    }
-
-    fn stream(key: u8) -> StreamId {
-        StreamId::of(&[key; 32])
-    }
-
-    /// Sends a frame whose payload is all `mark`, and returns the lane that took it.
-    async fn send(lanes: &Lanes, mark: u8) -> io::Result<Option<u8>> {
-        let frame = Frame {
-            message: Message::Blocks(Vec::new()),
-            payload: vec![vec![mark; 64 << 10].into()],
-        };
-        Ok(match lanes.divert(frame).await?.0.message {
-            Message::BlocksOnLane { index, .. } => Some(index),
-            _ => None,
-        })
-    }
-
-    /// Runs `test` on a stream whose lanes are all open. It fails if the lanes end the stream.
-    async fn with_lanes(
-        test: impl AsyncFnOnce(&Lanes, JoinedLanes<'_>, &Network),
-    ) -> io::Result<()> {
-        let network = Network::default();
-        let joined = network.table.open(stream(1));
-        let lanes = Lanes::new(stream(1), None, Instant::now());
-        let testing = async {
-            lanes.measure(FAST_BYTES, lanes.period.get().0);
-            while lanes.open.borrow().len() < LANES.into() {
-                tokio::task::yield_now().await;
-            }
-            test(&lanes, joined, &network).await;
-        };
-        tokio::select! {
-            biased;
-            Err(error) = lanes.maintain(&network) => Err(error),
-            () = testing => Ok(()),
-        }
-    }
-
-    #[tokio::test]
-    async fn payloads_are_spread_over_the_lanes_and_rejoin_their_frames() {
-        let result = with_lanes(async |lanes, mut joined, _| {
-            let mut used = Vec::new();
-            for mark in 0..24 {
-                used.push(send(lanes, mark).await.unwrap().unwrap());
-            }
-            assert!((0..LANES).all(|index| used.contains(&index)));
-            for (mark, index) in (0..24).zip(used) {
-                let payload = joined.payload(index, mark.into()).await.unwrap();
-                assert!(payload == vec![mark; 64 << 10]);
-            }
-        });
-        result.await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_payload_is_refused_for_any_frame_but_its_own() {
-        let result = with_lanes(async |lanes, mut joined, _| {
-            let index = send(lanes, 0).await.unwrap().unwrap();
-            for index in [index, LANES] {
-                let error = joined.payload(index, 1).await.unwrap_err();
-                let error = error.downcast::<ProtocolError>().unwrap();
-                assert!(matches!(error, ProtocolError::MissingFromLane));
-            }
-        });
-        result.await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_lane_that_is_cut_ends_the_stream() {
-        let result = with_lanes(async |lanes, _joined, network| {
-            network.cut.notify_one();
-            while send(lanes, 0).await.is_ok() {}
-            std::future::pending().await
-        });
-        result.await.unwrap_err();
-    }
-
-    #[tokio::test]
-    async fn a_slow_stream_closes_its_lanes_but_only_once_they_are_empty() {
-        let result = with_lanes(async |lanes, mut joined, _| {
-            let index = send(lanes, 0).await.unwrap().unwrap();
-            let lane = lanes.choose().unwrap().payloads;
-            while lanes.choose().is_some() {
-                sleep(FAST_PERIOD).await;
-            }
-            assert_eq!(send(lanes, 1).await.unwrap(), None);
-            assert!(!lane.is_closed());
-            joined.payload(index, 0).await.unwrap();
-            lanes.acknowledged();
-            lane.closed().await;
-        });
-        result.await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_lane_joins_only_its_own_stream_and_ends_with_it() {
-        let table = LaneTable::default();
-        let id = |key, index| LaneId::new(&[key; 32], index);
-        let joined = table.open(stream(1));
-        assert!(table.join(id(2, 0)).is_none() && table.join(id(1, LANES)).is_none());
-        let lane = table.join(id(1, 0)).unwrap();
-        drop(joined);
-        let (_silent, connection) = tokio::io::duplex(1);
-        lane.run(connection).await;
-        assert!(table.join(id(1, 0)).is_none());
-    }
+fn lanes_for(bytes_per_second: u64) -> u8 {
+    let count = u8::try_from(bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND));
+    count.unwrap_or(u8::MAX).clamp(LANES_MIN, LANES_MAX)
 }

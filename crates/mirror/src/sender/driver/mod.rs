@@ -9,16 +9,19 @@
 
 mod budget;
 mod control;
+mod lane;
 mod lanes;
 mod read_queue;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Position};
 use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -27,8 +30,10 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::control::ControlLoop;
+pub use self::lane::OutgoingLane;
+use self::lane::{Job, Jobs};
+pub use self::lanes::LaneDialer;
 use self::lanes::Lanes;
-pub use self::lanes::{LaneDialer, OutgoingLane};
 use self::read_queue::{PendingFrame, ReadQueue};
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
@@ -36,7 +41,7 @@ use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::sender::error::Error;
 use crate::sender::handle::{Mirror, Purpose};
-use crate::sender::planner::Outbound;
+use crate::sender::planner::{Item, Outbound};
 
 /// A connection is replaced if the peer leaves a frame unacknowledged for this long, without saying
 /// that it is busy.
@@ -44,15 +49,21 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// By this age a stream has been through its first checkpoint, which is due after a second.
 const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
-/// Copying a payload of this size takes less than a system call of its own does.
+/// Copying this much takes less than a system call of its own does.
 const HELD_BYTES_MAX: u64 = 64 << 10;
 
 /// A planned frame that is waiting to be written.
-enum Queued {
+struct Queued {
+    way: Way,
+    /// The bytes that were paid for in advance. With `None`, blocks must still wait for the token buckets.
+    prepaid: Option<u64>,
+}
+
+enum Way {
     Ready(Frame),
-    /// A copy batch that another thread is reading, and the bytes that were paid for in advance.
-    /// With `None`, the frame must still wait for the token buckets.
-    Reading(PendingFrame, Option<u64>),
+    /// A copy batch that a helper is reading.
+    Reading(PendingFrame),
+    OnLane(Item),
 }
 
 /// What the loops of one stream share.
@@ -100,9 +111,10 @@ impl Mirror {
 
         let id = StreamId::of(&outbound.reader().key);
         let lanes_above = self.mirror_config.borrow().lanes_above_bytes_per_second;
+        let jobs = Jobs::new(outbound.reader(), &self.drive.queue);
         let stream = Stream {
             mirror: self,
-            lanes: Lanes::new(id, lanes_above, Instant::now()),
+            lanes: Lanes::new(id, jobs, lanes_above, Instant::now()),
             reads: ReadQueue::new(outbound.reader(), &self.drive.queue),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
@@ -164,6 +176,22 @@ fn respond<T>(caller: oneshot::Sender<T>, result: T) {
     caller.send(result).ok();
 }
 
+/// Waits for `event`. Frames are held only so that they can share a packet with the next, so they are sent
+/// first unless `event` is ready at once.
+async fn flush_and_wait<T>(
+    writer: &mut FrameWriter<impl AsyncWrite + Unpin>,
+    event: impl Future<Output = T>,
+) -> io::Result<T> {
+    let mut event = pin!(event);
+    if writer.held_bytes() > 0 {
+        match poll_immediate(&mut event).await {
+            Some(result) => return Ok(result),
+            None => writer.write_held().await?,
+        }
+    }
+    Ok(event.await)
+}
+
 /// Returns the error for a reply that ends the stream. The peer's text is cut to a safe length.
 fn failure(reply: Reply) -> Error {
     match reply {
@@ -179,46 +207,69 @@ impl Stream<'_> {
         mut writer: FrameWriter<impl AsyncWrite + Unpin>,
         mut queue: mpsc::UnboundedReceiver<Queued>,
     ) -> io::Result<Infallible> {
-        let mut next = None;
+        let mut number = 0;
         loop {
-            if next.is_none() {
-                next = queue.recv().await;
-            }
-            let (frame, charged) = match next.ok_or(io::ErrorKind::BrokenPipe)? {
-                Queued::Ready(frame) => {
-                    // Trims have no payload, but a flood of them fills a link like any other.
-                    if matches!(frame.message, Message::Blocks(_)) {
+            let next = flush_and_wait(&mut writer, queue.recv()).await?;
+            let Queued { way, prepaid } = next.ok_or(io::ErrorKind::BrokenPipe)?;
+            let mut charged = prepaid.unwrap_or(0);
+            let frame = async {
+                let tokens = async {
+                    if prepaid.is_none() {
                         self.budget.wait_to_send().await;
                     }
-                    (frame, 0)
-                }
-                Queued::Reading(reading, charged) => {
-                    self.reading_since.set(Some(Instant::now()));
-                    let frame = reading.await.map_err(io::Error::other)??;
-                    self.reading_since.set(None);
-                    if charged.is_none() {
-                        self.budget.wait_to_send().await;
+                };
+                match way {
+                    Way::Ready(frame) => {
+                        // Trims have no payload, but a flood of them fills a link like any other.
+                        if matches!(frame.message, Message::Blocks(_)) {
+                            tokens.await;
+                        }
+                        io::Result::Ok(frame)
                     }
-                    self.budget.wait_for_short_queue().await;
-                    (frame, charged.unwrap_or(0))
+                    Way::Reading(reading) => {
+                        self.reading_since.set(Some(Instant::now()));
+                        let frame = reading.await.map_err(io::Error::other)??;
+                        self.reading_since.set(None);
+                        tokens.await;
+                        self.budget.wait_for_short_queue().await;
+                        Ok(frame)
+                    }
+                    Way::OnLane(item) => {
+                        tokens.await;
+                        Ok(self.send_on_lane(number, item, std::mem::take(&mut charged)))
+                    }
                 }
             };
+            let frame = flush_and_wait(&mut writer, frame).await??;
             self.outbound.borrow_mut().sending(Instant::now());
-            let (frame, lane_bytes) = self.lanes.divert(frame).await?;
-            next = queue.try_recv().ok();
-            // A recovery point waits for nothing, so it can take the writes before it along.
-            let is_point_next = matches!(&next, Some(Queued::Ready(it)) if it.message.is_point());
-            let bytes = lane_bytes
-                + match is_point_next && frame.payload_bytes() <= HELD_BYTES_MAX {
-                    true => writer.hold(&frame.message, &frame.payload)?,
-                    false => writer.write(&frame.message, &frame.payload).await?,
-                };
-            if self.cas_result.borrow().is_some() && next.is_none() && queue.is_empty() {
+            self.lanes.measure(frame.payload_bytes(), Instant::now());
+            let fits = writer.held_bytes() + frame.payload_bytes() <= HELD_BYTES_MAX;
+            let bytes = match fits && !queue.is_empty() {
+                true => writer.hold(&frame.message, &frame.payload)?,
+                false => writer.write(&frame.message, &frame.payload).await?,
+            };
+            if self.cas_result.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
             self.outbound.borrow().count_sent(bytes);
             self.budget.charge_frame(bytes, charged);
+            number += 1;
         }
+    }
+
+    /// Gives frame `number` to the lanes, and returns its placeholder.
+    fn send_on_lane(&self, number: u64, item: Item, charged: u64) -> Frame {
+        let placeholder = item.placeholder(self.mirror.volume.size_bytes());
+        self.lanes.measure(item.payload_bytes(), Instant::now());
+        let fare = self.budget.fare(item.payload_bytes(), charged);
+        self.lanes.jobs.push(Job { number, item, fare });
+        placeholder.into()
+    }
+
+    /// Returns since when the oldest frame that has yet to be read has been waiting for the image.
+    fn reading_since(&self) -> Option<Instant> {
+        let on_lanes = self.lanes.jobs.reading_since();
+        on_lanes.into_iter().chain(self.reading_since.get()).min()
     }
 
     /// Passes the peer's replies to the planner, until one of them ends the stream.

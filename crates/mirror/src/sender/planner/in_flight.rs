@@ -67,6 +67,8 @@ pub(crate) struct InFlight {
     bytes: u64,
     planned: u64,
     acknowledged_at: Instant,
+    /// The peer's silence up to this time was the sender's own fault.
+    excused_at: Instant,
     round_trip: Duration,
     /// The bytes that were acknowledged in each of the last periods, newest first.
     periods: [u64; PERIODS],
@@ -81,6 +83,7 @@ impl InFlight {
             bytes: 0,
             planned: 0,
             acknowledged_at: now,
+            excused_at: now,
             round_trip: Duration::from_secs(1),
             periods: [0; PERIODS],
             period_started: now,
@@ -132,8 +135,12 @@ impl InFlight {
     pub(crate) fn silence(&self, now: Instant) -> Duration {
         let sent_at = self.entries.front().and_then(|entry| entry.sent_at);
         sent_at.map_or(Duration::ZERO, |at| {
-            now.saturating_duration_since(at.max(self.acknowledged_at))
+            now.saturating_duration_since(at.max(self.acknowledged_at).max(self.excused_at))
         })
+    }
+
+    pub(crate) fn excuse_silence(&mut self, now: Instant) {
+        self.excused_at = now;
     }
 
     pub(crate) fn plan(&mut self, bytes: u64, action: AckAction) {

@@ -47,6 +47,7 @@ use self::sync_wait::SyncWait;
 pub use self::verify::Settlement;
 use crate::pacing::bytes_in;
 use crate::protocol::error::ProtocolError;
+use crate::protocol::lane::Placeholder;
 use crate::protocol::message::{Frame, Key, Message, ReceiverHello};
 use crate::sender::compressor::Compressor;
 use crate::sender::error::Error;
@@ -74,6 +75,25 @@ pub enum Item {
     Ready(Frame),
     /// Blocks that become a frame through [`Reader::read`].
     Unread(CopyBatch),
+}
+
+impl Item {
+    /// Returns what keeps this frame's place if it is sent on a lane, for a disk of `size_bytes`.
+    pub fn placeholder(&self, size_bytes: u64) -> Message {
+        Message::OnLane(match self {
+            Self::Ready(frame) => Placeholder::of_frame(frame),
+            Self::Unread(copy_batch) => Placeholder::of_copy_batch(copy_batch, size_bytes),
+        })
+    }
+
+    /// Returns the most data that the frame will carry. A copy batch's hashes count as none.
+    pub(crate) fn payload_bytes(&self) -> u64 {
+        match self {
+            Self::Ready(frame) => frame.payload_bytes(),
+            Self::Unread(copy_batch) if copy_batch.compare => 0,
+            Self::Unread(copy_batch) => copy_batch.data_bytes(),
+        }
+    }
 }
 
 /// What the rate limits allow one planning round to do.
@@ -319,6 +339,17 @@ impl Outbound {
     /// Returns how long the peer has sent no acknowledgement although one is due.
     pub fn silence(&self, now: Instant) -> Duration {
         self.in_flight.silence(now)
+    }
+
+    /// Records that the peer could not have acknowledged more by `now`, because a frame that has been
+    /// announced to it is still being read.
+    pub(crate) fn excuse_silence(&mut self, now: Instant) {
+        self.in_flight.excuse_silence(now);
+    }
+
+    /// Returns the best rate at which the peer has lately acknowledged data.
+    pub(crate) fn bytes_per_second(&self) -> u64 {
+        self.in_flight.bytes_per_second()
     }
 
     /// Returns how long the peer has been saving one checkpoint. It goes on acknowledging frames meanwhile.

@@ -2,6 +2,7 @@
 
 mod changes;
 mod cuts;
+mod filling;
 mod fold;
 mod points;
 mod promoted;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
@@ -60,6 +61,8 @@ pub struct Replica {
     /// Held by whoever changes a standby's image. It is taken before `inner`.
     folder: Arc<Mutex<Folder>>,
     inner: Mutex<Inner>,
+    /// Shared by those who write to the image without holding `inner`. It is taken first.
+    filling: RwLock<()>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
     pinned_cuts: PinnedCuts,
@@ -165,6 +168,7 @@ impl Replica {
                 area: StagingArea::Unknown,
                 unchecked_bytes_left: 0,
             }),
+            filling: RwLock::default(),
             points: Mutex::default(),
             pinned_cuts,
             patience,
@@ -321,6 +325,9 @@ impl Replica {
     }
 
     fn stage(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
+        if self.try_fill(&writes, turns)? {
+            return Ok(());
+        }
         self.wait_for_folding()?;
         let must_spill = self.run_step(|inner| {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
@@ -460,6 +467,7 @@ impl Replica {
     /// The pins are discarded, unless the copy `keeps_pins`.
     pub(crate) fn become_owner(&self, keeps_pins: bool) -> io::Result<()> {
         self.disconnect_readers();
+        drop(self.filling.write());
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
         if !keeps_pins {
