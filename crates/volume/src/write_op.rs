@@ -37,10 +37,18 @@ impl WriteOp {
     /// hole.
     pub fn sparse(offset: u64, data: &Bytes) -> impl Iterator<Item = Self> {
         const ZEROES: [u8; 4096] = [0; 4096];
-        let is_zero = |block: &[u8]| block == &ZEROES[..block.len()];
+        // Data that a drive has just delivered is in no cache of this processor. Looking at the first word of
+        // every block, with no branch in between, lets those loads overlap (`journal/lanes.md`).
+        let first_word = |block: &[u8]| block.first_chunk().map_or(0, |it| u64::from_ne_bytes(*it));
+        let first_words = Vec::from_iter(data.chunks(ZEROES.len()).map(first_word));
+        let is_zero =
+            |(block, first): (&[u8], &u64)| *first == 0 && block == &ZEROES[..block.len()];
         let mut start = 0;
         std::iter::from_fn(move || {
-            let mut blocks = data[start..].chunks(ZEROES.len()).map(is_zero);
+            let blocks = data[start..].chunks(ZEROES.len());
+            let mut blocks = blocks
+                .zip(&first_words[start / ZEROES.len()..])
+                .map(is_zero);
             let zero = blocks.next()?;
             let count = 1 + blocks.take_while(|next| *next == zero).count();
             let run = start..data.len().min(start + count * ZEROES.len());
