@@ -121,7 +121,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     let receiver = Receiver {
         volume,
         replies: Mutex::new(FrameWriter::new(writer)),
-        lanes: Lanes::new(volume, CopyQueue::new(&target.drive().queue), &decompressor),
+        lanes: Lanes::new(volume, &target.drive().queue, &decompressor),
         order: RefCell::default(),
         decompressor,
         background_work: Arc::default(),

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_volume::{CopyQueue, Volume};
+use tidewater_volume::{CopyQueue, DriveQueue, Volume};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, oneshot, watch};
 
@@ -51,7 +51,7 @@ pub(super) type LaneResult = oneshot::Receiver<io::Result<Arrival>>;
 #[derive(Debug)]
 struct Junction {
     volume: Arc<Volume>,
-    turns: CopyQueue,
+    drive: Arc<DriveQueue>,
     decompressor: Arc<Decompressor>,
     tickets: Mutex<Tickets>,
     announced: Notify,
@@ -92,12 +92,12 @@ impl LaneTable {
 impl Lanes {
     pub(super) fn new(
         volume: &Arc<Volume>,
-        turns: CopyQueue,
+        drive: &Arc<DriveQueue>,
         decompressor: &Arc<Decompressor>,
     ) -> Self {
         Self(Arc::new(Junction {
             volume: Arc::clone(volume),
-            turns,
+            drive: Arc::clone(drive),
             decompressor: Arc::clone(decompressor),
             tickets: Mutex::default(),
             announced: Notify::new(),
@@ -210,7 +210,7 @@ impl Junction {
             return Ok(frame);
         };
         self.writing_lanes.fetch_add(1, Relaxed);
-        let written = clearance.write(&self.volume, frame, &self.turns);
+        let written = clearance.write(&self.volume, frame, &CopyQueue::new(&self.drive));
         self.writing_lanes.fetch_sub(1, Relaxed);
         written.map(|()| (Message::Blocks(Vec::new()), Bytes::new()))
     }

@@ -271,6 +271,7 @@ impl<'a> ControlLoop<'a> {
         if (lanes.jobs.reading_since()).is_some_and(|since| now >= since + SLOW_READ) {
             outbound.excuse_silence(now);
         }
+        lanes.acknowledged(outbound.acknowledged_frames());
         let sent_bytes = lanes.jobs.take_sent_bytes();
         if sent_bytes > 0 {
             outbound.count_sent(sent_bytes);
@@ -332,7 +333,7 @@ impl<'a> ControlLoop<'a> {
                     lanes.note_copying(remaining, allowance.bytes_per_second, now);
                 }
             }
-            let way = match (lanes.take(bytes), item) {
+            let way = match (lanes.take(bytes, outbound.taken_frames()), item) {
                 (true, item) => Way::OnLane(item),
                 (false, Item::Ready(frame)) => Way::Ready(frame),
                 (false, Item::Unread(batch)) => Way::Reading(self.stream.reads.push(batch)),

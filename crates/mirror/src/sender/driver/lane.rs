@@ -34,7 +34,7 @@ pub(super) struct Job {
 #[derive(Debug)]
 pub(super) struct Jobs {
     reader: Arc<Reader>,
-    turns: CopyQueue,
+    drive: Arc<DriveQueue>,
     waiting: Mutex<VecDeque<Job>>,
     /// Has a permit for each waiting job.
     available: Semaphore,
@@ -72,7 +72,7 @@ impl Jobs {
     pub(super) fn new(reader: &Arc<Reader>, drive: &Arc<DriveQueue>) -> Arc<Self> {
         Arc::new(Self {
             reader: Arc::clone(reader),
-            turns: CopyQueue::new(drive),
+            drive: Arc::clone(drive),
             waiting: Mutex::default(),
             available: Semaphore::new(0),
             reading: Mutex::default(),
@@ -126,7 +126,10 @@ impl Jobs {
 
     fn read(&self, number: u64, copy_batch: &CopyBatch) -> io::Result<Frame> {
         self.reading.lock().insert(number, Instant::now());
-        let writes = block_on(self.reader.read_writes(copy_batch, &self.turns));
+        let writes = block_on(
+            self.reader
+                .read_writes(copy_batch, &CopyQueue::new(&self.drive)),
+        );
         self.reading.lock().remove(&number);
         Ok(self.reader.encode(copy_batch, writes?))
     }

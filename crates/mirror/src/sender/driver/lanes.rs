@@ -56,7 +56,6 @@ pub(super) struct Lanes {
     /// How many lanes there should be. While this is zero, those that are open take no new frames.
     wanted: watch::Sender<u8>,
     open: Cell<u8>,
-    offered_frames: Cell<u64>,
     acknowledged_frames: Cell<u64>,
     /// The lanes are empty once this many frames have been acknowledged.
     empty_after_frames: Cell<u64>,
@@ -81,7 +80,6 @@ impl Lanes {
             fast_bytes: fast_bytes.max(1),
             wanted: watch::Sender::new(0),
             open: 0.into(),
-            offered_frames: 0.into(),
             acknowledged_frames: 0.into(),
             empty_after_frames: 0.into(),
             period: (now, 0).into(),
@@ -95,20 +93,19 @@ impl Lanes {
         self.open.get().min(*self.wanted.borrow())
     }
 
-    /// Returns whether the stream's next frame, with a payload of `bytes`, is to go on a lane. The lanes
-    /// then stay open until it has been acknowledged.
-    pub(super) fn take(&self, bytes: u64) -> bool {
-        self.offered_frames.update(|frames| frames + 1);
+    /// Returns whether a frame with a payload of `bytes`, which is the last of `frames`, is to go on a lane.
+    /// The lanes then stay open until it has been acknowledged.
+    pub(super) fn take(&self, bytes: u64, frames: u64) -> bool {
         let is_taken = self.is_large(bytes) && self.count() > 0;
         if is_taken {
-            self.empty_after_frames.set(self.offered_frames.get());
+            self.empty_after_frames.set(frames);
         }
         is_taken
     }
 
-    /// Records that the peer has acknowledged another frame.
-    pub(super) fn acknowledged(&self) {
-        self.acknowledged_frames.update(|frames| frames + 1);
+    /// Records that the peer has acknowledged this many frames in all.
+    pub(super) fn acknowledged(&self, frames: u64) {
+        self.acknowledged_frames.set(frames);
     }
 
     /// Counts a payload of `bytes` that is being sent, on any connection.

@@ -207,7 +207,6 @@ impl Stream<'_> {
         mut writer: FrameWriter<impl AsyncWrite + Unpin>,
         mut queue: mpsc::UnboundedReceiver<Queued>,
     ) -> io::Result<Infallible> {
-        let mut number = 0;
         loop {
             let next = flush_and_wait(&mut writer, queue.recv()).await?;
             let Queued { way, prepaid } = next.ok_or(io::ErrorKind::BrokenPipe)?;
@@ -236,7 +235,7 @@ impl Stream<'_> {
                     }
                     Way::OnLane(item) => {
                         tokens.await;
-                        Ok(self.send_on_lane(number, item, std::mem::take(&mut charged)))
+                        Ok(self.send_on_lane(item, std::mem::take(&mut charged)))
                     }
                 }
             };
@@ -253,12 +252,12 @@ impl Stream<'_> {
             }
             self.outbound.borrow().count_sent(bytes);
             self.budget.charge_frame(bytes, charged);
-            number += 1;
         }
     }
 
-    /// Gives frame `number` to the lanes, and returns its placeholder.
-    fn send_on_lane(&self, number: u64, item: Item, charged: u64) -> Frame {
+    /// Gives the next frame to the lanes, and returns its placeholder.
+    fn send_on_lane(&self, item: Item, charged: u64) -> Frame {
+        let number = self.outbound.borrow().sent_frames();
         let placeholder = item.placeholder(self.mirror.volume.size_bytes());
         self.lanes.measure(item.payload_bytes(), Instant::now());
         let fare = self.budget.fare(item.payload_bytes(), charged);
@@ -287,7 +286,6 @@ impl Stream<'_> {
                     if !differing.is_empty() && self.outbound.borrow().has_found_difference() {
                         self.mirror.note_difference();
                     }
-                    self.lanes.acknowledged();
                     self.record_peer_position(durable);
                 }
                 Reply::Saved {

@@ -100,6 +100,11 @@ impl InFlight {
         self.planned - self.entries.len() as u64
     }
 
+    /// How many frames have gone to the socket in all.
+    pub(crate) fn sent(&self) -> u64 {
+        self.applied() + self.sent as u64
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

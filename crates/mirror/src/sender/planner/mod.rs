@@ -327,6 +327,21 @@ impl Outbound {
         self.items.pop_front()
     }
 
+    /// Returns how many frames have been taken with [`Self::next_item`].
+    pub(crate) fn taken_frames(&self) -> u64 {
+        self.in_flight.planned() - self.items.len() as u64
+    }
+
+    /// Returns how many frames have been sent, which is the number of the next.
+    pub(crate) fn sent_frames(&self) -> u64 {
+        self.in_flight.sent()
+    }
+
+    /// Returns how many frames the peer has acknowledged.
+    pub(crate) fn acknowledged_frames(&self) -> u64 {
+        self.in_flight.applied()
+    }
+
     /// Records that the next frame is going to the socket. Call it once for each item, in order.
     pub fn sending(&mut self, now: Instant) {
         if let (AckAction::Checkpoint, Preparation::Syncing(pre_sync)) =
