@@ -20,7 +20,7 @@ const EARLY_COPIES: &str = "early-crashed-copies.lz4";
 const SECTORS: u64 = 256;
 /// The beginnings of the names of the logs. Recovery tolerates a log that it cannot read, so the test
 /// makes sure that each of these makes a difference to some copy.
-const LOGS: [&str; 4] = ["log", "intents", "journal", "spill"];
+const LOGS: [&str; 4] = ["log", "intents", "standby", "spill"];
 /// The same for formats 3 and 4.
 const OLD_LOGS: [&str; 5] = ["stage", "intents", "commits", "journal", "spill"];
 

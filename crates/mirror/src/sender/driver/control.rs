@@ -314,10 +314,10 @@ impl<'a> ControlLoop<'a> {
     /// Takes in what the lanes have done, and asks for more of them if the stream's rate needs that.
     fn follow_lanes(&self, outbound: &mut Outbound, now: Instant) {
         let lanes = &self.stream.lanes;
-        lanes.count_frames(outbound.taken_frames(), outbound.applied_frames());
         if (lanes.jobs.reading_since()).is_some_and(|since| now >= since + SLOW_READ) {
             outbound.excuse_silence(now);
         }
+        lanes.acknowledged(outbound.acknowledged_frames());
         let sent_bytes = lanes.jobs.take_sent_bytes();
         if sent_bytes > 0 {
             outbound.count_sent(sent_bytes);
@@ -379,7 +379,7 @@ impl<'a> ControlLoop<'a> {
                     lanes.note_copying(remaining, allowance.bytes_per_second, now);
                 }
             }
-            let way = match (lanes.take(bytes), item) {
+            let way = match (lanes.take(bytes, outbound.taken_frames()), item) {
                 (true, item) => Way::OnLane(item),
                 (false, Item::Ready(frame)) => Way::Ready(frame),
                 (false, Item::Unread(batch)) => Way::Reading(self.stream.reads.push(batch)),

@@ -228,7 +228,7 @@ impl Line {
         while let Some(Ok(Reply::Applied { differing, durable })) =
             wire.unhandled.pop_front_if(is_applied)
         {
-            concerns_stream |= outbound.applied_frames() + 1 == terms.own_frames;
+            concerns_stream |= outbound.acknowledged_frames() + 1 == terms.own_frames;
             let mut stats = self.stats.lock();
             (stats.durable, stats.heard_at) = (durable.max(stats.durable), now);
             drop(stats);
@@ -259,7 +259,7 @@ impl Line {
             outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
-        (self.is_busy).store(outbound.applied_frames() < outbound.sent_frames(), SeqCst);
+        (self.is_busy).store(outbound.acknowledged_frames() < outbound.sent_frames(), SeqCst);
         Ok(())
     }
 }

@@ -100,7 +100,7 @@ impl InFlight {
         self.planned - self.entries.len() as u64
     }
 
-    /// How many frames have been handed to the socket in all.
+    /// How many frames have gone to the socket in all.
     pub(crate) fn sent(&self) -> u64 {
         self.applied() + self.sent as u64
     }

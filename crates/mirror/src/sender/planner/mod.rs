@@ -330,18 +330,18 @@ impl Outbound {
         self.items.pop_front()
     }
 
-    /// Returns how many frames the caller has taken.
+    /// Returns how many frames have been taken with [`Self::next_item`].
     pub(crate) fn taken_frames(&self) -> u64 {
         self.in_flight.planned() - self.items.len() as u64
     }
 
-    /// Returns how many of those have gone to the socket.
+    /// Returns how many frames have been sent, which is the number of the next.
     pub(crate) fn sent_frames(&self) -> u64 {
         self.in_flight.sent()
     }
 
-    /// Returns how many of those the peer has acknowledged.
-    pub(crate) fn applied_frames(&self) -> u64 {
+    /// Returns how many frames the peer has acknowledged.
+    pub(crate) fn acknowledged_frames(&self) -> u64 {
         self.in_flight.applied()
     }
 
