@@ -67,6 +67,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
+| [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
 | [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |

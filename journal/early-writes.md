@@ -1,6 +1,6 @@
 # A sync standby gets writes before they are logged
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: in force, but [parallel-flush](parallel-flush.md) has replaced the list by the end of the standby's log, and changed what a flush waits for.
 
 ## The problem
 
@@ -27,7 +27,7 @@ A write that is sent before its batch is in the image is an *early write*. Each 
 1. **A recovery point never names a position that the owner has not logged.** It may hold later writes than its position says. So no sound owner is ever found to be
    behind its standby (`mirror/sender/planner/early.rs`).
 2. **The standby lists the blocks of the writes beyond that position, for as long as it keeps the point.** The list is in the journal, and a segment is not retired while
-   it holds any of it. If the journal has to go, the list moves to the file `early` (`volume/replica/early.rs`).
+   it holds any of it. If the journal has to go, the list moves to the file `early` (`volume/replica/tail.rs`).
 3. **Every stream starts by sending the listed blocks again,** as a catch-up. That undoes the writes which the owner has lost. The owner first applies all its staged writes, so
    that the catch-up takes back none that it still has.
 4. **Nothing older may follow an early write on the stream.** As soon as blocks are read from the image, or the mirror queue is dropped, the early writes count as not sent.

@@ -14,7 +14,7 @@ assert write(h, NEW, 0) and flush(h)
 if 'dead' in sys.argv: rig.agents['ash']['p'].kill()
 birch.cut_power(rig.agents['birch']['p']); birch.mount()
 
-path, = [path for path in glob.glob(f'{folder}/journal.*') if bytes([NEW]) * 4096 in open(path, 'rb').read()]
+path, = [path for path in glob.glob(f'{folder}/standby.*') if bytes([NEW]) * 4096 in open(path, 'rb').read()]
 sector = (len(open(path, 'rb').read().rstrip(b'\0')) - 1) // 4096 * 4096
 with open(path, 'r+b') as f: f.seek(sector); f.write(bytes(4096)); f.flush(); os.fsync(f.fileno())
 rig.agent('birch')

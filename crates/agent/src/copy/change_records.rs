@@ -1,12 +1,11 @@
-//! Which backlogs an owner keeps, and what a copy does when it has been retired.
+//! Which backlogs an owner keeps.
 
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskRecord, Validity};
+use tidewater_ownership::{CopyId, DiskRecord};
 use tidewater_volume::unblock;
 
 use super::handle::LocalCopy;
-use super::task::CopyTask;
 
 /// Returns the peers whose backlogs an owner must keep.
 pub(super) fn backlogs_to_keep(record: &DiskRecord) -> Vec<CopyId> {
@@ -27,41 +26,5 @@ impl LocalCopy {
         if let Err(error) = started.await {
             tracing::warn!(%error, "cannot start to track writes ahead of the handoff");
         }
-    }
-}
-
-impl CopyTask {
-    /// Stops tracking the writes of a copy that has just been retired, once its streams have ended. If an
-    /// evacuation has retired it, this first makes its image durable.
-    pub(super) async fn finish_retiring(&mut self) {
-        if !self.copy.status.borrow().is_retiring || self.outgoing.is_stopping() {
-            return;
-        }
-        if self.copy.volume.epochs().validity == Validity::Stale {
-            if self.is_evacuated() {
-                self.inbound.end().await;
-                let volume = Arc::clone(&self.copy.volume);
-                if let Err(error) = unblock(move || volume.sync_retired()).await {
-                    tracing::warn!(%error, "cannot make the image of a retired copy durable");
-                }
-            }
-            // Nothing waits for this, because the copy may have been replaced for a device that hangs.
-            let volume = Arc::clone(&self.copy.volume);
-            tokio::task::spawn_blocking(move || {
-                if let Err(error) = volume.track_only(&[]) {
-                    tracing::debug!(%error, "cannot remove the logs of a stale copy");
-                }
-                if let Err(error) = volume.note_retirement() {
-                    tracing::debug!(%error, "the stale copy will have no date after a reboot");
-                }
-            });
-        }
-        (self.copy.status).send_modify(|status| status.is_retiring = false);
-        self.copy.context.report_due.notify_one();
-    }
-
-    fn is_evacuated(&self) -> bool {
-        let record = self.copy.record_cache.record();
-        record.is_some_and(|it| it.tracked_retired_copies().any(|id| id == self.copy.id()))
     }
 }

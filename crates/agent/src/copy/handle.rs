@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,15 +22,16 @@ use tidewater_volume::{MoveBaseline, Staging, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::OpenBackups;
+use super::command::{Command, Refused};
+use super::error::CopyError;
 use super::io_counters::IoCounters;
 use super::limiter::Limiter;
+use super::open_backups::OpenBackups;
 use super::seed::SeedSlot;
-use super::task::Command;
 use crate::context::{CachedRecord, Context, RecordCache};
 use crate::drives::Drive;
 use crate::host::in_place::InPlace;
-use crate::peer::handshake::{PeerHello, PeerRequest};
+use crate::peer::handshake::{PeerHello, PeerRequest, send_response};
 
 /// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
 /// far less, and its refusal also tells the guest that a write did not land. It is a judgement.
@@ -153,6 +155,18 @@ pub(super) struct OutgoingMove {
     pub handed_over: Option<(Instant, MoveStats)>,
     /// Why the last attempt at a handoff was given up.
     pub last_abort: Option<HandoffAbort>,
+}
+
+impl OutgoingMove {
+    /// Returns what the move has cost so far, if its handoff paused the guest for `pause`.
+    pub(super) fn move_stats(&self, pause: Duration) -> MoveStats {
+        let stats = self.mirror.stats();
+        MoveStats {
+            passes: stats.passes,
+            bytes_sent: self.baseline.bytes_sent(stats.bytes_sent),
+            pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
+        }
+    }
 }
 
 impl LocalCopy {
@@ -360,6 +374,21 @@ impl LocalCopy {
         let (reply, replied) = oneshot::channel();
         self.commands.send(command(reply)).await.ok()?;
         replied.await.ok()
+    }
+
+    /// Offers a peer's connection to the task. A refusal is sent from here, so that the task never
+    /// waits for the network.
+    pub(super) async fn offer(
+        &self,
+        command: impl FnOnce(oneshot::Sender<Result<(), Refused>>) -> Command,
+    ) -> io::Result<()> {
+        match self.ask(command).await {
+            Some(Ok(())) => Ok(()),
+            Some(Err(mut refused)) => {
+                send_response(&mut refused.connection, &refused.response).await
+            }
+            None => Err(CopyError::Closed.into()),
+        }
     }
 
     /// Passes `event` to the state machine, and waits until its actions have been carried out or

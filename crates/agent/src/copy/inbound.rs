@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, ThreadPool};
-use tidewater_volume::{StandbyGroup, crash, unblock};
+use tidewater_volume::{StandbyGroup, crash};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::Instrument;
 
+use super::command::Command;
 use super::error::CopyError;
 use super::handle::{LocalCopy, Received};
-use super::task::{Command, CopyTask};
 use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
 use crate::threads;
 
@@ -28,7 +28,7 @@ use crate::threads;
 pub(super) struct InboundSlot(Option<(DropGuard, oneshot::Receiver<ArrivedCutover>)>);
 
 /// A cutover message, and where to send the record that answers it.
-type ArrivedCutover = (Box<CutoverMessage>, oneshot::Sender<DiskRecord>);
+pub(super) type ArrivedCutover = (Box<CutoverMessage>, oneshot::Sender<DiskRecord>);
 
 impl InboundSlot {
     /// Runs `serve` on a thread of `pool`. It must end soon after its token is cancelled, and must
@@ -75,30 +75,6 @@ impl InboundSlot {
             }
         }
         std::future::pending().await
-    }
-}
-
-/// A connection that the copy's task has not taken, and what to tell the peer.
-#[derive(Debug)]
-pub(super) struct Refused {
-    pub connection: Box<Connection>,
-    pub response: Box<PeerResponse>,
-}
-
-impl LocalCopy {
-    /// Offers a peer's connection to the task. A refusal is sent from here, so that the task never
-    /// waits for the network.
-    pub(super) async fn offer(
-        &self,
-        command: impl FnOnce(oneshot::Sender<Result<(), Refused>>) -> Command,
-    ) -> io::Result<()> {
-        match self.ask(command).await {
-            Some(Ok(())) => Ok(()),
-            Some(Err(mut refused)) => {
-                send_response(&mut refused.connection, &refused.response).await
-            }
-            None => Err(CopyError::Closed.into()),
-        }
     }
 }
 
@@ -153,93 +129,12 @@ pub(crate) async fn take_lane(
         .await?
 }
 
-impl CopyTask {
-    /// Carries out [`Command::TakeStream`].
-    pub(super) async fn take_stream(
-        &mut self,
-        registry_epoch: Epoch,
-        epoch: Epoch,
-        history: OwnerHistory,
-        connection: Box<Connection>,
-    ) -> Result<(), Refused> {
-        // Such a replica is left as it is, until the controller has it kept.
-        let tail = self.copy.volume.replica().doubtful_tail();
-        let waived = tail.filter(|tail| history.gaps.overruled().contain(*tail));
-        let held = (self.copy.volume.highest_known_position()).max(waived.unwrap_or_default());
-        if history.gaps.contain(held) || held.epoch > epoch.max(registry_epoch) {
-            let why = format!("the replica holds the disk at {held}, which the owner lacks");
-            let response = Box::new(PeerResponse::Refused(why));
-            return Err(Refused {
-                connection,
-                response,
-            });
-        }
-        // The sender's epoch is trusted only up to the one that the registry is known to have
-        // reached. Otherwise the sender could raise the fence for good, or keep its stream through
-        // a fence that is meant for it.
-        let proven = epoch.min(registry_epoch);
-        self.raise(Event::Connected(proven)).await;
-        if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {
-            let response = Box::new(self.explain_refusal(epoch));
-            return Err(Refused {
-                connection,
-                response,
-            });
-        }
-        self.inbound.end().await;
-        let volume = Arc::clone(&self.copy.volume);
-        if let Err(error) = unblock(move || volume.admit_owner(history.sent)).await {
-            let response = PeerResponse::Refused(format!("cannot store its state: {error}"));
-            return Err(Refused {
-                connection,
-                response: Box::new(response),
-            });
-        }
-
-        let receiver = Receiver(Arc::clone(&self.copy));
-        let revoked = self.copy.context.security.revoked(connection.peer());
-        let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
-        self.inbound.start(
-            &threads::RECEIVE,
-            self.copy.thread_group,
-            *connection,
-            serve,
-        );
-        Ok(())
-    }
-
-    /// Passes a cutover to the state machine. If the copy then asks for the disk, the source is sent
-    /// the result. Otherwise its connection is closed.
-    pub(super) async fn take_cutover(&mut self, (cutover, reply): ArrivedCutover) {
-        self.cutover_reply = Some(reply);
-        self.raise(Event::Cutover {
-            from: cutover.checkpoint.position.epoch,
-            id: cutover.id,
-            move_stats: cutover.move_stats,
-        })
-        .await;
-        self.cutover_reply = None;
-    }
-
-    /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
-    fn explain_refusal(&self, epoch: Epoch) -> PeerResponse {
-        let ownership = self.machine.ownership();
-        let epochs = ownership.epochs();
-        let is_fenced = epoch < epochs.fence.max(epochs.won) && ownership.is_live();
-        if is_fenced {
-            PeerResponse::Fenced
-        } else {
-            PeerResponse::Refused("the copy can't take a stream now".into())
-        }
-    }
-}
-
 /// What a stream's thread may ask of the copy that it writes to.
-struct Receiver(Arc<LocalCopy>);
+pub(super) struct Receiver(pub Arc<LocalCopy>);
 
 impl Receiver {
     /// Receives one stream. If that ends with a cutover, it then waits for the task's answer.
-    async fn run(
+    pub(super) async fn run(
         self,
         mut connection: Connection,
         revoked: impl Future<Output = ()>,

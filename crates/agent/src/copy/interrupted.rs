@@ -24,7 +24,7 @@ use tidewater_volume::{ByteRange, Runs, SnapshotReader, Tail, Volume, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
-use super::rebuild::{
+use super::point_reader::{
     EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
     on_blocking_thread, read_bytes,
 };

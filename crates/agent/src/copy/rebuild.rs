@@ -9,59 +9,25 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_device::{Reply, Request};
-use tidewater_nbd::{Client, ClientError};
+use tidewater_nbd::Client;
 use tidewater_ownership::{CopyLocation, Epoch, Event};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
-use tokio::time::error::Elapsed;
+use tidewater_volume::{ByteRange, WriteOp, crash, pieces};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
-use super::error::CopyError;
+use super::command::Command;
 use super::handle::LocalCopy;
-use super::inbound::Refused;
-use super::standby::is_current;
-use super::task::{Command, CopyTask};
+use super::point_reader::{
+    EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
+    on_blocking_thread, read_bytes,
+};
 use crate::context::Backoff;
-use crate::export::snapshot::SnapshotDevice;
-use crate::peer::forwarding::{PacedReads, Pacer};
-use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial, send_response};
-use crate::peer::socket_route::overhead;
-use crate::threads;
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
-/// The size of one read from the standby. The constants of a rebuild are judgements, and were not
-/// tuned.
-pub(super) const PIECE_BYTES: u64 = 1 << 20;
-/// How much of the disk one request for extents covers.
-pub(super) const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
-/// How many of those are outstanding at once. A large and empty disk's guest waits for nothing else.
+/// How many requests for extents are outstanding at once. A large and empty disk's guest waits for nothing else.
 const SPANS_IN_FLIGHT: u64 = 16;
-/// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
-pub(super) const PIECES_IN_FLIGHT: usize = 16;
-/// How long the standby may give no reply before the attempt starts over. It delays each read by up to 4 s
-/// for its link.
-pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// Why one attempt to read from the standby's recovery point failed.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum ReadError {
-    #[error(transparent)]
-    Dial(#[from] DialError),
-    #[error("the standby's response does not fit the request")]
-    UnexpectedResponse,
-    #[error("the standby's recovery point is of another size or epoch")]
-    WrongPoint,
-    #[error("the standby did not reply in time")]
-    TimedOut(#[from] Elapsed),
-    #[error(transparent)]
-    Nbd(#[from] ClientError),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// On a standby: fences `epoch`, and serves the recovery point that has every write acknowledged in
 /// it.
@@ -77,65 +43,6 @@ pub(crate) async fn lend_point(
         reply,
     })
     .await
-}
-
-impl CopyTask {
-    /// Carries out [`Command::LendPoint`]. The reader takes the place of the inbound stream, so
-    /// there is at most one, and the next owner ends it.
-    pub(super) async fn lend_point(
-        &mut self,
-        epoch: Epoch,
-        connection: Box<Connection>,
-    ) -> Result<(), Refused> {
-        let snapshot = match self.snapshot_last_point(epoch).await {
-            Ok(snapshot) => snapshot,
-            Err(error) => {
-                let response = Box::new(PeerResponse::Refused(error.to_string()));
-                return Err(Refused {
-                    connection,
-                    response,
-                });
-            }
-        };
-        // The new copy gets no tail, so its position must cover every flush.
-        let mut point = snapshot.point();
-        point.position = (self.copy.volume.replica().doubtful_tail()).unwrap_or(point.position);
-        let offer = PeerResponse::Fetch {
-            point,
-            size_bytes: snapshot.size_bytes(),
-        };
-        let revoked = self.copy.context.security.revoked(connection.peer());
-        let context = &self.copy.context;
-        let record = self.copy.record_cache.record();
-        let owner = record.as_ref().map_or(context.name(), |it| &it.owner.host);
-        let pacer = Pacer::new(context, owner, overhead(&connection));
-        let serve = async move |mut connection, stop: CancellationToken, _in_use| {
-            send_response(&mut connection, &offer).await?;
-            let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
-            let served = tidewater_nbd::transmit(connection, &device, revoked);
-            stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
-        };
-        self.inbound
-            .start(&threads::LEND, self.copy.thread_group, *connection, serve);
-        Ok(())
-    }
-
-    /// Fences `epoch`, and opens a reader of the last point of that epoch.
-    async fn snapshot_last_point(
-        &mut self,
-        epoch: Epoch,
-    ) -> Result<Arc<SnapshotReader>, CopyError> {
-        self.raise(Event::Connected(epoch.next())).await;
-        let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
-        if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
-            return Err(CopyError::PointNotCurrent);
-        }
-        self.inbound.end().await;
-        let volume = Arc::clone(&self.copy.volume);
-        unblock(move || volume.replica().open_snapshot(0))
-            .await?
-            .ok_or(CopyError::PointNotCurrent)
-    }
 }
 
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
@@ -242,73 +149,14 @@ async fn find_data(client: &Client, part: ByteRange) -> Result<Vec<ByteRange>, R
     Ok(found.concat())
 }
 
-/// What one reply of the standby says about a span of the disk.
-#[derive(Debug, Default)]
-pub(super) struct Layout {
-    pub data: Vec<ByteRange>,
-    pub holes: Vec<ByteRange>,
-    /// The end of the span, of which the reply says nothing. It is never the whole span.
-    pub rest: ByteRange,
-}
-
-/// Asks where the holes are in a `span` of at most [`EXTENTS_SPAN_BYTES`].
-pub(super) async fn layout(client: &Client, span: ByteRange) -> Result<Layout, ReadError> {
-    let request = Request::Extents {
-        offset: span.start,
-        length: span.end - span.start,
-    };
-    let Reply::Extents(extents) = execute(client, request).await? else {
-        return Err(ReadError::UnexpectedResponse);
-    };
-    let (mut data, mut holes, mut rest) = (Vec::new(), Vec::new(), span.clone());
-    for extent in extents {
-        let end = rest.start.saturating_add(extent.length).min(rest.end);
-        let list = if extent.hole { &mut holes } else { &mut data };
-        list.push(rest.start..end);
-        rest.start = end;
-    }
-    match rest == span {
-        true => Err(ReadError::UnexpectedResponse),
-        false => Ok(Layout { data, holes, rest }),
-    }
-}
-
 async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, ReadError> {
     let offset = bytes.start;
     Ok(WriteOp::sparse(offset, &read_bytes(client, bytes).await?).collect())
 }
 
-/// Reads a piece of at most [`PIECE_BYTES`].
-pub(super) async fn read_bytes(client: &Client, bytes: ByteRange) -> Result<Bytes, ReadError> {
-    let offset = bytes.start;
-    let length = bytes.end - bytes.start;
-    let request = Request::Read {
-        offset,
-        length: length
-            .try_into()
-            .expect("a piece is at most PIECE_BYTES long"),
-    };
-    match client.execute(request).await? {
-        Reply::Data(data) if data.len() as u64 == length => Ok(data),
-        _ => Err(ReadError::UnexpectedResponse),
-    }
-}
-
-async fn execute(client: &Client, request: Request) -> Result<Reply, ReadError> {
-    Ok(timeout(REPLY_TIMEOUT, client.execute(request)).await??)
-}
-
-pub(super) async fn on_blocking_thread<T: Send + 'static>(
-    volume: &Arc<Volume>,
-    work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    let volume = Arc::clone(volume);
-    unblock(move || work(&volume)).await
-}
-
 #[cfg(test)]
 mod tests {
-    use tidewater_device::{BlockDevice, Error, Extent};
+    use tidewater_device::{BlockDevice, Error, Extent, Reply, Request};
     use tokio::net::UnixStream;
     use tokio::sync::Barrier;
 

@@ -33,7 +33,7 @@ impl LocalCopy {
         }
     }
 
-    /// `copy/reconcile.rs` and `copy/notes.rs`.
+    /// `copy/task/reconcile.rs` and `copy/notes.rs`.
     fn reconcile(&mut self, record: &DiskRecord, has_move_ended: bool) {
         self.attachments = self.attachments.merge(&record.attachments);
         let is_named_owner = record.role(self.id) == Some(Role::Owner);
@@ -194,7 +194,7 @@ impl World {
         Some(())
     }
 
-    /// The owner makes guests wait for its sync standby, and asks for the mark. `copy/standby.rs`.
+    /// The owner makes guests wait for its sync standby, and asks for the mark. `copy/task/standby.rs`.
     pub(crate) fn enroll(&mut self, owner: CopyId, scenario: &Scenario) -> Option<()> {
         let listed = self.record_at(owner)?.standby.as_ref()?;
         let standby = listed.location.copy;
@@ -312,7 +312,7 @@ impl World {
         Some(())
     }
 
-    /// `is_current` in `copy/standby.rs`.
+    /// `is_current` in `copy/task/standby.rs`.
     fn is_current(&self, standby: CopyId) -> bool {
         let listed = self.record_at(standby).and_then(|record| {
             let listed = record.standby.as_ref()?;

@@ -107,6 +107,29 @@ fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> 
     })
 }
 
+/// Unless a heartbeat has come in between, the standby has the flush only as its tail.
+#[test]
+fn a_sync_standby_that_has_restarted_still_protects_the_last_flush() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let [ash, birch] = ["ash", "birch"].map(|host| cluster.node(host));
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_and_flush(cluster, "ash", OLD)?;
+        let guest = connect(cluster, "ash", "db")?;
+        cluster.node("controller-0").pause()?;
+        let before_write = ash.snapshot_device()?;
+        write(&guest, NEW)?;
+        guest.execute(Request::Flush)?;
+        birch.kill();
+        ash.kill();
+        cluster.node("controller-0").resume()?;
+        ash.roll_back_device(&before_write)?;
+        birch.start()?;
+        ash.start()?;
+        ensure_served(cluster, "ash", NEW)
+    })
+}
+
 /// The owner is also restarted, and cut off from its standby, before it has the write again.
 #[test]
 fn an_owner_takes_a_flush_that_nobody_has_heard_of_back_from_its_async_standby() -> Result<()> {

@@ -13,12 +13,10 @@ mod owner;
 mod sharing;
 mod snapshots;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tidewater_ownership::{Backup, BackupId, BackupName, DiskName};
+use tidewater_ownership::{Backup, BackupId, DiskName};
 use tidewater_volume::{ChangedBlocks, SnapshotReader, unblock};
 
 pub(crate) use self::owner::begin_backup;
@@ -26,6 +24,7 @@ pub(super) use self::sharing::keep_shared;
 pub(crate) use self::sharing::take_change_record;
 pub(crate) use self::snapshots::export_for_owner;
 use super::handle::LocalCopy;
+use super::open_backups::OpenBackup;
 use crate::context::CachedRecord;
 
 /// Why a backup could not be begun, or has no export. The operator sees these messages.
@@ -42,19 +41,6 @@ pub(crate) enum BackupError {
     #[error(transparent)]
     Io(#[from] io::Error),
 }
-
-/// One instant of a disk, which this host exports.
-#[derive(Debug)]
-pub(crate) struct OpenBackup {
-    pub snapshot: Arc<SnapshotReader>,
-    /// The name of an earlier backup, and the blocks that may have been written since.
-    pub changes: Option<(BackupName, ChangedBlocks)>,
-}
-
-/// The backups that one copy exports. One that has been given up stays here until it is ended, so that
-/// its clients can be told why.
-#[derive(Debug, Default)]
-pub(super) struct OpenBackups(Mutex<BTreeMap<BackupId, Arc<OpenBackup>>>);
 
 impl LocalCopy {
     /// Returns the backup `id`, if this copy exports it and has not given it up.

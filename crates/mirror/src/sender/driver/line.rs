@@ -259,7 +259,10 @@ impl Line {
             outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
-        (self.is_busy).store(outbound.acknowledged_frames() < outbound.sent_frames(), SeqCst);
+        (self.is_busy).store(
+            outbound.acknowledged_frames() < outbound.sent_frames(),
+            SeqCst,
+        );
         Ok(())
     }
 }

@@ -1,4 +1,20 @@
 //! The one task that owns a copy's state, from the copy's start to its end.
+//!
+//! | module | what the task does there |
+//! | --- | --- |
+//! | [`reconcile`] | brings the copy into line with each new version of the disk's record |
+//! | [`effects`] | stores epochs, opens and closes the gate, and asks the registry for an epoch |
+//! | [`handoff`] | runs the source's steps of a handoff |
+//! | [`standby`] | runs the steps of a sync standby's enrollment and failover |
+//! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
+//! | [`retirement`] | makes a retired copy's image durable |
+
+mod effects;
+mod handoff;
+mod inbound;
+mod reconcile;
+mod retirement;
+mod standby;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +24,6 @@ use tidewater_ownership::{
     Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
     IoLimits, OwnershipMachine, Role, Situation, Timing, Validity,
 };
-use tidewater_transport::Connection;
 use tidewater_volume::{Volume, unblock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -16,20 +31,20 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::sync::DropGuard;
 use tracing::Instrument;
 
-use super::backups::OpenBackups;
-use super::error::CopyError;
-use super::handle::{LocalCopy, LocalRole};
-use super::handoff::{HandoffResult, ThrottleGuard};
-use super::inbound::{InboundSlot, Refused};
-use super::io_counters::IoCounters;
-use super::limiter::Limiter;
-use super::operation::Operation;
-use super::outbound::Streams;
-use super::seed::SeedSlot;
-use super::{attachments, backups, rebuild, space, standby};
+use self::handoff::{HandoffResult, ThrottleGuard};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
+use crate::copy::command::Command;
+use crate::copy::error::CopyError;
+use crate::copy::handle::{LocalCopy, LocalRole};
+use crate::copy::inbound::InboundSlot;
+use crate::copy::io_counters::IoCounters;
+use crate::copy::limiter::Limiter;
+use crate::copy::open_backups::OpenBackups;
+use crate::copy::operation::Operation;
+use crate::copy::outbound::Streams;
+use crate::copy::seed::SeedSlot;
+use crate::copy::{attachments, backups, rebuild, space};
 use crate::drives::Drive;
-use crate::peer::handshake::OwnerHistory;
 
 /// How long a stopping copy lets its guests' requests wait for the sync standby, and then how long
 /// for its own device. It is a judgement.
@@ -38,63 +53,39 @@ const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// streams, so the queue is seldom full.
 const QUEUED_COMMANDS_MAX: usize = 8;
 
-/// What other tasks and threads may ask of a copy's task.
-#[derive(Debug)]
-pub(super) enum Command {
-    /// Pass the event to the state machine, and reply once its actions have been carried out.
-    /// The event is dropped if its sender has ended meanwhile, so that none outlives its stream.
-    Raise(Box<Event>, oneshot::Sender<()>),
-    /// Take a stream from an owner, in place of any other.
-    TakeStream {
-        /// The newest epoch that the registry is known to have given out.
-        registry_epoch: Epoch,
-        /// The epoch that the owner says it has.
-        epoch: Epoch,
-        history: OwnerHistory,
-        connection: Box<Connection>,
-        reply: oneshot::Sender<Result<(), Refused>>,
-    },
-    /// Fence `epoch`, and serve this standby's recovery point to a copy that is being rebuilt.
-    LendPoint {
-        epoch: Epoch,
-        connection: Box<Connection>,
-        reply: oneshot::Sender<Result<(), Refused>>,
-    },
-}
-
 /// The state of one copy, and the loop that changes it.
 ///
 /// The loop takes one thing at a time: a new record, a command, or the result of an operation. It
 /// passes that to the [`CopyMachine`], carries out the machine's effects in order, and then lets
 /// the machine observe how things stand. Only what must be durable before the next decision is
 /// awaited in the loop itself. All other slow work is an [`Operation`].
-pub(super) struct CopyTask {
-    pub copy: Arc<LocalCopy>,
-    pub machine: CopyMachine,
+struct CopyTask {
+    copy: Arc<LocalCopy>,
+    machine: CopyMachine,
     commands: mpsc::Receiver<Command>,
     record_cache: watch::Receiver<Option<CachedRecord>>,
     verifications: watch::Receiver<usize>,
     /// The last record that the machine was shown by [`CopyTask::reconcile`].
-    pub record: Option<Arc<DiskRecord>>,
+    record: Option<Arc<DiskRecord>>,
     /// Whether something other than a new record calls for [`CopyTask::reconcile`].
-    pub must_reconcile: bool,
+    must_reconcile: bool,
 
-    pub outgoing: Streams,
-    pub inbound: InboundSlot,
+    outgoing: Streams,
+    inbound: InboundSlot,
 
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
-    pub cas: Operation<Option<(Change, CasOutcome)>>,
+    cas: Operation<Option<(Change, CasOutcome)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
-    pub cutover_reply: Option<oneshot::Sender<DiskRecord>>,
-    pub handoff: Operation<HandoffResult>,
+    cutover_reply: Option<oneshot::Sender<DiskRecord>>,
+    handoff: Operation<HandoffResult>,
     /// Keeps the final throttle in force from the end of that step until the drain takes it over.
-    pub throttle: Option<ThrottleGuard>,
+    throttle: Option<ThrottleGuard>,
     /// Dropping this ends the copy's turn among the host's handoffs.
-    pub handoff_turn: Option<DropGuard>,
-    pub enrollment: Operation<EnrollmentEvent>,
-    pub failover: Operation<FailoverEvent>,
+    handoff_turn: Option<DropGuard>,
+    enrollment: Operation<EnrollmentEvent>,
+    failover: Operation<FailoverEvent>,
     /// The pause before the copy tries again to grow.
-    pub growth_retry: Operation<()>,
+    growth_retry: Operation<()>,
 }
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
@@ -295,7 +286,7 @@ impl CopyTask {
     }
 
     /// Passes an event to the ownership machine, and carries out all that follows from it.
-    pub(super) async fn raise(&mut self, event: Event) {
+    async fn raise(&mut self, event: Event) {
         let record = match &event {
             Event::RecordReceived(record) | Event::CasResult { record, .. } => Some(record),
             _ => None,
@@ -378,7 +369,7 @@ impl CopyTask {
     }
 
     /// Publishes a new local role. A copy that has opened its gate keeps the role of an owner.
-    pub(super) fn set_local_role(&mut self, local_role: LocalRole) {
+    fn set_local_role(&mut self, local_role: LocalRole) {
         let is_final = self.copy.has_opened() && !matches!(local_role, LocalRole::Owner { .. });
         if !is_final && self.copy.local_role() != local_role {
             self.copy

@@ -17,9 +17,9 @@ use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::handle::{LocalCopy, OutgoingMove};
-use super::task::CopyTask;
+use super::CopyTask;
 use crate::context::sleep_with_jitter;
+use crate::copy::handle::{LocalCopy, OutgoingMove};
 
 /// Keeps the final throttle on the guest's writes until it is dropped.
 pub(super) type ThrottleGuard = Box<dyn Any + Send>;
@@ -176,18 +176,6 @@ impl CopyTask {
         self.copy
             .status
             .send_if_modified(|status| status.outgoing_move.as_mut().map(change).is_some());
-    }
-}
-
-impl OutgoingMove {
-    /// Returns what the move has cost so far, if its handoff paused the guest for `pause`.
-    pub(super) fn move_stats(&self, pause: Duration) -> MoveStats {
-        let stats = self.mirror.stats();
-        MoveStats {
-            passes: stats.passes,
-            bytes_sent: self.baseline.bytes_sent(stats.bytes_sent),
-            pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
-        }
     }
 }
 

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::{Action, Change, DiskRecord, DurableEpochs, Epoch, Validity};
 use tidewater_volume::{Volume, crash, unblock};
 
-use super::handle::LocalRole;
-use super::task::CopyTask;
+use super::CopyTask;
 use crate::context::Backoff;
+use crate::copy::handle::LocalRole;
 
 /// The longest pause between two tries of a write that the copy cannot do without. It is a
 /// judgement.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidewater_ownership::{DiskRecord, Epoch, Event, Role};
 use tidewater_volume::unblock;
 
-use super::task::CopyTask;
-use super::{interrupted, verify};
+use super::CopyTask;
+use crate::copy::{interrupted, verify};
 
 /// How long a copy that could not grow waits before it tries again. It is a judgement.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -13,9 +13,9 @@ use tidewater_ownership::{
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
 
-use super::handle::LocalCopy;
-use super::task::CopyTask;
+use super::CopyTask;
 use crate::context::CachedRecord;
+use crate::copy::handle::LocalCopy;
 
 /// How often a standby that is to be promoted checks whether its owner is silent. It is a
 /// judgement.

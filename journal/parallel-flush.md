@@ -1,0 +1,58 @@
+# An owner and its sync standby sync at once
+
+Date: 2027-01-08. Status: in force.
+
+## The problem
+
+A commit with a sync standby waited for three syncs in a row: the owner's, the standby's, and that of an empty batch. Each request also changed thread
+several times. [early-writes](early-writes.md) measured 0.15 of the bare drive.
+
+The syncs were in series for a reason. A roll call takes an owner that is behind its replica for rolled back. If the standby stored the flush's position
+while the owner was still syncing, a plain power cut would look like a rollback.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| The standby stores the flush's position at once, and a roll call forgives a lead of one flush | It also forgives a rollback by one flush. A lead of several is possible too, and every rule that compares positions would change. |
+| The standby stores it at once, and an owner that is behind is rebuilt | Every power cut under load would copy the disk, and need an operator if the standby had rebooted too. |
+| The standby stores only the writes, and the owner always takes them over | A waiver, or a failover to a replacement, then loses a flush that a running standby could have reported. |
+| **The standby syncs the writes at once, and then *hears* the position** | Chosen. The word travels while the standby syncs, so one sync and one round trip are in series. No rule of the roll call changes. |
+
+The position that was heard is stored with the next record, or within 200 ms. So only a standby that restarts in that time forgets it. Its *tail*, the writes
+beyond its stored position, is then *doubtful*. `ownership/tail.rs` has the three rules for that case, and the roll call's model fails without any one of them.
+
+## What the model found
+
+The first guess was that the owner only has to take the tail over. Random walks showed these as well.
+
+- An owner and a registry that go back to before the standby was enrolled do not know whom to ask. So the first flush after a change of standbys waits for a stored position.
+- An operator may waive the standby, or remove it just after the roll call. The owner asks removed standbys too, and one that it has missed is kept.
+- A copy that is rebuilt from a restarted standby gets the data but no tail, so it must get the tail's position.
+- A cutover and a fence must store the position that was heard.
+
+Taking a tail over on the strength of the mark *in sync* would have been wrong: a standby that was itself rolled back would overwrite newer data. The tail must reach beyond the owner.
+
+A search of all paths with two writes and one fault beside the rollback did not end within 8 GiB. The tests search without that fault, and leave the rest to random walks.
+
+## The empty batch
+
+A record with its data proves itself, so a commit needs no batch after it. Bulk is logged without its data, and a flush that covers any still adds one.
+
+## The standby's log
+
+It has the owner's frames, but not the owner's ring, which could not hold a catch-up or a pinned cut. The wire still carries `Blocks`. The standby joins several
+frames in one record, so the owner's record would have to be taken apart again, and its checksums take only 0.2 µs a block.
+
+A frame adds three blocks. A catch-up on a slow link arrives in pieces of 16 KiB, so those share records too, or it would take 75% more room.
+
+## The guest's own thread
+
+A socket of tokio's belongs to one runtime, and no other thread can read before that one has been woken. `transport/shared.rs` wakes only its last reader.
+The standby's thread blocks on its drive. An asynchronous write was considered, but a reader that needs the log's lock on the same thread would deadlock with it.
+
+## What it costs
+
+- After a power cut, an owner must reach its sync standby as well as a controller. An alert says so, and how to end the wait.
+- If both hosts crash during a flush and the operator then waives or removes the standby, it is kept, although nobody was promised its last write.
+- A standby of version 9 gets each write only once the owner has applied it, and an owner of version 9 has each write synced.
