@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_mirror::{CommandError, OtherCopies};
 use tidewater_ownership::{
-    Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, MoveStats,
+    Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId,
 };
 use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;

@@ -4,8 +4,11 @@
 //! an end which a power cut has torn from damage. All frames vouch for the length of the segment before theirs.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -18,7 +21,8 @@ use crate::error::Corruption;
 use crate::log::Record;
 use crate::log::frame::{Head, Link, encode, zeroes};
 use crate::storage::{
-    File, Operation, block_on, is_media_error, is_out_of_space, read_each_block, sync_and_evict,
+    File, Operation, block_on, is_media_error, is_out_of_space, poll_ring, read_each_block,
+    sync_and_evict,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, within};
 use crate::write_op::WriteOp;
@@ -54,6 +58,19 @@ impl End {
     }
 }
 
+/// Like [`block_on`], but does not sleep for `time`.
+fn poll_then_block<T>(work: impl Future<Output = T>, time: Duration) -> T {
+    let (mut work, started) = (pin!(work), Instant::now());
+    block_on(poll_fn(|context| {
+        let polled = work.as_mut().poll(context);
+        if polled.is_pending() && started.elapsed() < time {
+            poll_ring();
+            context.waker().wake_by_ref();
+        }
+        polled
+    }))
+}
+
 impl LogFile {
     pub(super) fn new(file: &Arc<dyn File>, salt: u64) -> Self {
         Self {
@@ -69,6 +86,7 @@ impl LogFile {
         end: &mut End,
         records: Vec<Record>,
         kept_end: u64,
+        polls_for: Duration,
     ) -> io::Result<()> {
         let mut writes = Vec::with_capacity(records.len());
         for mut record in records {
@@ -92,7 +110,7 @@ impl LogFile {
                 self.recent.lock().push_back((offset..end.offset, record));
             }
         }
-        block_on(join_all(writes))
+        poll_then_block(join_all(writes), polls_for)
             .into_iter()
             .try_for_each(|result| result.map(drop))
     }

@@ -14,6 +14,7 @@ mod segment;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
@@ -40,6 +41,8 @@ const SEGMENTS_PER_DISK: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 /// A segment's file is reused, and its unfolded records stay in memory, up to this many times its usual size.
 const SLACK: u64 = 3;
+/// A fast drive takes a write in this time, and waking the thread would take as long again.
+const POLL_TIME: Duration = Duration::from_micros(100);
 
 /// The log's files, and what has been appended to them.
 #[derive(Debug)]
@@ -381,7 +384,7 @@ impl StandbyLog {
         }
         self.write_heard()?;
         let records = records_of(std::mem::take(&mut self.unwritten));
-        self.append(records)
+        self.append(records, Duration::ZERO)
     }
 
     fn write_heard(&mut self) -> io::Result<()> {
@@ -392,7 +395,9 @@ impl StandbyLog {
         let mut records = records_of(writes);
         let last = records.last_mut().expect("there is at least one");
         last.header.note = postcard::to_stdvec(&seal).map_err(VolumeError::Encoding)?;
-        self.append(records)?;
+        // Only a standby that guests wait for has a tail.
+        let is_awaited = seal.end() > seal.point.position;
+        self.append(records, POLL_TIME * u32::from(is_awaited))?;
         self.tail
             .follow(seal, self.current.place(self.sealed_bytes));
         self.sealed_bytes = self.end.offset;
@@ -400,13 +405,15 @@ impl StandbyLog {
         Ok(())
     }
 
-    fn append(&mut self, records: Vec<Record>) -> io::Result<()> {
+    fn append(&mut self, records: Vec<Record>, polls_for: Duration) -> io::Result<()> {
         // A catch-up may wait long for its end.
         let kept_end = match self.is_catching_up() {
             true => 0,
             false => self.current.unfolded().start + SLACK * self.limits.segment_bytes,
         };
-        self.current.file.append(&mut self.end, records, kept_end)
+        self.current
+            .file
+            .append(&mut self.end, records, kept_end, polls_for)
     }
 
     /// Notes that the writes so far make the disk equal to `cut`.
