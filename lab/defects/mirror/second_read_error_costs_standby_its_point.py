@@ -3,12 +3,12 @@ The standby counts the time in between, in which it has read nothing, and gives 
 from bad_sectors import Drive, make_unreadable, spoil
 from common import *
 drive = Drive('birch'); start()
-for name in 'data', 'root': tw(f'disk create {name} --size 16M --host ash --vm web')
+for name in 'data', 'root': tw(f'disk create {name} --size 4M --host ash --vm web')
 fill('ash', 'data', MIB); tw('vm protect web --to birch'); current('root'); current('data'); time.sleep(2)
 image = path_of('data', 'birch'); journal = os.path.join(os.path.dirname(image), 'standby.0')
 # The owner dies while the standby has these writes only in its log. They are too many to stay in its memory.
-data = bytes(fill('ash', 'data', 4 * MIB)); logs = [journal, journal[:-1] + '1']; assert until(lambda: sum(map(os.path.getsize, logs)) > 4 * MIB, 5, 0.005)
-time.sleep(0.1); kill('ash'); assert open(image, 'rb').read(4 * MIB) != data, 'the log has been folded'
+data = bytes(fill('ash', 'data', MIB)); logs = [journal, journal[:-1] + '1']; assert until(lambda: sum(map(os.path.getsize, logs)) > MIB, 5, 0.005)
+time.sleep(0.1); kill('ash'); assert open(image, 'rb').read(MIB) != data, 'the log has been folded'
 journal = max(logs, key=os.path.getsize); block = len(open(journal, 'rb').read().rstrip(b'\0')) // 4096 - 16; spoil(journal, (block + 1) * 4096)
 def recover_during_a_fault():
     make_unreadable(drive, journal, block * 4096)
@@ -17,4 +17,4 @@ def recover_during_a_fault():
 if 'control' not in sys.argv: recover_during_a_fault()
 time.sleep(27); recover_during_a_fault()
 is_saved = until(lambda: run('disk recover data --as saved')[0] == 0, 10, 1)
-verdict(not is_saved or read_all('birch', 'saved')[:4 * MIB] != data, 'two read errors that passed have cost the standby its recovery point', 'the standby has kept its recovery point')
+verdict(not is_saved or read_all('birch', 'saved')[:MIB] != data, 'two read errors that passed have cost the standby its recovery point', 'the standby has kept its recovery point')
