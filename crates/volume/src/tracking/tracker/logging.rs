@@ -11,7 +11,6 @@ use tokio::sync::SemaphorePermit;
 use super::Tracker;
 use super::pipeline::{Contents, Pipeline, Sealing};
 use crate::crash;
-use crate::error::VolumeError;
 use crate::log::frame::frame_bytes;
 use crate::log::{Log, Record};
 use crate::storage::{block_on, is_blocking, is_out_of_space, on_blocking_thread, unblock};
@@ -19,7 +18,7 @@ use crate::tracking::LOG_FILE;
 use crate::tracking::batch::Batch;
 
 /// A log that is too short grows by this factor.
-const GROWTH_FACTOR: u64 = 4;
+const GROWTH_FACTOR: u64 = 8;
 /// A log takes at most one part in this many of its disk's size, and of its drive's free space.
 const SHARE: u64 = 16;
 
@@ -192,13 +191,17 @@ impl Tracker {
             self.update(|pipeline| (pipeline.settled(), pipeline.contents_for(batch)));
         log.settle(settled);
         let mut record = batch.record();
-        let wants_room = contents != Contents::Bare && frame_bytes(&record) > log.length() / 4;
-        if wants_room && self.grown_bytes(log) > log.length() {
+        let bytes = frame_bytes(&record);
+        if contents != Contents::Bare
+            && bytes > log.length() / 4
+            && self.grown_bytes(log) > log.length()
+        {
             self.update(Pipeline::want_room_in_log);
         }
         // An image that is in place must hold every flushed write itself, because no log is replayed into
         // one that may have parted from it.
-        if (wants_room || self.image.can_part_from_logs()) && !batch.writes.is_empty() {
+        if (bytes > log.length() / 2 || self.image.can_part_from_logs()) && !batch.writes.is_empty()
+        {
             contents = Contents::Bare;
         }
         if contents == Contents::Bare {
@@ -225,10 +228,20 @@ impl Tracker {
     /// and the caller must hold the index. It blocks.
     fn restart_log(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<()> {
         self.check_running()?;
+        let wanted_bytes = log.as_ref().map_or(0, |log| self.grown_bytes(log));
+        let grown_bytes = if self.can_afford(wanted_bytes)? {
+            wanted_bytes
+        } else {
+            0
+        };
         self.close_settled_log(log)?;
         let directory = &*self.directory;
         let bare_bytes = frame_bytes(&Record::without_data(batch.record().header));
-        let bytes = directory.limits().log_bytes_min.max(4 * bare_bytes);
+        let bytes = directory
+            .limits()
+            .log_bytes_min
+            .max(grown_bytes)
+            .max(4 * bare_bytes);
         let logged = self.pipeline.lock().logged();
         let (salt, new, contents) = directory.reserve().spend(bytes, || {
             let salt = directory.salt()?;
@@ -261,6 +274,13 @@ impl Tracker {
         (GROWTH_FACTOR * log.length()).min(bytes_max)
     }
 
+    fn can_afford(&self, log_bytes: u64) -> io::Result<bool> {
+        Ok(
+            self.directory.reserve().is_whole()
+                && self.directory.free_bytes()? >= SHARE * log_bytes,
+        )
+    }
+
     /// Lengthens a log that has been short of room, unless its disk is small or its drive is nearly full.
     pub(super) async fn grow_log(self: &Arc<Self>) -> io::Result<()> {
         let log = self.log.lock().await;
@@ -279,25 +299,15 @@ impl Tracker {
         drop(log);
         let prepared = self.with_index(index, move |this, _| {
             this.check_running()?;
-            let (needed_bytes, free_bytes) = (SHARE * bytes, this.directory.free_bytes()?);
-            if !this.directory.reserve().is_whole() || free_bytes < needed_bytes {
-                return Err(VolumeError::NoHeadroom {
-                    needed_bytes,
-                    free_bytes,
-                }
-                .into());
-            }
-            growth.prepare().map(|()| growth)
+            (this
+                .can_afford(bytes)?
+                .then(|| growth.prepare().map(|()| growth)))
+            .transpose()
         });
-        match prepared.await {
-            Ok(growth) => self
-                .log
-                .lock()
-                .await
-                .iter_mut()
-                .for_each(|log| log.extend(&growth)),
-            Err(error) if is_out_of_space(&error) => {}
-            Err(error) => return Err(error),
+        if let Some(growth) = prepared.await?
+            && let Some(log) = &mut *self.log.lock().await
+        {
+            log.extend(&growth);
         }
         Ok(())
     }
