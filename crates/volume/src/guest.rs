@@ -19,6 +19,10 @@ use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
+/// How many blocking threads one copy's guests may use. Their work is mostly trims, which a file system makes
+/// one at a time, and a second thread has the next one ready.
+pub(crate) const BLOCKING_JOBS_MAX: usize = 2;
+
 /// How far a guest's write has got without waiting.
 enum Started<Written> {
     Staged(Staged),
@@ -216,7 +220,7 @@ impl Volume {
     pub async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         let Some(tracker) = self.tracker() else {
-            self.flush_on_thread().await?;
+            self.flush_image().await?;
             // Tracking, and even synchronous replication, may have begun while the flush ran.
             let Some(tracker) = self.tracker() else {
                 return Ok(Sequence::ZERO);
@@ -237,24 +241,12 @@ impl Volume {
         Ok(flushed)
     }
 
-    /// Flushes a disk that was not tracked when the flush came.
-    async fn flush_on_thread(self: &Arc<Self>) -> io::Result<()> {
-        // Only without a tracker is every acknowledged write among those that the image has counted.
-        let in_image = (self.tracker().is_none()).then(|| self.image().write_count());
+    /// Flushes a disk that was not tracked when the flush came, and so has every acknowledged write in its image.
+    async fn flush_image(&self) -> io::Result<()> {
         let _wait = self.io_wait.begin();
-        let share = self.thread_shares.for_flush().await;
-        if in_image.is_some_and(|count| self.image().has_synced(count)) && self.tracker().is_none()
-        {
-            self.image().check()?;
-            self.flushed_since_bump.store(true, Ordering::Release);
-            return Ok(());
-        }
-        let volume = Arc::clone(self);
-        on_blocking_thread(async move {
-            let _share = share;
-            volume.flush()
-        })
-        .await
+        self.image.submit_sync().await?;
+        self.flushed_since_bump.store(true, Ordering::Release);
+        Ok(())
     }
 
     /// Makes every write made so far durable. It blocks.
@@ -440,7 +432,7 @@ impl Volume {
     ) -> T {
         let volume = Arc::clone(self);
         let _wait = self.io_wait.begin();
-        let share = self.thread_shares.for_other_work().await;
+        let share = Arc::clone(&self.blocking_jobs).acquire_owned().await;
         on_blocking_thread(async move {
             let _share = share;
             work(&volume)

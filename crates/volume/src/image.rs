@@ -61,7 +61,7 @@ pub struct Image {
     write_count: AtomicU64,
     /// How many writes are durable. The lock is held during a sync, because the kernel reports a
     /// failure to only one of the syncs that it concerns.
-    synced: Mutex<u64>,
+    synced: tokio::sync::Mutex<u64>,
     /// Why a sync failed, if one has.
     failure: OnceLock<String>,
     heat_map: WriteHeatMap,
@@ -593,16 +593,35 @@ impl Image {
         self.sync_and_raise(None)
     }
 
+    /// Like [`Image::sync_data_only`], on this thread's ring.
+    pub(crate) async fn submit_sync(self: &Arc<Self>) -> io::Result<()> {
+        let wanted = self.write_count();
+        let mut synced = self.synced.lock().await;
+        if *synced < wanted && self.check().is_ok() {
+            let covered = self.write_count();
+            match Arc::clone(&self.file).submit(Operation::Sync).await {
+                Ok(_) => *synced = covered,
+                Err(error) => self.note_failure(&error),
+            }
+        }
+        drop(synced);
+        if self.check().is_err() {
+            let image = Arc::clone(self);
+            unblock(move || image.store_failure()).await;
+        }
+        self.check()
+    }
+
     /// Makes the file's times and other attributes durable.
     pub(crate) fn sync_attributes(&self) -> io::Result<()> {
-        let _synced = self.synced.lock();
+        let _synced = block_on(self.synced.lock());
         self.check()?;
         (self.file.sync_with_attributes()).inspect_err(|error| self.fail(error))
     }
 
     /// Whether the writes up to this [`Image::write_count`] are known to be durable. It never waits.
     pub(crate) fn has_synced(&self, write_count: u64) -> bool {
-        (self.synced.try_lock()).is_some_and(|synced| *synced >= write_count)
+        (self.synced.try_lock()).is_ok_and(|synced| *synced >= write_count)
     }
 
     /// Makes sure that a rollback of any finished write would be noticed. This does nothing to an
@@ -630,7 +649,7 @@ impl Image {
 
     fn sync_and_raise(&self, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
         let wanted = self.write_count();
-        let mut synced = self.synced.lock();
+        let mut synced = block_on(self.synced.lock());
         self.check().inspect_err(|_| self.store_failure())?;
         if *synced < wanted {
             let covered = self.write_count();

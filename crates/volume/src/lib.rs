@@ -34,7 +34,6 @@ mod replica;
 mod state;
 pub mod storage;
 mod sync_ack;
-mod thread_shares;
 mod tracking;
 mod units;
 mod unreadable;

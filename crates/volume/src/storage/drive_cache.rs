@@ -216,14 +216,26 @@ impl UnsyncedWrites {
         write_out: impl FnOnce() -> io::Result<()>,
         flush: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let counts = self.counts.lock();
-        let covered = (counts.ended == counts.begun).then_some(counts.begun);
-        let exposed_since =
-            (counts.synced < counts.begun).then(|| self.known_failures.load(SeqCst));
-        drop(counts);
-        let result = write_out()
-            .and_then(|()| self.cache.flush(flush))
-            .and_then(|()| exposed_since.map_or(Ok(()), |at| block_on(self.cache.confirm(at))));
+        block_on(self.cover_with(async { write_out().and_then(|()| self.cache.flush(flush)) }))
+    }
+
+    /// Runs `sync`, which must tell the cache of its flush, and accounts for the writes that it covers.
+    pub(crate) async fn cover_with(
+        &self,
+        sync: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let (covered, exposed_since) = {
+            let counts = self.counts.lock();
+            let covered = (counts.ended == counts.begun).then_some(counts.begun);
+            (
+                covered,
+                (counts.synced < counts.begun).then(|| self.known_failures.load(SeqCst)),
+            )
+        };
+        let result = match (sync.await, exposed_since) {
+            (Ok(()), Some(failures)) => self.cache.confirm(failures).await,
+            (result, _) => result,
+        };
         let mut counts = self.counts.lock();
         match result {
             Ok(()) => counts.synced = counts.synced.max(covered.unwrap_or(0)),

@@ -58,7 +58,7 @@ pub use slot::Slot;
 /// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.
 const PROBED_BYTES_MAX: u64 = 1 << 20;
 
-/// A read or a write of a disk's data, which does not go through the page cache.
+/// A read, a write or a sync of a disk's data, which does not go through the page cache.
 #[derive(Debug)]
 pub enum Operation {
     /// Reads these bytes. What lies past the end of the file reads as zeroes.
@@ -74,6 +74,8 @@ pub enum Operation {
     },
     /// Completes once every write that was submitted before it has.
     Drain,
+    /// Does what [`File::sync`] does, without blocking.
+    Sync,
 }
 
 impl Operation {

@@ -8,7 +8,7 @@ use tidewater_ownership::Sequence;
 use super::write_buffer::Cursor;
 use crate::log::Record;
 use crate::storage::Reservation;
-use crate::units::{BLOCK_BYTES, ByteRange, overlap};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, overlap};
 use crate::write_op::WriteOp;
 
 /// Longer writes are staged in pieces of this size. The value is a judgement, and was not measured.
@@ -17,6 +17,9 @@ pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
 /// Once the batches and the write buffers of a host add up to this, each batch stays small.
 /// See "Memory" in `journal/data-path.md` for the peak that led to this bound.
 const HELD_BYTES_MAX: u64 = 128 << 20;
+
+/// A full batch sets an eighth of this many words' bits.
+const FILTER_WORDS: usize = 128;
 
 /// The memory of all the batches and write buffers in this process.
 pub(super) static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -52,6 +55,8 @@ pub(super) struct Batch {
     pub sequence: Sequence,
     pub writes: Vec<WriteOp>,
     checksums: Vec<u32>,
+    /// Has the [`filter_bits`] of every write. Most reads then hold the pipeline's lock for no search of `writes`.
+    filter: [u64; FILTER_WORDS],
     /// Since when there has been a reason to apply the batch. That is its first write, or the need
     /// for the sequence number to rise.
     pub since: Option<Instant>,
@@ -63,6 +68,14 @@ pub(super) struct Batch {
     /// The reservations for those writes whose blocks in the image may not be allocated.
     reservations: Vec<Reservation>,
     work_bytes: u64,
+}
+
+/// Returns the index of a word and a bit of it for each block of `bytes`.
+fn filter_bits(bytes: ByteRange) -> impl Iterator<Item = (usize, u64)> {
+    let blocks = BlockRange::covering(bytes)
+        .numbers()
+        .take(64 * FILTER_WORDS);
+    blocks.map(|block| (in_memory(block / 64) % FILTER_WORDS, 1 << (block % 64)))
 }
 
 impl Drop for Batch {
@@ -77,6 +90,7 @@ impl Batch {
             sequence,
             writes: Vec::new(),
             checksums: Vec::new(),
+            filter: [0; FILTER_WORDS],
             since: None,
             cursor: Cursor::default(),
             cost_bytes: 0,
@@ -100,6 +114,14 @@ impl Batch {
         self.trims.iter().any(|trim| overlap(trim, bytes).is_some())
     }
 
+    /// Returns the writes that touch `bytes`, oldest first.
+    pub(super) fn writes_in(&self, bytes: &ByteRange) -> impl Iterator<Item = &WriteOp> {
+        let may_have_any =
+            filter_bits(bytes.clone()).any(|(word, bit)| self.filter[word] & bit != 0);
+        let writes = if may_have_any { &self.writes[..] } else { &[] };
+        (writes.iter()).filter(|write| overlap(&write.bytes(), bytes).is_some())
+    }
+
     /// Returns the batch's record, with its data.
     pub(super) fn record(&self) -> Record {
         Record::with_checksums(self.sequence, &self.writes, self.checksums.clone())
@@ -113,6 +135,7 @@ impl Batch {
     ) {
         self.since.get_or_insert_with(Instant::now);
         self.reservations.extend(reservation);
+        filter_bits(write.bytes()).for_each(|(word, bit)| self.filter[word] |= bit);
         self.checksums.extend_from_slice(checksums);
         self.work_bytes += (write.payload().len() as u64).max(BLOCK_BYTES);
         self.cost_bytes += write.cost_bytes();

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
+use tokio::sync::Semaphore;
 
 pub use self::backups::ChangedBlocks;
 use self::committing::Commits;
@@ -29,6 +30,7 @@ use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
 use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
+use crate::guest::BLOCKING_JOBS_MAX;
 use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
@@ -36,7 +38,6 @@ use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
-use crate::thread_shares::ThreadShares;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::{BLOCK_BYTES, block_count};
 use crate::unreadable::UnreadableBlocks;
@@ -71,7 +72,7 @@ pub struct Volume {
     unreadable: UnreadableBlocks,
     differences: DifferencesFile,
     pub(crate) last_write: LastWrite,
-    image: Arc<Image>,
+    pub(crate) image: Arc<Image>,
     replica: Replica,
     gate: Gate,
     attachments: AttachmentsFile,
@@ -107,7 +108,7 @@ pub struct Volume {
     flushes: AtomicU64,
     commits: Commits,
     pub(crate) io_wait: IoWaits,
-    pub(crate) thread_shares: ThreadShares,
+    pub(crate) blocking_jobs: Arc<Semaphore>,
 }
 
 /// What guests have asked of a copy since it was opened.
@@ -246,7 +247,7 @@ impl Volume {
             flushes: 0.into(),
             commits: Commits::default(),
             io_wait: IoWaits::default(),
-            thread_shares: ThreadShares::default(),
+            blocking_jobs: Arc::new(Semaphore::new(BLOCKING_JOBS_MAX)),
         }))
     }
 

@@ -136,6 +136,7 @@ impl File for Handle {
                         self.sync()?;
                     }
                 }
+                Operation::Sync => self.sync()?,
                 Operation::Drain => spin_until(|| self.disk.0.lock().held_writes == 0).await,
             }
             Ok(Buffer::new(0))

@@ -136,10 +136,14 @@ impl Directory for OnDevice {
 
 impl File for FileOnDevice {
     fn submit(self: Arc<Self>, mut operation: Operation) -> Completion {
-        let is_sync = matches!(operation, Operation::Write { durably: true, .. });
-        if let Operation::Write { durably, .. } = &mut operation {
-            *durably = false;
-        }
+        let is_sync = match &mut operation {
+            Operation::Write { durably, .. } => std::mem::take(durably),
+            Operation::Sync => {
+                operation = Operation::Drain;
+                true
+            }
+            Operation::Read(_) | Operation::Drain => false,
+        };
         let completion = Arc::clone(&self.file).submit(operation);
         Box::pin(async move {
             if is_sync {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
 use tidewater_device::Buffer;
@@ -16,7 +17,9 @@ use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
 use super::{Flusher, Receipt, drives, extent_map, imported};
-use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all, write_all};
+use crate::storage::queue::{
+    self, Attempt, Direction, Helpers, Transfer, block_on, read_all, unblock, write_all,
+};
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
 use crate::units::{ByteRange, in_memory, pieces, within};
@@ -159,6 +162,20 @@ impl LocalFile {
         }))
     }
 
+    async fn sync_on_ring(self: Arc<Self>) -> io::Result<()> {
+        if !self.flusher.is_recording() || self.has_failed_sync.load(Ordering::Acquire) {
+            return unblock(move || self.sync()).await;
+        }
+        let helpers = self.direct()?.helpers;
+        let sync = async {
+            let mut transfer = Transfer::new(&self.plain, 0, Direction::Sync, None);
+            transfer.flush = Some(self.unsynced.cache().begin_flush());
+            transfer.flusher = Some(self.flusher);
+            queue::run(transfer, helpers).await.map(drop)
+        };
+        self.unsynced.cover_with(sync).await
+    }
+
     fn is_huge_on_ext4(&self) -> bool {
         *self.is_huge_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.plain);
@@ -259,6 +276,7 @@ impl File for LocalFile {
                 durably,
             } => self.queue_write(offset, parts, durably),
             Operation::Drain => self.queue_drain(),
+            Operation::Sync => return Box::pin(self.sync_on_ring().map_ok(|()| Buffer::new(0))),
         };
         queued.unwrap_or_else(|error| Box::pin(async { Err(error) }))
     }

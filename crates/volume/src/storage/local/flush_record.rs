@@ -121,18 +121,13 @@ impl Flusher {
     }
 
     /// Syncs `file`, and unless `data_only` its attributes too.
-    pub(super) fn sync(
+    pub(crate) fn sync(
         self,
         file: &fs::File,
         data_only: bool,
         receipt: &mut Receipt,
     ) -> io::Result<()> {
-        let request = Request {
-            opcode: OP_FSYNC,
-            descriptor: file.as_raw_fd(),
-            flags: if data_only { FSYNC_DATASYNC } else { 0 },
-            ..Request::default()
-        };
+        let request = Request::sync(file, data_only);
         self.run(request, 0, receipt, || match data_only {
             true => file.sync_data(),
             false => file.sync_all(),
@@ -182,6 +177,15 @@ impl Flusher {
                     None => Held::Mark(record.mark(self.device)),
                 }),
         )
+    }
+
+    /// Starts a sync of the data of `file`, unless the receipt has no [`Receipt::descriptor`].
+    pub(crate) fn start_sync(self, file: &fs::File) -> Receipt {
+        let start = |record: &'static Record| {
+            let ring = record.start(self.device, Request::sync(file, true))?;
+            Some(Held::Ring(record, ring))
+        };
+        Receipt(self.record.and_then(start))
     }
 
     fn run(
@@ -457,6 +461,15 @@ struct Request {
 }
 
 impl Request {
+    fn sync(file: &fs::File, data_only: bool) -> Self {
+        Self {
+            opcode: OP_FSYNC,
+            descriptor: file.as_raw_fd(),
+            flags: if data_only { FSYNC_DATASYNC } else { 0 },
+            ..Self::default()
+        }
+    }
+
     /// The kernel reads `vectors` as `iovec`s.
     fn durable_write(file: &fs::File, vectors: &[[usize; 2]], offset: u64) -> Self {
         Self {

@@ -269,7 +269,17 @@ impl Entry {
     fn request(&mut self) -> squeue::Entry {
         let file = types::Fd(self.transfer.file.as_raw_fd());
         let count = |count: usize| u32::try_from(count).expect("a transfer is far below 4 GiB");
+        let await_record = |receipt: &Receipt| {
+            let recorder = types::Fd(receipt.descriptor()?);
+            Some(opcode::PollAdd::new(recorder, libc::POLLIN as u32).build())
+        };
         match &mut self.transfer.direction {
+            Direction::Sync => {
+                if let Some(flusher) = self.transfer.flusher {
+                    self.receipt = flusher.start_sync(&self.transfer.file);
+                }
+                await_record(&self.receipt).unwrap_or_else(|| opcode::Nop::new().build())
+            }
             Direction::Read(buffer) => {
                 opcode::Read::new(file, buffer.as_mut_ptr(), count(buffer.len()))
                     .offset(self.transfer.offset)
@@ -294,8 +304,8 @@ impl Entry {
                     // SAFETY: this entry owns the list and the parts, and takes the result before it lets go of them.
                     self.receipt = unsafe { flusher.start_write(file, &self.vectors, offset) };
                 }
-                if let Some(recorder) = self.receipt.descriptor() {
-                    return opcode::PollAdd::new(types::Fd(recorder), libc::POLLIN as u32).build();
+                if let Some(request) = await_record(&self.receipt) {
+                    return request;
                 }
                 opcode::Writev::new(file, self.vectors.as_ptr().cast(), count(parts.len()))
                     .offset(self.transfer.offset)
@@ -306,7 +316,14 @@ impl Entry {
     }
 
     fn complete(mut self, result: i32) {
-        let result = self.receipt.result().unwrap_or(result);
+        let result = self
+            .receipt
+            .result()
+            .unwrap_or(match self.transfer.direction {
+                // A sync that could not be recorded has not been made. A helper makes it, and leaves a mark meanwhile.
+                Direction::Sync => -libc::EAGAIN,
+                Direction::Read(_) | Direction::Write { .. } => result,
+            });
         let result = match usize::try_from(result) {
             Ok(bytes) => (bytes == self.transfer.length()).then_some(Ok(())),
             // An old kernel answers `EINVAL` to a kind of request that it does not know.

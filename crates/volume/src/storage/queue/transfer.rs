@@ -33,7 +33,12 @@ pub(crate) struct Transfer {
 #[derive(Debug)]
 pub(crate) enum Direction {
     Read(Buffer),
-    Write { parts: Vec<Bytes>, durably: bool },
+    Write {
+        parts: Vec<Bytes>,
+        durably: bool,
+    },
+    /// No data moves, and the file is synced.
+    Sync,
 }
 
 impl Transfer {
@@ -72,6 +77,7 @@ impl Transfer {
         match &self.direction {
             Direction::Read(buffer) => buffer.len(),
             Direction::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+            Direction::Sync => 0,
         }
     }
 
@@ -79,7 +85,7 @@ impl Transfer {
     pub(super) fn into_buffer(self) -> Buffer {
         match self.direction {
             Direction::Read(buffer) => buffer,
-            Direction::Write { .. } => Buffer::new(0),
+            Direction::Write { .. } | Direction::Sync => Buffer::new(0),
         }
     }
 
@@ -88,6 +94,10 @@ impl Transfer {
         let mut receipt = Receipt::default();
         let result = match &mut self.direction {
             Direction::Read(buffer) => read_all(&self.file, buffer, self.offset),
+            Direction::Sync => match self.flusher {
+                Some(flusher) => flusher.sync(&self.file, true, &mut receipt),
+                None => self.file.sync_data(),
+            },
             Direction::Write { parts, durably } => {
                 let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
                 let plainly = || write_all(&self.file, &parts, self.offset, *durably);

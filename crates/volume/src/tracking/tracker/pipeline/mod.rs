@@ -19,7 +19,7 @@ use crate::tracking::backlog::Front;
 use crate::tracking::batch::{Batch, is_memory_short};
 use crate::tracking::change_index::Change;
 use crate::tracking::write_buffer::{Cursor, SLOTS};
-use crate::units::{ByteRange, overlap};
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 /// How long a write that nobody waits for stays staged, so that later writes can share its record in
@@ -276,11 +276,11 @@ impl Pipeline {
 
     /// Returns the staged writes that touch `bytes`, oldest first.
     pub(super) fn writes_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
-        let writes = self.batches().flat_map(|batch| &batch.writes);
-        writes
-            .filter(|write| overlap(&write.bytes(), bytes).is_some())
-            .cloned()
-            .collect()
+        Vec::from_iter(
+            self.batches()
+                .flat_map(|batch| batch.writes_in(bytes))
+                .cloned(),
+        )
     }
 
     /// Returns how far the staged writes reach.
