@@ -327,12 +327,7 @@ impl Volume {
                 self.write_on_this_thread(staging, &write).await
             };
             let _wait = match staged {
-                Ok(Staged::Yes) => {
-                    return match tracker.as_ref().filter(|_| *crate::log::APPENDS_DIRECTLY) {
-                        Some(tracker) => tracker.log_staged().await,
-                        None => Ok(()),
-                    };
-                }
+                Ok(Staged::Yes) => return Ok(()),
                 _ => self.io_wait.begin(),
             };
             match (staged, tracker.as_ref().zip(progress)) {

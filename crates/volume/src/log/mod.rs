@@ -39,12 +39,6 @@ use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 /// The file is filled this much at a time, which is what a guest's request may have to wait behind.
 const FILL_BYTES: u64 = 1 << 20;
 
-/// An experiment, which `journal/one-log.md` measures: an unflushed write is appended to the log with direct I/O
-/// before it is answered, and a flush syncs the log. Recovery cannot yet tell its torn records from damage.
-pub(crate) static APPENDS_DIRECTLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-    std::env::var("TIDEWATER_EXPERIMENT").is_ok_and(|name| name == "direct-append")
-});
-
 /// A log that is open for appending.
 #[derive(Debug)]
 pub struct Log {
@@ -131,10 +125,6 @@ impl Log {
         })
     }
 
-    pub(crate) fn file(&self) -> Arc<dyn File> {
-        Arc::clone(&self.file)
-    }
-
     /// Returns the size of the ring.
     pub fn length(&self) -> u64 {
         self.length
@@ -203,7 +193,7 @@ impl Log {
         let write = Operation::Write {
             offset: frame.start,
             parts,
-            durably: !*APPENDS_DIRECTLY,
+            durably: true,
         };
         self.is_broken = true;
         Arc::clone(&self.file).submit(write).await?;
