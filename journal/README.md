@@ -65,6 +65,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |

@@ -1,6 +1,6 @@
 # Change tracking that survives power loss
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: in force, but [one log](one-log.md) has replaced the staging log and taken the intent log off the guest's path.
 
 **The problem.** After a power cut, a write may be in the image while its dirty bit is not, or on the peer while the source has lost
 it. So a durable record must come first, and the guest must not pay a sync for each write.

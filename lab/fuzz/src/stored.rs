@@ -1,4 +1,4 @@
-//! Damages every file of a copy: its identity, state, notes, intent log, staging log, journal,
+//! Damages every file of a copy: its identity, state, notes, change index, log, journal,
 //! spill and the spill's index.
 
 use std::path::Path;

@@ -30,8 +30,8 @@ const DEFAULT_HEADROOM_BYTES: u64 = 8 << 20;
 
 /// A file of allocated blocks that holds no data. All copies on one file system share it.
 ///
-/// Some writes must succeed on a full file system: the intent log, the first write of each batch in
-/// the staging log, trims, and guests' writes that have already been acknowledged. Each goes
+/// Some writes must succeed on a full file system: the log, the change index,
+/// trims, and guests' writes that have already been acknowledged. Each goes
 /// through [`Reserve::spend`], which shortens the file when the write finds no room.
 ///
 /// All other writes may take new blocks only while the reserve is *whole*, which means that it has

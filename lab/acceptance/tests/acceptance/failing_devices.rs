@@ -124,8 +124,8 @@ fn move_a_flushed_write_on_xfs<const BYTES: usize>() -> Result<()> {
             guest.execute(Request::Flush)
         };
         let image = cluster.image("db", "ash")?;
-        // Small flushes open the commit log. It is closed every few seconds, so a try may miss it.
-        wait_for("the commit log to take a refused write", TIMEOUT, || {
+        // A flush needs the image if it finds the log full, so a try may fail.
+        wait_for("the log to take a refused write", TIMEOUT, || {
             ash.repair_device()?;
             for _ in 0..10 {
                 write_and_flush(1)?;

@@ -27,6 +27,7 @@ mod capacity;
 mod clients;
 mod clocks;
 mod command_line;
+mod commits;
 mod common_points;
 mod compression;
 mod conversions;
