@@ -48,7 +48,7 @@ fn a_lone_disk_keeps_its_commits_and_has_a_log_only_while_they_go_on() -> Result
 
         commit_through_log(cluster, &guest, 3)?;
         ash.cut_power(PowerLoss::Total)?;
-        ash.restore_power()?;
+        ash.start()?;
         let (guest, found) = wait_for("the disk to be served", TIMEOUT, || {
             let guest = Connection::open(&uri)?;
             let found = guest.read(0, (BLOCKS * 4096).try_into()?)?;
