@@ -5,6 +5,8 @@ evaluation_interval: 1s
 tests:
   - interval: 1s
     input_series:
+      - series: tidewater_alerts{kind="rollout_halted"}
+        values: 0 1 0 0
       - series: tidewater_standby_lag_seconds{disk="db"}
         values: 0.3 4 6 0.3
       - series: tidewater_controller_leader
@@ -18,6 +20,12 @@ tests:
       - series: tidewater_alerts{kind="attachment_left_behind"}
         values: 0 0 1 0
     alert_rule_test:
+      - eval_time: 1s
+        alertname: TidewaterNeedsAttention
+        exp_alerts:
+          - exp_labels: { severity: warning, kind: rollout_halted }
+            exp_annotations:
+              summary: Run `tidewater alerts` to see what to do about rollout_halted.
       - eval_time: 1s
         alertname: TidewaterGuestFailing
         exp_alerts:

@@ -17,7 +17,7 @@ groups:
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
       - alert: TidewaterNeedsAttention
-        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|move_stuck|vm_stuck|certificate_expiry"}) > 0
+        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|move_stuck|vm_stuck|certificate_expiry|patch_failed|rollout_.*"}) > 0
         labels:
           severity: warning
         annotations:

@@ -54,6 +54,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
+| [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -187,6 +188,10 @@ pub struct Report {
     /// Which agent this is. Only an early build of version 9 does not say, and it is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<AgentId>,
+    /// The machine's IP addresses, which show whether a controller or a member of etcd runs on it. A report that
+    /// leaves out unchanged copies has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<IpAddr>,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
     /// Rises with each report of an incarnation. A report that arrives after a later one is
@@ -295,6 +300,9 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub differing: Vec<DifferingReplica>,
 }
+
+/// The most addresses in a report. A server has a handful.
+pub const ADDRESSES_MAX: usize = 64;
 
 /// How many of the latest arrivals a host keeps. It is a judgement of how many hosts usually join or
 /// return between a snapshot of the registry and its restore.
@@ -703,6 +711,9 @@ pub struct Orders {
     pub peers_with_drives: BTreeSet<HostName>,
     /// The tasks that requests are waiting for, by id.
     pub host_tasks: Vec<(u64, HostTask)>,
+    /// Whether the leader waits for a report that was made after these orders arrived.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_report: bool,
     /// Every revoked certificate.
     pub revoked: Vec<crate::Revocation>,
 }

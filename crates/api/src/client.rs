@@ -6,6 +6,7 @@ mod libvirt;
 mod placement;
 mod protection;
 mod rebalancings;
+mod rollouts;
 mod vms;
 
 use std::collections::BTreeMap;

@@ -13,6 +13,7 @@ pub mod metrics;
 mod operator;
 pub mod suspension;
 pub mod units;
+pub mod window;
 pub mod wire;
 
 pub use client::Client;

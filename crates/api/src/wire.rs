@@ -30,12 +30,13 @@ pub const AGENT_HEADER: &str = "tidewater-agent";
 pub const DASHBOARD_HEADER: &str = "tidewater-dashboard";
 
 /// Whether the dashboard may ask for the change at `path`, with a `POST`. It may only direct
-/// evacuations, none of which can lose data.
+/// evacuations, and pause and resume rollouts. None of that can lose data.
 pub fn is_dashboard_change(path: &str) -> bool {
     let segments: Vec<_> = path.split('/').take(6).collect();
     matches!(
         segments[..],
         ["", "v1", "evacuations"]
+            | ["", "v1", "rollouts", _, "pause" | "resume"]
             | [
                 "",
                 "v1",

@@ -1,5 +1,5 @@
-// The buttons with which an operator directs evacuations. Hiding them from others is only a courtesy: the controller
-// decides who may do what.
+// The buttons with which an operator directs evacuations and rollouts. Hiding them from others is only a courtesy: the
+// controller decides who may do what.
 
 import { el, prose, show } from "./dom.js";
 import { get, key, post } from "./feeds.js";
@@ -61,6 +61,10 @@ const ACTIONS = {
   "evacuate-rack": (rack) => evacuate({ racks: [rack] }, `Evacuate the rack ${rack}?`),
   pause: (id) => direct(id, "pause"),
   resume: (id) => direct(id, "resume"),
+  "pause-rollout": (id) => post(`rollouts/${encodeURIComponent(id)}/pause`),
+  "resume-rollout": async (id) => {
+    if (await ask(`Resume rollout ${id}?`, el("p", "More hosts will be emptied and patched."), ["Resume"])) await post(`rollouts/${encodeURIComponent(id)}/resume`);
+  },
   start: confirming("start", "Start the evacuation", "The hosts are cordoned, and their disks and VMs are handed over."),
   cancel: confirming("cancel", "Cancel the evacuation", "Its unfinished moves are aborted. What has already moved stays where it is."),
 };
@@ -74,7 +78,7 @@ document.addEventListener("click", async ({ target }) => {
   isActing = true;
   await ACTIONS[action](subject, name).catch((error) => {
     const isRefusal = error.kind && error.kind !== "unavailable";
-    const caution = !isRefusal && el("p", "It may still take effect. Look at the evacuations before you try again.");
+    const caution = !isRefusal && el("p", "It may still take effect. Look before you try again.");
     return ask(isRefusal ? "Refused" : "The outcome is unknown", [el("p.bad", prose(error.message)), caution]);
   });
   isActing = false;

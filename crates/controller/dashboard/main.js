@@ -13,14 +13,15 @@ import { feed } from "./feeds.js";
 import { refreshHosts } from "./hosts.js";
 import { refreshMove, refreshMoves } from "./moves.js";
 import { refreshAlerts, refreshStandbys, refreshStatus } from "./overview.js";
+import { refreshRollouts, refreshTimeline } from "./rollouts.js";
 import { refreshVms } from "./vms.js";
 
-const PAGES = { overview: "Overview", vms: "VMs", disks: "Disks", capacity: "Capacity", evacuations: "Evacuations", events: "Events" };
+const PAGES = { overview: "Overview", vms: "VMs", disks: "Disks", capacity: "Capacity", rollouts: "Rollouts", evacuations: "Evacuations", events: "Events" };
 
 const search = document.getElementById("search");
 search.addEventListener("input", () => {
   // A search starts at the first page of a list. The pages that have no list give way to that of disks.
-  const place = page() === "host" ? { host: picked("host") } : { page: ["disk", "capacity"].includes(page()) ? "disks" : page() };
+  const place = page() === "host" ? { host: picked("host") } : { page: ["disk", "capacity", "rollouts"].includes(page()) ? "disks" : page() };
   location.replace(`#${new URLSearchParams({ ...place, disk: search.value })}`);
 });
 
@@ -49,6 +50,8 @@ feed("status", 1000, refreshStatus);
 feed("host", 2000, refreshHost);
 feed("disk", 1000, refreshDisk);
 feed("alerts", 2000, refreshAlerts);
+feed("rollouts", 1000, refreshRollouts);
+feed("timeline", 2000, refreshTimeline);
 feed("evacuations", 1000, refreshEvacuations);
 feed("moves", 1000, refreshMoves);
 feed("move", 1000, refreshMove);

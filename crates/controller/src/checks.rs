@@ -98,8 +98,8 @@ pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()>
     cluster.host_entry(host)?;
     if let Some(evacuation) = cluster.catalog.emptying(host) {
         return Err(ApiError::conflict(format!(
-            "{host} is being evacuated. Choose another host, or cancel evacuation {}",
-            evacuation.id
+            "{host} is being evacuated. Choose another host, or cancel {}",
+            evacuation.value
         )));
     }
     expect_up(cluster, host)

@@ -178,12 +178,23 @@ impl Cluster<'_> {
         self.seconds_listening().min(self.now - received)
     }
 
-    /// Whether `host` is down, cordoned, without live copies, and had no guest when it was last heard,
-    /// and so was probably powered off on purpose.
+    /// Whether `host` is down, and was probably powered off on purpose. Either a rollout has handed it out, or it
+    /// is cordoned, has no live copy, and had no guest when it was last heard.
     pub(crate) fn is_off_on_purpose(&self, host: &HostName) -> bool {
-        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
-            && !self.is_up(host)
-            && self.catalog.live_copies_on(host).next().is_none()
+        let is_emptied = || {
+            (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
+                && self.catalog.live_copies_on(host).next().is_none()
+        };
+        let is_patching =
+            || self.catalog.rollouts.is_patching(host) && self.has_nothing_to_lose(host);
+        !self.is_up(host) && (is_emptied() || is_patching())
+    }
+
+    /// Whether `host` owns no disk, and had no guest when it was last heard.
+    pub(crate) fn has_nothing_to_lose(&self, host: &HostName) -> bool {
+        (self.catalog.live_copies_on(host)).all(|(_, role)| role != ownership::Role::Owner)
+            && (self.host_status(host)).is_none_or(|it| it.guests.values().all(|count| *count == 0))
+            && !self.may_have_died_with_guests(host)
     }
 
     /// Whether `host` is down, and may have died with a guest that has not been fenced since. Without a

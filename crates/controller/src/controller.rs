@@ -113,6 +113,7 @@ pub(crate) struct Controller {
     pub inbox: Inbox,
     pub may_lack_space: crate::capacity::reclaiming::Suspects,
     pub tries: Tries,
+    pub rollouts: crate::rollout::Signals,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
@@ -236,6 +237,7 @@ impl Controller {
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
             tries: Tries::default(),
+            rollouts: Default::default(),
             verifications: Verifications::default(),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),

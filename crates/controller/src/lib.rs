@@ -11,7 +11,7 @@
 //! - `cluster` joins the two into a read-only view at one instant.
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //!
-//! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `upgrades`,
+//! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `rollout`, `upgrades`,
 //! [`placement`], `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
 //! `intents` says where copies should be, and `reconciler` brings them there with the hosts and links that
 //! [`planner`] allots. `tasks` starts the background work, and `http` acts on request.
@@ -48,7 +48,7 @@ mod rebalance;
 mod reconciler;
 mod relay;
 mod roll_call;
-#[expect(dead_code, unused_imports, reason = "rollouts are about to use it")]
+mod rollout;
 mod schedule;
 mod standbys;
 mod state_lock;

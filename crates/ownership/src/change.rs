@@ -271,6 +271,9 @@ pub enum Change {
         /// The disk's first copy.
         copy: CopyId,
     },
+
+    /// Sets [`crate::Standby::is_excused`].
+    ExcuseStandby(bool),
 }
 
 impl Change {

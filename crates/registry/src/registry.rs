@@ -68,6 +68,17 @@ pub trait Registry: fmt::Debug + Send + Sync {
     /// whole may still be available.
     async fn troubles(&self) -> Vec<String>;
 
+    /// The `IP:PORT` of each voting member of a replicated store, as far as this client knows them. It is empty for
+    /// a member that has never started. A store that is part of this process has no members.
+    fn members(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Whether that one of the [`members`](Self::members) answers as part of a majority. The caller must apply a timeout.
+    async fn is_member_working(&self, _address: &str) -> bool {
+        false
+    }
+
     /// Whether the store is known to refuse every commit although it answers reads, as a full etcd does.
     async fn refuses_changes(&self) -> bool {
         false

@@ -1,6 +1,7 @@
 //! The global flags that say where the cluster is, and whether to use TLS.
 
 use std::env;
+use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -50,6 +51,14 @@ impl Access {
             self.tls.get_or_insert(operator);
         }
         self
+    }
+
+    /// The flags that give a child process the same access, if it has the same environment.
+    pub(crate) fn arguments(&self) -> Vec<OsString> {
+        let mut flags = vec!["--controller".into(), self.controllers.join(",").into()];
+        flags.extend(self.tls.iter().flat_map(|it| ["--tls".into(), it.into()]));
+        flags.extend(self.insecure.then(|| "--insecure".into()));
+        flags
     }
 
     pub(crate) fn client(&self) -> anyhow::Result<Client> {

@@ -6,10 +6,13 @@ use clap::{Parser, Subcommand};
 use tidewater_version::{FILE_FORMAT, Version};
 
 use crate::access::{Access, EVERY_COMMAND};
-use crate::commands::{Dashboard, ManualCommand, OperatorCommand, RegistryCommand, TlsCommand};
+use crate::commands::{
+    Dashboard, ManualCommand, OperatorCommand, RegistryCommand, RolloutCommand, TlsCommand,
+};
 use crate::daemon::Daemon;
 use crate::demo::Demo;
 use crate::doctor::Doctor;
+use crate::patcher::Patcher;
 use crate::setup::{EtcdGuard, Init, Join, TokenCommand};
 
 const CONVENTIONS: &str = "\
@@ -59,11 +62,16 @@ pub(crate) enum Command {
     Agent(Daemon<tidewater_agent::Config>),
     /// Run the service that reports a host's libvirt domains, and migrates them. It needs root
     Libvirt(Daemon<tidewater_libvirt::Config>),
+    /// Run the service that patches and reboots this host when a rollout gives it its turn. It needs root
+    Patcher(Daemon<Patcher>),
     /// Attach a domain's disks as libvirt starts it. libvirt runs this, with the domain's XML on stdin
     #[command(hide = true)]
     LibvirtHook(tidewater_libvirt::HookConfig),
     #[command(flatten)]
     Operate(OperatorCommand),
+    /// Patch a fleet, a few hosts at a time, while its VMs keep running
+    #[command(subcommand)]
+    Rollout(RolloutCommand),
     /// Serve the dashboard to a browser on this machine, which then needs no certificate
     Dashboard(Dashboard),
     /// Back up and restore the registry

@@ -16,6 +16,7 @@ mod demo;
 mod doctor;
 mod exit;
 mod output;
+mod patcher;
 mod present;
 mod setup;
 mod wait;
@@ -52,9 +53,11 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
         command, access, ..
     } = arguments;
     let access = match command {
-        Command::Operate(_) | Command::Dashboard(_) | Command::Registry(_) | Command::Tls(_) => {
-            access.or_this_machine()
-        }
+        Command::Operate(_)
+        | Command::Rollout(_)
+        | Command::Dashboard(_)
+        | Command::Registry(_)
+        | Command::Tls(_) => access.or_this_machine(),
         _ => access,
     };
     match command {
@@ -101,6 +104,14 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
                 Ok(())
             };
             run_on(Builder::new_current_thread(), serve)
+        }
+        Command::Patcher(daemon) => {
+            let client = Client::for_host(access.controllers()?, &access.security()?);
+            let serve = async { daemon.prepare().run(client, stop_requested()?).await };
+            run_on(Builder::new_current_thread(), serve)
+        }
+        Command::Rollout(command) => {
+            run_on(Builder::new_current_thread(), command.run(&access, output))
         }
         Command::LibvirtHook(config) => run_on(Builder::new_current_thread(), async {
             let xml = io::read_to_string(io::stdin())?;

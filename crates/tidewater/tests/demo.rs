@@ -35,6 +35,23 @@ fn the_demo_verifies_every_disk_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn the_demo_of_a_rollout_reboots_every_host_and_leaves_nothing_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = demo(directory.path())
+        .args(["--rollout", "--json"])
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let rollout: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(rollout["counts"]["done"], 3, "{rollout}");
+    assert_eq!(processes_in(directory.path()), 0);
+}
+
+#[test]
 fn a_kept_cluster_answers_as_the_demo_says_until_ctrl_c() {
     let directory = tempfile::tempdir().unwrap();
     let (mut demo, exports) = keep_until(directory.path(), "export TIDEWATER");

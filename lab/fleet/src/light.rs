@@ -234,6 +234,7 @@ impl Agent {
             filled_drives: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
+            addresses: Vec::new(),
             changed_since: (!is_full).then(|| number - 1),
             copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
             moves: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::{fs, net::SocketAddr, path::Path, process::Command};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
     cli::Cli,
@@ -116,6 +116,17 @@ impl Cluster {
         self.etcdctl([self.node(name)])
             .and_then(|mut etcdctl| etcdctl.args(["get", "health"]).run())
             .is_ok()
+    }
+
+    /// Waits until a member of etcd leads, and returns it. This does not work under TLS.
+    pub fn etcd_leader(&self) -> Result<&Node> {
+        let leads = |member: &&Node| {
+            let page = crate::http(member.listen_address(), "GET /metrics", "", TIMEOUT);
+            page.is_ok_and(|page| page.contains("server_is_leader 1"))
+        };
+        wait_for("etcd to elect a leader", TIMEOUT, || {
+            self.with_role(Role::Etcd).find(leads).context("none leads")
+        })
     }
 
     /// Returns the ids of etcd's members, as the member `name` knows them.

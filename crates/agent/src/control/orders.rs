@@ -73,6 +73,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         peers_with_drives,
         replica_proofs,
         host_tasks,
+        wants_report,
         ..
     } = orders;
     let context = &host.context;
@@ -116,7 +117,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     }
     *host.attached.lock() = attached;
     // `disk attach` waits for this host to report the attachment's number.
-    if host.attachment_numbers() != numbers_before {
+    if wants_report || host.attachment_numbers() != numbers_before {
         context.report_due.notify_one();
     }
     deleted

@@ -4,13 +4,14 @@
 //! leave out the copies that have not changed; `journal/scale.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase, Registration,
-    Report, StandbyReport, Standing,
+    ADDRESSES_MAX, AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase,
+    Registration, Report, StandbyReport, Standing,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, ReplicaNotes};
@@ -72,6 +73,7 @@ pub(crate) async fn keep_reporting(
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
     reporter.agent = Some(agent);
+    let addresses = addresses();
     let mut positions = Positions::default();
     let mut is_failing = false;
     let mut wants_fewer_reports = false;
@@ -90,6 +92,9 @@ pub(crate) async fn keep_reporting(
                 Vec::new(),
             ),
         };
+        if report.changed_since.is_none() {
+            report.addresses.clone_from(&addresses);
+        }
         report.standing = *standing.borrow();
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
@@ -166,6 +171,13 @@ pub(crate) async fn keep_reporting(
             sleep_until(earliest.into()).await;
         }
     }
+}
+
+/// The addresses at which other machines may reach this one.
+fn addresses() -> Vec<IpAddr> {
+    let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+    let reachable = all.filter(|it| !it.is_loopback() && !it.is_link_local());
+    reachable.map(|it| it.ip()).take(ADDRESSES_MAX).collect()
 }
 
 fn has_held_failover(host: &Host) -> bool {
@@ -268,6 +280,7 @@ impl Reporter {
             protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
             agent: self.agent.clone(),
+            addresses: Vec::new(),
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),

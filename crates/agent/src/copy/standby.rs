@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_ownership::{
     CopyId, DiskRecord, EnrollmentEvent, EnrollmentOperation, Epoch, FailoverEvent,
-    FailoverOperation, Mode, MoveId, Position,
+    FailoverOperation, MoveId, Position,
 };
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
@@ -51,15 +51,18 @@ impl CopyTask {
     pub(super) fn publish_awaited_standby(&self) {
         let owned = (self.record.as_ref()).filter(|record| record.owner.copy == self.copy.id());
         let awaited = owned.and_then(|record| {
-            let listed = record.standby.as_ref().filter(|it| it.mode == Mode::Sync);
+            let listed = record.standby.as_ref().filter(|it| it.is_to_be_awaited());
             let engaged = self.copy.volume.sync_acks().standby();
             engaged.or(listed.map(|standby| standby.location.copy))
         });
         let has_changed = self.copy.status.send_if_modified(|status| {
             std::mem::replace(&mut status.awaited_standby, awaited) != awaited
         });
-        // An evacuation may be waiting for this.
-        if has_changed && owned.is_some_and(|record| record.awaited_copies().next().is_some()) {
+        // An evacuation or a rollout may be waiting for this.
+        if has_changed
+            && owned
+                .is_some_and(|it| it.has_excused_standby() || it.awaited_copies().next().is_some())
+        {
             self.copy.context.report_due.notify_one();
         }
     }

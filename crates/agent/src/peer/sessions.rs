@@ -69,6 +69,8 @@ impl Sessions {
                 return send_response(&mut connection, &refusal).await;
             }
         };
+        // The former owner's host must stay on until the leader knows that this guest has found the new one.
+        copy.context.report_due.notify_one();
         let pacer = Pacer::new(&copy.context, &open.session.through, overhead(&connection));
         let host_revoked = copy.context.security.revoked(connection.peer());
         let guest_revoked = copy.context.security.revoked(guest.as_ref());

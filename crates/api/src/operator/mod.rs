@@ -16,6 +16,7 @@ mod placement;
 mod protection;
 mod rebalancings;
 mod revocations;
+mod rollouts;
 mod upgrades;
 mod vms;
 
@@ -32,6 +33,7 @@ pub use placement::*;
 pub use protection::*;
 pub use rebalancings::*;
 pub use revocations::*;
+pub use rollouts::*;
 pub use upgrades::*;
 pub use vms::*;
 
@@ -77,5 +79,7 @@ display_as_json!(
     EventKind,
     MachineState,
     MoveState,
+    RolloutHostState,
+    RolloutState,
     StandbyState
 );

@@ -42,6 +42,8 @@ pub enum AlertKind {
     HostFull,
     /// Less than a tenth of a host's file system is free.
     HostSpaceLow,
+    /// A host's patch has failed, or the host was not back in time. It has been cordoned.
+    PatchFailed,
     /// A host has stopped reporting.
     HostDown,
     /// So many hosts are silent that none of them is failed over automatically.
@@ -88,6 +90,10 @@ pub enum AlertKind {
     VmStuck,
     /// A guest's requests wait for a handover that has not come.
     HandoverPending,
+    /// A rollout has stopped itself, and waits for an operator.
+    RolloutHalted,
+    /// A rollout has been unable to get on with a host for half an hour.
+    RolloutStuck,
 
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
@@ -108,6 +114,7 @@ impl AlertKind {
         Self::CertificateExpiry,
         Self::HostFull,
         Self::HostSpaceLow,
+        Self::PatchFailed,
         Self::HostDown,
         Self::FailoverHeldBack,
         Self::DriveUnavailable,
@@ -128,6 +135,8 @@ impl AlertKind {
         Self::MoveStuck,
         Self::VmStuck,
         Self::HandoverPending,
+        Self::RolloutHalted,
+        Self::RolloutStuck,
         Self::StandbySharesRack,
         Self::RuleBroken,
         Self::HostOvercommitted,
@@ -185,6 +194,8 @@ pub enum EventKind {
     Vm,
     /// An operator has asked for a change, and was not refused. The message is the request.
     Order,
+    /// A rollout, or one of its hosts, has changed its state.
+    Rollout,
 }
 
 /// The events that follow a cursor.

@@ -1,6 +1,7 @@
 //! One host's latest report, and the rules for how old a report may be.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use tidewater_api::Filling;
@@ -39,6 +40,7 @@ pub(crate) struct HostStatus {
     /// Since when the host has been up with only such reports, if this is one.
     pub undated_since: Option<Seconds>,
     pub agent: Option<AgentId>,
+    pub addresses: Vec<IpAddr>,
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
     /// The report's sequence number within that run.
@@ -126,7 +128,9 @@ impl HostStatus {
             .map(|disk| (disk.clone(), since(disk).unwrap_or(received)))
             .collect();
         let awaited = previous.as_ref().map(|it| it.awaiting_since.clone());
-        let base = previous.filter(|_| report.changed_since.is_some());
+        let mut base = previous.filter(|_| report.changed_since.is_some());
+        let addresses =
+            (base.as_mut()).map_or(report.addresses, |base| std::mem::take(&mut base.addresses));
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
         let since = |disk| awaited.as_ref()?.get(disk).copied();
@@ -147,6 +151,7 @@ impl HostStatus {
                 .is_none()
                 .then(|| undated_since.unwrap_or(received)),
             agent: report.agent,
+            addresses,
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,

@@ -85,6 +85,9 @@ pub(crate) struct Fleet {
     unreported_guests: HashMap<HostName, BTreeSet<DiskName>>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
+    pub control_plane: crate::hosts::ControlPlane,
+    /// The outlook of each rollout that has not ended, by its id.
+    pub rollouts: HashMap<String, crate::rollout::Outlook>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
@@ -224,6 +227,8 @@ impl Fleet {
             unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
+            control_plane: Default::default(),
+            rollouts: HashMap::new(),
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
@@ -252,6 +257,7 @@ impl Fleet {
     pub(crate) fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         fleet.events.inherit(&self.events, catalog);
+        fleet.control_plane = self.control_plane.unprobed();
         let copies = catalog.disks.values().flat_map(|record| record.copies());
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);

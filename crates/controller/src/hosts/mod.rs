@@ -1,5 +1,6 @@
 //! Hosts: their drives, their cordons and removal, their orders, and when they may be powered off.
 
+pub(crate) mod control_plane;
 mod cordons;
 mod drives;
 mod drives_view;
@@ -9,6 +10,7 @@ mod removal;
 mod retiring;
 mod view;
 
+pub(crate) use control_plane::{ControlPlane, indispensable, is_planned_trouble, working_seats};
 pub(crate) use cordons::{cordoned, note_guests};
 pub(crate) use drives::{
     has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
@@ -16,7 +18,9 @@ pub(crate) use drives::{
 };
 pub(crate) use drives_view::{drive_alert, drives};
 pub(crate) use orders::orders;
-pub(crate) use power_off::{has_awaited_retired_standby, has_libvirt, power_off_obstacles};
+pub(crate) use power_off::{
+    Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
+};
 pub(crate) use removal::removal_steps;
 pub(crate) use retiring::has_retiring_copies;
 pub(crate) use view::{host, racks, status, unsafe_reasons};

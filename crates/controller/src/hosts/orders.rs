@@ -51,8 +51,10 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     // its tombstone covers every one of them.
     let deleted = covered.into_iter().map(|(disk, _)| disk);
     let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
+    let awaited_report = cluster.catalog.rollouts.awaited_report(host);
     let mut orders = Orders {
         token: 0,
+        wants_report: awaited_report.is_some(),
         mark: cluster.catalog.mark(),
         rack_grant: moves::rack_grant(cluster, host, peers.keys()),
         migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
@@ -95,6 +97,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .iter()
         .for_each(|(id, _)| id.hash(&mut hasher));
     orders.revoked.hash(&mut hasher);
+    awaited_report.hash(&mut hasher);
     orders.token = hasher.finish();
     orders
 }

@@ -5,6 +5,7 @@ use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostNa
 
 use super::retiring::has_retiring_copies;
 use crate::cluster::Cluster;
+use crate::standbys;
 use crate::store::Versioned;
 
 /// One reason why a host must stay on.
@@ -16,6 +17,8 @@ pub(crate) enum Obstacle {
     Unsettled,
     Owner,
     Standby,
+    /// A rollout leaves a standby on the host, and has yet to have it excused.
+    KeptStandby,
     /// A disk's guests still wait for the sync standby that it had on the host. Its owner cannot
     /// release them without a controller, which may be powered off together with the host.
     AwaitedStandby,
@@ -44,10 +47,21 @@ pub(crate) enum Obstacle {
     ForgottenGuest,
     /// A copy that has just been retired is making its image durable. This only saves time later.
     Retiring,
+    /// etcd or the controllers cannot do without the host now.
+    ControlPlane,
 }
 
 /// Each obstacle to powering `host` off, with the name of the disk, domain or other host that it concerns.
 pub(crate) fn power_off_obstacles<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
+    let need = super::control_plane::need_for(cluster, host);
+    local_obstacles(cluster, host).chain(need.map(|_| (Obstacle::ControlPlane, None)))
+}
+
+/// Those of the obstacles that do not depend on which other hosts are powered off.
+pub(super) fn local_obstacles<'a>(
     cluster: &'a Cluster,
     host: &'a HostName,
 ) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
@@ -56,7 +70,7 @@ pub(crate) fn power_off_obstacles<'a>(
         let here = record.copies().filter(|(at, _)| at.host == *host);
         let obstacles = here.filter_map(|(at, role)| match role {
             Role::Owner => Some(Obstacle::Owner),
-            Role::Standby => Some(Obstacle::Standby),
+            Role::Standby => standby_obstacle(cluster, record, at),
             Role::Incoming => Some(Obstacle::Incoming),
             Role::Retired | Role::Discarded => {
                 is_awaited(cluster, record, at).then_some(Obstacle::AwaitedStandby)
@@ -116,6 +130,23 @@ fn forgotten_guests<'a>(
         None => (catalog.hosts.keys()).any(|other| cluster.host_status(other).is_none()),
     };
     (sockets.filter(may_be_forgotten)).map(|disk| (Obstacle::ForgottenGuest, Some(disk.as_str())))
+}
+
+/// A rollout may leave a standby on a host that goes down, unless that is the disk's only copy that works.
+fn standby_obstacle(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> Option<Obstacle> {
+    let rollout = cluster.catalog.rollouts.holding(&at.host);
+    let may_stay = rollout.is_some_and(|it| it.entry.options.keep_standbys)
+        && record.standby.as_ref().is_some_and(|it| it.location == *at)
+        && cluster.is_serving(record)
+        && record.moving.as_ref().is_none_or(|job| job.to != *at)
+        && !standbys::awaits_successor(cluster, record)
+        && (!standbys::lacks_common_point(cluster, record, at)
+            || standbys::is_unit_apart(cluster, record));
+    let is_released = record.has_excused_standby() && !is_awaited(cluster, record, at);
+    match may_stay {
+        true => (!is_released).then_some(Obstacle::KeptStandby),
+        false => Some(Obstacle::Standby),
+    }
 }
 
 /// The obstacles that come from the disks which have left `host`.

@@ -85,6 +85,12 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
                 "the registry has restarted, and its disks are not all accounted for".to_owned()
             }
             Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
+            Obstacle::KeptStandby => {
+                format!("guests of {disks} have yet to stop waiting for its standbys")
+            }
+            Obstacle::ControlPlane => {
+                super::control_plane::need_for(cluster, host).unwrap_or_default()
+            }
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
             Obstacle::AwaitedStandby => {

@@ -107,6 +107,9 @@ pub(super) async fn check(
 /// Leaves one entry for each copy, and bounds the texts that may end up in the registry. A report is
 /// not refused for these faults, because its host's other disks would then count as down.
 fn tidy(report: &mut Report) {
+    report
+        .addresses
+        .truncate(tidewater_api::agent::ADDRESSES_MAX);
     let mut listed = HashSet::new();
     report.copies.retain(|copy| listed.insert(copy.copy));
     let is_too_long = |path: &mut PathBuf| path.as_os_str().len() > TEXT_BYTES_MAX;

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "moves.js",
     "overview.js",
+    "rollouts.js",
     "style.css",
     "vms.js",
     "vendor/uPlot.LICENSE",

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use tidewater_api::metrics::{Scrape, count};
-use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
+use tidewater_api::{
+    AlertKind, DiskStandby, MoveState, RolloutHostState, RolloutState, StandbyState, Standbys,
+};
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
@@ -42,6 +44,7 @@ pub(super) fn render(
         space.add_to(&mut scrape);
         kernels(cluster, &mut scrape);
         moves(cluster, &mut scrape);
+        rollouts(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }
     scrape.finish()
@@ -93,6 +96,36 @@ fn kernels(cluster: &Cluster, scrape: &mut Scrape) {
         let help = "When the host booted that has been up for longest";
         scrape.gauge("oldest_boot_time_seconds", help, oldest as f64);
     }
+}
+
+fn rollouts(cluster: &Cluster, scrape: &mut Scrape) {
+    use RolloutState::{Halted, Paused, Running};
+    let unfinished = cluster
+        .catalog
+        .rollouts
+        .all()
+        .filter(|it| !it.entry.state.is_final());
+    let all = Vec::from_iter(unfinished.map(|it| crate::rollout::show(cluster, it, true)));
+    let states = count([Running, Paused, Halted], all.iter().map(|it| it.state));
+    scrape.family("rollouts", "Rollouts that have not ended", "state", states);
+    let hosts = RolloutHostState::ALL.map(|state| {
+        (
+            state,
+            all.iter()
+                .filter_map(|it| it.counts.get(&state))
+                .sum::<u64>() as f64,
+        )
+    });
+    scrape.family("rollout_hosts", "Their hosts", "state", hosts);
+    let sent = all.iter().map(|it| (&it.id, it.bytes_sent as f64));
+    scrape.family("rollout_sent_bytes", "What each has sent", "rollout", sent);
+    let left = all.iter().filter_map(|it| Some((&it.id, it.seconds_left?)));
+    scrape.family(
+        "rollout_remaining_seconds",
+        "The time that each has left",
+        "rollout",
+        left,
+    );
 }
 
 fn moves(cluster: &Cluster, scrape: &mut Scrape) {

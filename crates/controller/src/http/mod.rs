@@ -29,6 +29,7 @@ mod rebalancings;
 mod relayed_reports;
 mod reply;
 mod revocations;
+mod rollouts;
 mod server;
 mod standbys;
 mod upgrades;
@@ -100,6 +101,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(failovers::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
+        .merge(rollouts::routes())
         .merge(rebalancings::routes())
         .merge(monitoring::routes())
         .merge(upgrades::routes())

@@ -16,7 +16,7 @@ use crate::{moves, reconciler};
 const COMPARED_BYTES_PER_SECOND: f64 = 1e9;
 
 /// All that the evacuation's moves have sent, and whether some source has yet to report on that.
-pub(super) fn bytes_sent(cluster: &Cluster, entry: &Intent) -> (u64, bool) {
+pub(crate) fn bytes_sent(cluster: &Cluster, entry: &Intent) -> (u64, bool) {
     let ids = cluster
         .catalog
         .index

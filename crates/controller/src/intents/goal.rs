@@ -197,14 +197,14 @@ impl<'a> Contest<'a> {
             !bid.intent.is_paused() && (bid.intent.put().is_some() || !is_urgent)
         });
         let evacuation = self.evacuation_of_standby(record);
-        let is_kept = (self.avoiding_standby(record)).any(|(_, avoid)| avoid.keep_standbys);
         DiskGoal {
             record,
             owner: mover.map(Bid::aim),
             standby: (sender.map(Bid::aim)).or(evacuation.map(|intent| Aim { intent, to: None })),
             awaits_standby: waiting.map(|bid| bid.intent),
             fate: (record.moving.as_ref()).map(|job| self.fate(record, job, bids, mover)),
-            needs_mending: !is_kept && mending::lacks_standby(self.cluster, record),
+            needs_mending: !record.has_excused_standby()
+                && mending::lacks_standby(self.cluster, record),
             has_needless_replacement: (record.standby.iter())
                 .any(|standby| self.is_replacement_needless(record, standby)),
         }

@@ -31,11 +31,12 @@ mod view;
 pub(crate) use claims::move_in_the_way;
 pub(crate) use demand::{concerning, scope};
 pub(crate) use ending::{conclusion, ended};
+pub(crate) use figures::bytes_sent;
 pub(crate) use forecast::Forecast;
 pub(crate) use goal::{Aim, DiskGoal, Fate, goal};
 pub(crate) use homes::{has_noted_homes, take_hosts};
 pub(crate) use preparation::{discard_prepared_copies, order_evacuation};
-pub(crate) use progress::{is_done, progress};
+pub(crate) use progress::{blockage, bytes_seeded, is_done, progress};
 pub(crate) use returns::{
     existing_return, order_return, reserve_return, reserved_return, uncordons,
 };

@@ -90,6 +90,16 @@ pub(crate) fn progress<'a>(cluster: &'a Cluster, intent: &Intent) -> Progress<'a
     }
 }
 
+/// What holds up one disk of a put. It costs far less than [`progress`], for a producer that has thousands.
+pub(crate) fn blockage(cluster: &Cluster, intent: &Intent, record: &DiskRecord) -> Option<Blocked> {
+    let to = &intent.put().filter(|_| intent.is_active())?.owner;
+    let must_move = to.as_ref().is_some_and(|to| *to != record.owner.host);
+    let rival = must_move.then(|| rival(cluster, intent, record)).flatten();
+    let reason = why_blocked(cluster, intent, record, rival)?;
+    let disk = record.name.clone();
+    Some(Blocked { disk, reason })
+}
+
 /// Whether nothing is left that `intent` could move.
 pub(crate) fn is_done(cluster: &Cluster, intent: &Intent) -> bool {
     let catalog = cluster.catalog;
@@ -217,7 +227,7 @@ pub(super) fn is_prepared(
 
 /// How much data the intent's new standbys have been given. It is not known while some disk's owner has not
 /// reported.
-pub(super) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
+pub(crate) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
     if !intent.is_active() {
         return intent.bytes_seeded;
     }

@@ -42,9 +42,9 @@ pub(crate) fn existing_return(cluster: &Cluster, evacuation: &Intent) -> ApiResu
     }
     for host in evacuation.hosts() {
         if let Some(other) = cluster.catalog.emptying(host) {
-            let other = &other.id;
+            let other = &other.value;
             return refuse(format!(
-                "cannot be returned while evacuation {other} empties {host}. Cancel that first"
+                "cannot be returned while {other} empties {host}. Cancel that first"
             ));
         }
     }

@@ -57,7 +57,10 @@ pub(crate) async fn run(controller: &Arc<Controller>) {
 async fn check_registry(controller: &Controller) {
     let mut was_troubled = false;
     loop {
-        let troubles = controller.store.registry.troubles().await;
+        let mut troubles = controller.store.registry.troubles().await;
+        troubles.retain(|it| {
+            !controller.read_briefly(|cluster| crate::hosts::is_planned_trouble(cluster, it))
+        });
         let is_troubled = !troubles.is_empty();
         *controller.registry_troubles.lock() = if was_troubled { troubles } else { Vec::new() };
         was_troubled = is_troubled;

@@ -62,7 +62,7 @@ impl Firing {
         );
     }
 
-    pub(super) fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
+    pub(crate) fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
         self.messages.insert((kind, None, host.cloned()), message);
     }
 
@@ -238,6 +238,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     check_differences(cluster, &mut firing);
     check_waiting_disks(cluster, &mut firing);
     check_disputed_names(cluster, &mut firing);
+    crate::rollout::check_rollouts(cluster, &mut firing);
     if let Some(message) = held_back_alert(cluster) {
         firing.about_host(AlertKind::FailoverHeldBack, None, message);
     }
@@ -286,7 +287,9 @@ pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut F
     let has_several_racks = cluster.catalog.has_several_racks();
     for record in cluster.catalog.records(disks) {
         if let Some(standby) = &record.standby {
-            check_standby(cluster, record, &standby.location, firing);
+            if !standby.is_excused || cluster.is_owner_lost(record) {
+                check_standby(cluster, record, &standby.location, firing);
+            }
             if has_several_racks {
                 check_standby_rack(cluster, record, &standby.location, firing);
             }

@@ -14,6 +14,7 @@ use crate::cluster::State;
 use crate::controller::Controller;
 use crate::events::{event, move_event};
 use crate::moves;
+use crate::rollout::{self, RolloutChange};
 use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
 
 /// Who has to be woken after the catalog has changed.
@@ -23,6 +24,8 @@ pub(crate) struct Wakeups {
     pub hosts: BTreeSet<HostName>,
     /// Whether every host's orders may have changed.
     pub every_host: bool,
+    /// Whether a rollout has changed.
+    pub rollouts: bool,
 }
 
 /// Brings the soft state up to date with the changes of one transaction, which the catalog already
@@ -39,6 +42,15 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
             }
             CatalogChange::Machine { vm, before } => {
                 apply_machine_change(state, vm, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::Rollout(change) => {
+                wakeups.rollouts = true;
+                if let RolloutChange::Turn { host, .. } = &change {
+                    wakeups.hosts.insert(host.clone());
+                }
+                if let Some(event) = rollout::announce(&state.catalog, change) {
+                    state.fleet.events.push(event);
+                }
             }
             CatalogChange::MoveEnded(id) => {
                 let entry = state.catalog.moves.get(&id);

@@ -95,6 +95,11 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     };
     generation.identity = "a backup".to_owned();
     entries.retain(|key, json| !is_move_under_way(key, json));
+    for (key, json) in &mut entries {
+        if let Some(paused) = crate::rollout::paused_by_restore(key, json) {
+            *json = paused;
+        }
+    }
 
     let registry = tidewater_registry::open(location, security.store_client_config()).await?;
     let reservation = Transaction::new().if_absent(HEAD).put(HEAD, "");

@@ -25,6 +25,7 @@ use super::intents::{Intent, Intents};
 use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rules::{GroupEntry, Rules, RulesEntry};
+use crate::rollout::{RolloutChange, Rollouts};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -55,6 +56,7 @@ pub(crate) struct Catalog {
     pub machines: Machines,
     pub rules: Rules,
     pub log: Log,
+    pub rollouts: Rollouts,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
@@ -83,6 +85,8 @@ pub(crate) struct Index {
     pub renamed: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
+    /// Disks whose standby is excused.
+    pub excused: BTreeSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
     pub in_units: BTreeSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host, or has been and is still awaited.
@@ -132,6 +136,7 @@ pub(crate) enum CatalogChange {
     Homes {
         intent: String,
     },
+    Rollout(RolloutChange),
     Racks,
     /// The rules of some VM have changed.
     Rules,
@@ -146,9 +151,9 @@ type DecodeError = Box<dyn std::error::Error>;
 
 /// A key's new value, or `None` if the key was deleted. `id` is the part after the prefix.
 #[derive(Clone, Copy)]
-struct KeyChange<'a> {
+pub(crate) struct KeyChange<'a> {
     key: &'a str,
-    id: &'a str,
+    pub id: &'a str,
     value: Option<&'a [u8]>,
     version: Revision,
 }
@@ -280,7 +285,12 @@ impl Catalog {
             RequestEntry::PREFIX => {
                 set(&mut self.requests, change)?;
             }
-            _ => {}
+            _ => {
+                return Ok(self
+                    .rollouts
+                    .apply(prefix, change)?
+                    .map(CatalogChange::Rollout));
+            }
         }
         Ok(None)
     }
@@ -576,6 +586,7 @@ impl Index {
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),
+            (&mut self.excused, record.has_excused_standby()),
             (&mut self.in_units, !record.protected_with.is_empty()),
             (
                 &mut self.rehoming,
@@ -623,7 +634,7 @@ pub(super) fn enter_under<K: Clone + Eq + Hash, T: Ord>(
     }
 }
 
-fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>, DecodeError> {
+pub(crate) fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>, DecodeError> {
     let KeyChange { key, version, .. } = change;
     let value = change.value.map(|json| compatibility::decode(key, json));
     Ok(value.transpose()?.map(|value| Versioned { value, version }))

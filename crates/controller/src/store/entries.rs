@@ -29,6 +29,7 @@ use super::evacuations::EvacuationEntry;
 use super::homes::HomesEntry;
 use super::intents::Intent;
 use super::machines::VmEntry;
+use crate::rollout::{JourneyEntry, RolloutEntry, Roster, Sequence, Turn};
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
 /// cache must reach in order to be current.
@@ -79,6 +80,13 @@ entries! {
     "arrival" / HostName => ArrivalEntry,
     "intent" / str => Intent,
     "homes" / str => HomesEntry,
+    "rollout" / str => RolloutEntry,
+    "roster" / str => Roster,
+    // The id is `ROLLOUT/HOST`.
+    "turn" / str => Turn,
+    // The id is `ROLLOUT/GROUP`, with the group in JSON.
+    "journey" / str => JourneyEntry,
+    "rollouts" / str => Sequence,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.

@@ -54,7 +54,7 @@ pub(crate) struct Avoid {
     pub hosts: BTreeSet<HostName>,
     /// Set if only this drive is to be emptied. Its host stays open.
     pub drive: Option<DriveId>,
-    /// Whether standbys stay. They are then not mended either, because their hosts are expected back.
+    /// Whether standbys stay.
     pub keep_standbys: bool,
     /// The only hosts that copies may go to. If it is empty, any will do.
     pub to: BTreeSet<HostName>,

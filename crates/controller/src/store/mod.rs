@@ -29,7 +29,7 @@ use std::time::Duration;
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
 pub(crate) use batches::COMMITS_AT_ONCE;
-pub(crate) use catalog::{Catalog, CatalogChange};
+pub(crate) use catalog::{Catalog, CatalogChange, KeyChange, decode as decode_change};
 use compatibility::DecodeError;
 pub use compatibility::Incompatible;
 use edit::Note;

@@ -37,6 +37,9 @@ pub(super) async fn run(controller: &Controller) {
                 tracing::debug!(%host, "a host did not wait for the response to its report");
             }
         }
+        if state.catalog.rollouts.has_hosts_out() {
+            controller.rollouts.news.notify_one();
+        }
     }
 }
 

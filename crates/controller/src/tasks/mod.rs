@@ -44,6 +44,8 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
             crate::capacity::reclaiming::run(controller),
             monitoring::alerting::run(controller),
             crate::events::storing::run(controller),
+            crate::hosts::control_plane::run(controller),
+            crate::rollout::run(controller),
             gc::run(controller)
         );
     })

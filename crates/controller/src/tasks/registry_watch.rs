@@ -161,6 +161,10 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
             }
             let wakeups = monitoring::events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
+            if wakeups.rollouts {
+                controller.rollouts.news.notify_one();
+                controller.rollouts.replan.notify_one();
+            }
             if wakeups.every_host {
                 controller.notify_all();
             }

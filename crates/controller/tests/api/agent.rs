@@ -469,6 +469,7 @@ impl State {
             longest_socket_name: None,
             protocol_version: tidewater_version::Version::CURRENT,
             agent: None,
+            addresses: Vec::new(),
             changed_since: None,
             arrivals: self.arrivals.clone(),
             deletions: self.deletions.clone(),

@@ -222,6 +222,7 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
             ordered_replacement: false,
             enrolls_replacement: false,
             replacement_in_sync_from: None,
+            is_excused: false,
         });
         entries.insert(format!("name/{}", record.name), json!(record.id));
         entries.insert(format!("disk/{}", record.id), json!(record));

@@ -49,6 +49,7 @@ mod reminders;
 mod replaced_hosts;
 mod requests;
 mod restores;
+mod rollouts;
 mod standbys;
 mod upgrades;
 mod waits;

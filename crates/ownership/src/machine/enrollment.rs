@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::ownership::Event;
 use super::{Context, Effect, Situation, StreamState};
 use crate::ids::{CopyId, Epoch, Position};
-use crate::record::{DiskRecord, Mode};
+use crate::record::DiskRecord;
 
 /// Work that the enrollment waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -83,7 +83,7 @@ impl Enrollment {
         let is_lost = |copy| situation.stream(copy) == StreamState::Lost;
         let standby = record.standby.as_ref().filter(|standby| {
             record.owner.copy == context.ownership.copy()
-                && standby.mode == Mode::Sync
+                && standby.is_to_be_awaited()
                 && !is_lost(standby.location.copy)
         });
         let replacement = standby.and_then(|standby| Some(standby.enrolled_replacement()?.copy));

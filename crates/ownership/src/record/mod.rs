@@ -203,9 +203,18 @@ pub struct Standby {
     /// has this mark. It is cleared together with the standby's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replacement_in_sync_from: Option<Position>,
+    /// Whether the standby's host is away for a planned reboot, or is about to be. The owner goes on sending to it,
+    /// but releases the guests that wait for it, exactly as if it were lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_excused: bool,
 }
 
 impl Standby {
+    /// Returns whether the owner is to make guests wait for the standby, once that has caught up.
+    pub fn is_to_be_awaited(&self) -> bool {
+        self.mode == Mode::Sync && !self.is_excused
+    }
+
     /// Returns the replacement, if the owner is to make guests wait for it.
     pub fn enrolled_replacement(&self) -> Option<&CopyLocation> {
         (self.replacement.as_ref()).filter(|_| self.enrolls_replacement)
@@ -327,6 +336,13 @@ impl DiskRecord {
         self.copies()
             .map(|(location, _)| &location.host)
             .chain(&self.attached)
+    }
+
+    /// Returns whether the disk has a standby that [is excused](Standby::is_excused).
+    pub fn has_excused_standby(&self) -> bool {
+        self.standby
+            .as_ref()
+            .is_some_and(|standby| standby.is_excused)
     }
 
     /// Returns the role of `copy`, or `None` if the record does not list it.

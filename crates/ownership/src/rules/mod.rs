@@ -141,6 +141,7 @@ impl DiskRecord {
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::EnrollReplacement { copy } => self.enroll_replacement(*copy)?,
             Change::AbandonStandby { with } => self.abandon_standby(*with, now)?,
+            Change::ExcuseStandby(is_excused) => self.standby_mut()?.is_excused = *is_excused,
             Change::Await { copy } => self.retired_mut(*copy)?.is_awaited = true,
             Change::Dismiss { copy } => self.retired_mut(*copy)?.is_awaited = false,
             Change::ProtectWith(disks) => self.protected_with.clone_from(disks),

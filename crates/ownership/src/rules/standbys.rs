@@ -26,6 +26,7 @@ impl DiskRecord {
             ordered_replacement: false,
             enrolls_replacement: false,
             replacement_in_sync_from: None,
+            is_excused: false,
         });
         Ok(())
     }

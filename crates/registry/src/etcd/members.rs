@@ -59,14 +59,34 @@ impl Members {
     pub(super) fn expected(&self) -> Vec<Arc<Member>> {
         let mut members = self.all();
         let voters = &self.listed.lock().voters;
-        let may_be_at = |voter: &ListedMember, member: &Member| {
-            is_at(voter, member) || voter.address() == Some(member.address)
-        };
         let is_found = |voter| members.iter().any(|member| may_be_at(voter, member));
         if !voters.is_empty() && voters.iter().all(is_found) {
             members.retain(|member| voters.iter().any(|voter| may_be_at(voter, member)));
         }
         members
+    }
+
+    /// The address of each voting member, and the connection to it. Until etcd has listed them, they are the given ones.
+    pub(super) fn voters(&self) -> Vec<(String, Option<Arc<Member>>)> {
+        let members = self.all();
+        let voters = &self.listed.lock().voters;
+        let find = |voter: &ListedMember| {
+            let member = members.iter().find(|it| may_be_at(voter, it));
+            // A member that listens on every interface often advertises that.
+            let advertised = voter.address().filter(|it| !it.ip().is_unspecified());
+            let address = advertised.or(member.map(|it| it.address));
+            (
+                address.map(|it| it.to_string()).unwrap_or_default(),
+                member.cloned(),
+            )
+        };
+        match voters.is_empty() {
+            true => members
+                .iter()
+                .map(|it| (it.address.to_string(), Some(it.clone())))
+                .collect(),
+            false => voters.iter().map(find).collect(),
+        }
     }
 
     /// Takes in etcd's list of `voters`, and connects to those that no given address leads to.
@@ -83,6 +103,10 @@ impl Members {
         let added = added.collect();
         *listed = Listed { voters, added };
     }
+}
+
+fn may_be_at(voter: &ListedMember, member: &Member) -> bool {
+    is_at(voter, member) || voter.address() == Some(member.address)
 }
 
 /// Whether `voter` is the last that has answered at the address of `member`.

@@ -119,6 +119,28 @@ impl Registry for Etcd {
         self.0.troubles().await
     }
 
+    fn members(&self) -> Vec<String> {
+        self.0
+            .members
+            .voters()
+            .into_iter()
+            .map(|(address, _)| address)
+            .collect()
+    }
+
+    async fn is_member_working(&self, address: &str) -> bool {
+        match self
+            .0
+            .members
+            .voters()
+            .into_iter()
+            .find(|(at, _)| at == address)
+        {
+            Some((_, Some(member))) => member.call(leader_request()).await.is_ok(),
+            _ => false,
+        }
+    }
+
     async fn refuses_changes(&self) -> bool {
         let status = self.0.ask(MemberStatus {}).await;
         status.is_ok_and(|status| status.alarms().next().is_some())

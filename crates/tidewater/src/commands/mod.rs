@@ -17,6 +17,7 @@ mod moves;
 mod rebalance;
 mod registry;
 mod revocation;
+mod rollouts;
 mod tls;
 mod upgrades;
 mod values;
@@ -28,6 +29,7 @@ use tidewater_api::Client;
 pub(crate) use self::dashboard::Dashboard;
 pub(crate) use self::manual::ManualCommand;
 pub(crate) use self::registry::RegistryCommand;
+pub(crate) use self::rollouts::RolloutCommand;
 pub(crate) use self::tls::TlsCommand;
 use crate::output::Output;
 

@@ -30,6 +30,7 @@ pub(super) struct Cluster {
 #[derive(Debug)]
 struct Process {
     name: &'static str,
+    command: Command,
     child: Child,
     log: PathBuf,
 }
@@ -117,6 +118,19 @@ impl Cluster {
         }
     }
 
+    /// Kills the agent of `host`, and starts it again after `pause`.
+    pub(super) async fn reboot(&mut self, host: &str, pause: Duration) -> Result<()> {
+        let process = self
+            .processes
+            .iter_mut()
+            .find(|process| process.name == host);
+        let Process { command, child, .. } = process.context("the demo has no such host")?;
+        child.kill().and_then(|()| child.wait())?;
+        tokio::time::sleep(pause).await;
+        *child = command.spawn()?;
+        Ok(())
+    }
+
     /// Issues a certificate, and returns its directory for `--tls`.
     pub(super) fn issue(&self, role: Role, name: &str) -> Result<PathBuf> {
         let out = self.path(&format!("tls/{role}-{name}"));
@@ -183,6 +197,7 @@ impl Cluster {
         self.processes.push(Process {
             name,
             child: command.spawn()?,
+            command,
             log,
         });
         Ok(())

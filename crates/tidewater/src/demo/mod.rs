@@ -1,9 +1,10 @@
 //! The `demo` command. It starts a cluster on this machine, evacuates one host while simulated
-//! guests write to its disks, and then verifies every block on the new owners.
+//! guests write to its disks, and then verifies every block on the new owners. It can show a rollout instead.
 
 mod cluster;
 mod guest;
 mod report;
+mod rollout;
 
 use std::env;
 use std::path::{self, PathBuf};
@@ -46,6 +47,11 @@ pub(crate) struct Demo {
     /// Leave the cluster up afterwards, until Ctrl-C
     #[arg(long)]
     keep: bool,
+    // Off by default. There is no gain to measure. It is off because an evacuation is the shorter first look. Turn it
+    // on to see a fleet being patched. See journal/rollout.md.
+    /// Reboot every host in a rollout, instead of evacuating one
+    #[arg(long)]
+    rollout: bool,
     /// The amount of data on each of the three disks. The demo needs six times this much space
     #[arg(long, value_name = "SIZE", default_value = "256M", value_parser = parse_size)]
     data: u64,
@@ -67,6 +73,13 @@ struct Machine {
     guest: JoinHandle<Result<Guest>>,
 }
 
+impl Machine {
+    fn migrate(&self, uri: String) {
+        self.attach_uri
+            .send_if_modified(|old| std::mem::replace(old, uri) != *old);
+    }
+}
+
 impl Demo {
     pub(crate) async fn run(self, output: &Output) -> Result<()> {
         let mut stop = pin!(stop_requested()?);
@@ -76,11 +89,11 @@ impl Demo {
             "Starting a controller and three hosts, with TLS and {uplink} each."
         ));
         let mut cluster = Cluster::start(&parent, &HOSTS, self.uplink)?;
-        let report = tokio::select! {
-            report = self.evacuate(&mut cluster) => report,
+        let shown = tokio::select! {
+            shown = self.show(&mut cluster, output) => shown,
             () = &mut stop => return Err(anyhow!("interrupted; the cluster has been removed")),
         };
-        output.show(&report.inspect_err(|_| remark(cluster.log_tails()))?)?;
+        shown.inspect_err(|_| remark(cluster.log_tails()))?;
         if self.keep {
             remark(how_to_use(&cluster)?);
             stop.await;
@@ -88,19 +101,37 @@ impl Demo {
         Ok(())
     }
 
-    async fn evacuate(&self, cluster: &mut Cluster) -> Result<Report> {
+    async fn show(&self, cluster: &mut Cluster, output: &Output) -> Result<()> {
         let client = &cluster.wait_until_up().await?;
-        let hosts = client.hosts(&HostFilter::default()).await?;
         let pieces = self.data.clamp(1, DISK_BYTES).div_ceil(PIECE_BYTES.into());
         let disk_data_bytes = pieces * u64::from(PIECE_BYTES);
         let size = show_size(DISK_BYTES);
         let data = show_size(disk_data_bytes);
+        let (homes, place) = match self.rollout {
+            true => (HOSTS.map(|(host, _)| host), "three hosts"),
+            false => ([SOURCE; DISKS.len()], SOURCE),
+        };
         remark(format_args!(
-            "Making three {size} disks on {SOURCE}, with {data} over each."
+            "Making three {size} disks on {place}, with {data} over each."
         ));
-        let boots = DISKS.map(|(disk, pattern)| boot(cluster, client, disk, pattern, pieces));
+        let boots = DISKS
+            .into_iter()
+            .zip(homes)
+            .map(|(disk, host)| boot(cluster, client, disk, host, pieces));
         let machines = try_join_all(boots).await?;
+        match self.rollout {
+            true => output.show(&rollout::run(cluster, client, machines).await?),
+            false => output.show(&self.evacuate(client, machines, disk_data_bytes).await?),
+        }
+    }
 
+    async fn evacuate(
+        &self,
+        client: &Client,
+        machines: Vec<Machine>,
+        disk_data_bytes: u64,
+    ) -> Result<Report> {
+        let hosts = client.hosts(&HostFilter::default()).await?;
         remark(format_args!(
             "Their guests are writing. Now: tidewater evacuate --host {SOURCE}"
         ));
@@ -137,12 +168,12 @@ impl Demo {
 async fn boot(
     cluster: &Cluster,
     client: &Client,
-    name: &str,
-    pattern: Pattern,
+    (name, pattern): (&str, Pattern),
+    host: &str,
     pieces: u64,
 ) -> Result<Machine> {
     let disk = name.parse::<DiskName>()?;
-    let host = SOURCE.parse()?;
+    let host = host.parse()?;
     let request = CreateDisk {
         name: disk.clone(),
         size_bytes: Some(DISK_BYTES),
@@ -177,10 +208,7 @@ fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host])
         if let (Some(machine), Some(host)) =
             (machine, hosts.iter().find(|host| host.name == job.to))
         {
-            let uri = format!("nbds://{}/follow/{}", host.nbd_address, job.disk);
-            machine
-                .attach_uri
-                .send_if_modified(|old| std::mem::replace(old, uri) != *old);
+            machine.migrate(format!("nbds://{}/follow/{}", host.nbd_address, job.disk));
         }
     }
 }

@@ -11,6 +11,7 @@ mod layout;
 mod monitoring;
 mod moves;
 mod rebalancings;
+mod rollouts;
 mod upgrades;
 mod vms;
 
@@ -18,4 +19,5 @@ pub(crate) use self::rebalancings::step_subject;
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::{table, wrap};
 pub(crate) use moves::{evacuation_left, move_note, show_left};
+pub(crate) use rollouts::{host_note, rollout_left, rollout_tally};
 pub(crate) use vms::{adoption_state, vm_note, vm_state};

@@ -1,4 +1,4 @@
-//! `--wait`, which follows a move or an evacuation until it ends.
+//! `--wait`, which follows a move, an evacuation or a rollout until it ends.
 //!
 //! The job is polled whenever the controller's event stream mentions it, so its end is seen within
 //! a round trip. It is also polled on a timer, which keeps the figures fresh and covers a lost
@@ -9,6 +9,7 @@ mod creation;
 mod host;
 mod progress;
 mod rebalancing;
+mod rollout;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -34,10 +35,12 @@ const POLL_GAP_MIN: Duration = Duration::from_millis(10);
 /// not fit on a screen.
 const MOVES_SHOWN_MAX: usize = 12;
 
-/// A long-running operation that can be waited for: a move or an evacuation.
+/// A long-running operation that can be waited for: a move, an evacuation or a rollout.
 pub(crate) trait Job: Clone {
     /// The job's subcommand, as in `tidewater NOUN show ID`.
     const NOUN: &str;
+    /// Whether [`Job::latest`] itself waits for a change, so that neither events nor a timer are needed.
+    const AWAITS_CHANGES: bool = false;
 
     fn id(&self) -> String;
     /// The arguments of the command that waits for the job again.
@@ -75,7 +78,10 @@ pub(crate) async fn until_ended<J: Job>(
         while !job.has_ended() {
             observe(job);
             progress.show(job.lines());
-            let (_, ()) = tokio::join!(timeout(REFRESH, changed.notified()), sleep(POLL_GAP_MIN));
+            if !J::AWAITS_CHANGES {
+                let (_, ()) =
+                    tokio::join!(timeout(REFRESH, changed.notified()), sleep(POLL_GAP_MIN));
+            }
             match job.latest(client).await {
                 Ok(latest) if latest.has_lost_order(job) => {
                     *job = latest;
@@ -102,7 +108,7 @@ pub(crate) async fn until_ended<J: Job>(
     };
     let outcome = tokio::select! {
         outcome = poll => outcome,
-        never = listen(client, &subject, &changed) => match never {},
+        never = listen(client, &subject, &changed), if !J::AWAITS_CHANGES => match never {},
     };
     outcome.with_context(|| format!("stopped waiting; `tidewater {command}` resumes"))
 }

@@ -12,6 +12,8 @@ use crate::present::{move_note, show_left};
 
 /// Without a terminal, how often a line is repeated for a job whose phase has not changed.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// That interval grows to this fraction of the wait so far, because a rollout can take a week.
+const LOG_INTERVALS_PER_WAIT: u32 = 100;
 /// A longer subject is cut, so that 80 columns have room for the phase, the bar and what is left.
 const SUBJECT_WIDTH_MAX: usize = 32;
 
@@ -50,6 +52,7 @@ pub(super) struct ProgressDisplay {
     /// Each subject's phase, and when it was last written to a log.
     logged: HashMap<String, Logged>,
     last_remark: Option<&'static str>,
+    began_at: Instant,
 }
 
 /// The last plain line that was printed for one subject.
@@ -68,6 +71,7 @@ impl ProgressDisplay {
             bars: Vec::new(),
             logged: HashMap::new(),
             last_remark: None,
+            began_at: Instant::now(),
         }
     }
 
@@ -87,6 +91,7 @@ impl ProgressDisplay {
     }
 
     fn log(&mut self, lines: Vec<Line>) {
+        let interval = LOG_INTERVAL.max(self.began_at.elapsed() / LOG_INTERVALS_PER_WAIT);
         for Line {
             subject,
             phase,
@@ -94,7 +99,7 @@ impl ProgressDisplay {
             ..
         } in lines
         {
-            let is_stale = |last: &Logged| last.phase != phase || last.at.elapsed() > LOG_INTERVAL;
+            let is_stale = |last: &Logged| last.phase != phase || last.at.elapsed() > interval;
             if self.logged.get(&subject).is_none_or(is_stale) {
                 remark(format!("{subject}: {phase}  {detail}").trim_end());
                 self.logged.insert(

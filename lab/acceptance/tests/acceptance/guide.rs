@@ -62,22 +62,6 @@ fn the_guide_makes_a_cluster_that_hosts_can_join_and_that_outlives_a_power_cut()
     containers.sandbox().explain(scenario())
 }
 
-#[test]
-fn patching_a_rack_outlasts_its_other_commands_when_one_fails() -> Result<()> {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/patch-racks");
-    let stand_ins = r#"
-        tidewater() { :; }
-        jq() { echo ash birch; }
-        patch() { [ "$1" = birch ] && sleep 1 && echo patched; }
-        export -f tidewater jq patch
-        "$0" patch north || echo stopped"#;
-    let said = std::process::Command::new("bash")
-        .args(["-c", stand_ins, script])
-        .run()?;
-    ensure!(said.trim().ends_with("patched\nstopped"), "{said}");
-    Ok(())
-}
-
 fn follow_the_guide(machines: &[Container]) -> Result<()> {
     let mut substitutions: Vec<_> = (machines.iter().zip(1..))
         .map(|(machine, n)| (format!("10.0.0.{n}"), machine.place().address().to_string()))
@@ -227,14 +211,4 @@ fn find_faults(dogwood: &Container, birch: &Container) -> Result<()> {
         "reached 2 of the 3 other hosts that are up, but not birch",
     )?;
     change_rule("delete").map(drop)
-}
-
-#[test]
-fn patching_every_rack_fails_if_the_racks_cannot_be_listed() -> Result<()> {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/patch-racks");
-    let mut failing = std::process::Command::new("bash");
-    let stand_ins =
-        r#"tidewater() { return 3; }; jq() { cat; }; export -f tidewater jq; "$0" echo"#;
-    assert!(!failing.args(["-c", stand_ins, script]).status()?.success());
-    Ok(())
 }

@@ -78,6 +78,7 @@ mod reverted_images;
 mod reverted_machines;
 mod reverted_registries;
 mod rollbacks;
+mod rollouts;
 mod runs;
 mod scrubbing;
 mod security;

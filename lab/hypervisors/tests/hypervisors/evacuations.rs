@@ -1,12 +1,8 @@
 //! Hosts that are emptied of running VMs, rebooted, and given their VMs back.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
-
 use anyhow::{Result, ensure};
-use tidewater_guests::repository;
-use tidewater_hypervisors::{HOSTS, Site};
-use tidewater_rig::{Run, TIMEOUT, wait_until};
+use tidewater_hypervisors::Site;
+use tidewater_rig::{TIMEOUT, wait_until};
 
 use crate::checks::{
     FAST_MBIT, SLOW_MBIT, await_home, ensure_uninterrupted, evacuation, home_of, is_migrating,
@@ -91,44 +87,6 @@ fn an_evacuation_and_its_return_outlive_migrations_that_end_with_no_controller()
             Ok(!is_migrating(site, source, "web"))
         })?;
         site.on_every_host("systemctl start tidewater-controller")
-    })
-}
-
-#[test]
-fn the_example_patches_every_rack_while_the_vms_keep_running() -> Result<()> {
-    Site::run(|site| {
-        let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
-        let db = site.start_vm("db", "birch", &["db"])?;
-        operate(site, "standby add db --to cedar --sync")?;
-        let boot_ids = || HOSTS.map(|host| site.host(host).boot_id().ok());
-        let before = boot_ids();
-
-        let shared = site.containers().shared_directory();
-        let reboot = shared.join("reboot-host");
-        fs::write(&reboot, include_str!("reboot-host.sh"))?;
-        fs::set_permissions(&reboot, fs::Permissions::from_mode(0o755))?;
-        fs::copy(
-            repository().join("examples/patch-racks"),
-            shared.join("patch-racks"),
-        )?;
-        let workstation = site.boot_workstation()?;
-        let script = format!(
-            ". /etc/profile; cd {}; ./patch-racks ./reboot-host",
-            shared.display()
-        );
-        let mut patching = workstation.command("timeout")?;
-        patching.args(["600", "sh", "-c", &script]).run()?;
-
-        let after = boot_ids();
-        ensure!(
-            (before.iter().zip(&after)).all(|(before, after)| after.is_some() && before != after)
-        );
-        for (vm, home) in [(&web, "ash"), (&db, "birch")] {
-            await_home(site, vm, |host| host == home)?;
-            ensure_uninterrupted(vm)?;
-            site.check_after_cold_boot(vm)?;
-        }
-        Ok(())
     })
 }
 

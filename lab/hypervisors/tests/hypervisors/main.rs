@@ -7,5 +7,6 @@ mod evacuations;
 mod handovers;
 mod mobility;
 mod restarts;
+mod rollouts;
 mod second_boots;
 mod upgrades;

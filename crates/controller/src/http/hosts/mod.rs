@@ -71,7 +71,10 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.now);
     let is_unsafe = |cluster: &Cluster| hosts::power_off_obstacles(cluster, &host).next().is_some();
-    let has_reported = |cluster: &Cluster| cluster.has_reported_since(&host, asked_at);
+    let has_reported = |cluster: &Cluster| {
+        cluster.has_reported_since(&host, asked_at)
+            && cluster.fleet.control_plane.is_probed_after(&host, asked_at)
+    };
     let report =
         controller.wait_at_most(NEXT_REPORT_TIMEOUT, |it| has_reported(it) || is_unsafe(it));
     let survey = async {
@@ -129,7 +132,12 @@ async fn set_cordon(
 ) -> Reply<Host> {
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.host_entry(host)?;
-        if let Some(evacuation) = cluster.catalog.emptying(host).filter(|_| !cordoned) {
+        if let Some(evacuation) = cluster
+            .catalog
+            .intents
+            .evacuating(host)
+            .find(|it| !cordoned && it.is_operators() && it.is_active() && !it.is_preparing)
+        {
             let id = &evacuation.id;
             return Err(ApiError::conflict(format!(
                 "{host} is being evacuated. Cancel evacuation {id} first"

@@ -23,6 +23,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         deletions: Vec::new(),
         protocol_version: tidewater_version::Version::CURRENT,
         agent: None,
+        addresses: Vec::new(),
         changed_since: None,
         registration: Registration {
             rack: "south".into(),

@@ -1,0 +1,284 @@
+//! Which hosts also run a controller or a member of etcd, and which of those can be spared.
+//!
+//! There is one rule, for rollouts and for `host wait --safe`. Such hosts stand in a line. One may go down only if a
+//! majority of etcd and a controller would still work without it, and without every host before it that could go
+//! down too. So all hosts that are called safe at one moment can be powered off together.
+
+mod survey;
+
+use std::collections::BTreeSet;
+
+use tidewater_ownership::HostName;
+use tidewater_registry::Revision;
+
+pub(crate) use self::survey::run;
+use super::power_off::{Obstacle, local_obstacles};
+use crate::cluster::Cluster;
+use crate::fleet::Seconds;
+use crate::rollout::{Stage, Stored};
+
+/// What the leader has last found out about the controllers and etcd.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct ControlPlane {
+    seats: Vec<Seat>,
+    /// When the probe of the seats began, and the registry's revision then.
+    probed: Option<(Seconds, Revision)>,
+    /// The hosts with a seat that nothing else keeps on, in the order in which that came about. Each has the run of
+    /// its agent, so that a host which has rebooted goes to the back.
+    line: Vec<(HostName, u64)>,
+}
+
+/// One controller, or one voting member of etcd.
+#[derive(Clone, Debug, PartialEq)]
+struct Seat {
+    service: Service,
+    address: String,
+    /// The host on whose machine it runs, if there is one.
+    host: Option<HostName>,
+    /// Whether it has answered the last probe.
+    is_working: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Service {
+    Etcd,
+    Controller,
+}
+
+impl Seat {
+    fn is_lost_with(&self, hosts: &[&HostName]) -> bool {
+        !self.is_working || self.host.as_ref().is_some_and(|host| hosts.contains(&host))
+    }
+}
+
+impl ControlPlane {
+    /// What stays known when the leader's other soft state is dropped.
+    pub(crate) fn unprobed(&self) -> Self {
+        Self {
+            probed: None,
+            ..self.clone()
+        }
+    }
+
+    fn of(&self, service: Service) -> impl Iterator<Item = &Seat> {
+        self.seats
+            .iter()
+            .filter(move |seat| seat.service == service)
+    }
+
+    fn has_seat(&self, host: &HostName) -> bool {
+        self.seats
+            .iter()
+            .any(|seat| seat.host.as_ref() == Some(host))
+    }
+
+    fn hosts(&self) -> BTreeSet<&HostName> {
+        self.seats.iter().flat_map(|seat| &seat.host).collect()
+    }
+
+    /// Whether `host` has no seat, or the seats were probed after the registry had reached `revision`.
+    pub(crate) fn is_probed_since(&self, host: &HostName, revision: Revision) -> bool {
+        !self.has_seat(host) || self.probed.is_some_and(|(_, reached)| reached >= revision)
+    }
+
+    /// Likewise, for a moment on the fleet's clock.
+    pub(crate) fn is_probed_after(&self, host: &HostName, moment: Seconds) -> bool {
+        !self.has_seat(host) || self.probed.is_some_and(|(at, _)| at >= moment)
+    }
+
+    /// How many seats of `service` must work.
+    fn needed(&self, service: Service) -> usize {
+        match service {
+            Service::Etcd => self.of(service).count() / 2 + 1,
+            Service::Controller => 1,
+        }
+    }
+
+    /// The service that runs on `host`, and that would stop without it and the seats that are `lost`.
+    fn stopped_without(&self, host: &HostName, lost: impl Fn(&Seat) -> bool) -> Option<Service> {
+        let is_here = |seat: &Seat| seat.host.as_ref() == Some(host);
+        [Service::Etcd, Service::Controller]
+            .into_iter()
+            .find(|&service| {
+                let left = self
+                    .of(service)
+                    .filter(|seat| !is_here(seat) && !lost(seat));
+                self.of(service).any(is_here) && left.count() < self.needed(service)
+            })
+    }
+
+    /// The service that was set up so that it cannot do without `host`. No wait would change that. With several members
+    /// of etcd, a lone controller more likely means that the others are down.
+    fn rests_on(&self, host: &HostName) -> Option<Service> {
+        let is_by_design =
+            |service: &Service| *service == Service::Etcd || self.of(Service::Etcd).count() <= 1;
+        self.stopped_without(host, |_| false).filter(is_by_design)
+    }
+
+    /// For each service, its hosts and how many of them can be down at once while all else works.
+    pub(crate) fn quorums(&self) -> Vec<(Vec<HostName>, usize)> {
+        let quorum = |service| {
+            let hosts = BTreeSet::from_iter(self.of(service).filter_map(|seat| seat.host.clone()));
+            let spare = self
+                .of(service)
+                .count()
+                .saturating_sub(self.needed(service));
+            (!hosts.is_empty()).then(|| (Vec::from_iter(hosts), spare.max(1)))
+        };
+        [Service::Etcd, Service::Controller]
+            .into_iter()
+            .filter_map(quorum)
+            .collect()
+    }
+}
+
+/// Why `rollout` cannot take `host` down, however long it waits. Without a rollout there is no such reason, because
+/// guests outlast the loss of every controller, and an operator who has only one must be able to reboot it.
+pub(crate) fn indispensable(
+    cluster: &Cluster,
+    rollout: Option<Stored>,
+    host: &HostName,
+) -> Option<String> {
+    let plane = &cluster.fleet.control_plane;
+    let what = match plane.rests_on(host)? {
+        Service::Etcd => "etcd has no majority without it",
+        Service::Controller => "it runs the only controller",
+    };
+    let rollout = rollout?;
+    if !rollout.entry.options.allow_controller_outage {
+        return Some(format!(
+            "{what}. Skip it, and patch it by hand or in a rollout with --allow-controller-outage"
+        ));
+    }
+    let is_left = |other: &&HostName| {
+        rollout.parts.roster.contains(*other) && !Stage::ENDED.contains(&rollout.turn(other).stage)
+    };
+    let last = plane
+        .hosts()
+        .into_iter()
+        .filter(|it| plane.rests_on(it).is_some())
+        .filter(is_left);
+    let last = Vec::from_iter(last);
+    (rollout.hosts_left() > last.len() || last.first() != Some(&host))
+        .then(|| format!("{what}, so it goes alone and last"))
+}
+
+/// Why the controllers or etcd need `host` now, if they do.
+pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
+    let plane = &cluster.fleet.control_plane;
+    if !plane.has_seat(host) {
+        return None;
+    } else if plane.rests_on(host).is_some() {
+        return indispensable(cluster, cluster.catalog.rollouts.holding(host), host);
+    } else if plane.probed.is_none() {
+        return Some(
+            "it runs a controller or a member of etcd, and the others have yet to be checked"
+                .to_owned(),
+        );
+    }
+    let before = going_before(cluster, host);
+    let is_lost = |seat: &Seat| seat.is_lost_with(&before);
+    let service = plane.stopped_without(host, is_lost)?;
+    let others = plane
+        .of(service)
+        .filter(|seat| seat.host.as_ref() != Some(host) && is_lost(seat));
+    let causes = others.map(|seat| match &seat.host {
+        Some(other) if cluster.catalog.rollouts.is_patching(other) => {
+            format!("{other} is being patched")
+        }
+        Some(other) if seat.is_working => format!("{other} may be powered off first"),
+        _ => format!("the one at {} does not answer", seat.address),
+    });
+    let causes = Vec::from_iter(causes).join(" and ");
+    let advice = match rank(cluster, host).0 {
+        Claim::None if !before.is_empty() => {
+            " (a host that is cordoned goes before one that is not)"
+        }
+        _ => "",
+    };
+    Some(match service {
+        Service::Etcd => format!("etcd needs its member for a majority, since {causes}{advice}"),
+        Service::Controller if causes.is_empty() => {
+            "it runs the last controller. Start another".to_owned()
+        }
+        Service::Controller => format!("it runs the last controller, since {causes}{advice}"),
+    })
+}
+
+/// The other hosts with a seat that have a place in a rollout, or that stand before `host` in the line and may go.
+fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> {
+    let plane = &cluster.fleet.control_plane;
+    let others = plane.hosts().into_iter().filter(|other| *other != host);
+    let mut going = Vec::new();
+    for other @ (claim, _, name) in BTreeSet::from_iter(others.map(|other| rank(cluster, other))) {
+        let can_be_spared = || {
+            plane
+                .stopped_without(name, |seat| seat.is_lost_with(&going))
+                .is_none()
+        };
+        if claim == Claim::Place
+            || (other < rank(cluster, host) && can_be_spared() && could_go(cluster, name))
+        {
+            going.push(name);
+        }
+    }
+    going
+}
+
+/// How strong a host's claim is to be the one that goes down, from the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// A rollout has given it a place, which cannot be taken back.
+    Place,
+    /// A host that stays cordoned for good must not hold a rollout up.
+    Draining,
+    Cordon,
+    None,
+}
+
+fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostName) {
+    let claim = match cluster.catalog.rollouts.turn_of(host) {
+        Some(turn) if turn.stage.has_place() => Claim::Place,
+        Some(_) => Claim::Draining,
+        None if cluster
+            .catalog
+            .hosts
+            .get(host)
+            .is_some_and(|entry| entry.cordoned) =>
+        {
+            Claim::Cordon
+        }
+        None => Claim::None,
+    };
+    let place = cluster
+        .fleet
+        .control_plane
+        .line
+        .iter()
+        .position(|(it, _)| it == host);
+    (claim, place.unwrap_or(usize::MAX), host)
+}
+
+fn could_go(cluster: &Cluster, host: &HostName) -> bool {
+    local_obstacles(cluster, host).all(|(obstacle, _)| obstacle == Obstacle::KeptStandby)
+}
+
+/// Whether `trouble`, which the registry has described, is only that of a member whose host is down for its patch.
+pub(crate) fn is_planned_trouble(cluster: &Cluster, trouble: &str) -> bool {
+    cluster.fleet.control_plane.of(Service::Etcd).any(|seat| {
+        let rest = trouble.strip_prefix(&format!("etcd at {}", seat.address));
+        rest.is_some_and(|rest| rest.starts_with([' ', ':']))
+            && seat
+                .host
+                .as_ref()
+                .is_some_and(|host| cluster.catalog.rollouts.is_patching(host))
+    })
+}
+
+/// How many controllers and members of etcd work on `host`.
+pub(crate) fn working_seats(cluster: &Cluster, host: &HostName) -> usize {
+    let seats = cluster.fleet.control_plane.seats.iter();
+    seats
+        .filter(|seat| seat.is_working && seat.host.as_ref() == Some(host))
+        .count()
+}

@@ -1,0 +1,163 @@
+//! Finds the host of each controller and member of etcd, and asks each whether it works.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_api::wire::base_url;
+use tidewater_ownership::HostName;
+use tokio::time::{sleep, timeout};
+
+use super::{ControlPlane, Seat, Service, could_go, rank};
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+
+/// The time between two surveys, and that while a rollout has a host with a seat out. Both are judgements.
+const INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_INTERVAL: Duration = Duration::from_millis(200);
+/// A seat that takes longer than this to answer does not work. The election's probes allow as long.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs for as long as this controller leads.
+pub(crate) async fn run(controller: &Controller) {
+    loop {
+        let mut plane = ControlPlane {
+            seats: locate(controller),
+            ..ControlPlane::default()
+        };
+        if !plane.hosts().is_empty() {
+            // A host that has turned out to have a seat must not pass for safe during the probe.
+            if controller
+                .read_briefly(|it| !plane.hosts().is_subset(&it.fleet.control_plane.hosts()))
+            {
+                publish(controller, &plane);
+            }
+            plane.probed = Some(controller.read_briefly(|it| (it.now, it.catalog.revision)));
+            join_all(plane.seats.iter_mut().map(|seat| probe(controller, seat))).await;
+            plane.line = controller.read(|cluster| line(cluster, &plane));
+        }
+        publish(controller, &plane);
+        let is_busy = controller.read_briefly(|cluster| {
+            let is_out = |host| cluster.catalog.rollouts.holding(host).is_some();
+            !cluster.fleet.has_long_listened() || plane.hosts().into_iter().any(is_out)
+        });
+        sleep(if is_busy { BUSY_INTERVAL } else { INTERVAL }).await;
+    }
+}
+
+fn publish(controller: &Controller, plane: &ControlPlane) {
+    if controller.read_briefly(|cluster| cluster.fleet.control_plane != *plane) {
+        controller.state.write().fleet.control_plane = plane.clone();
+    }
+}
+
+/// Every seat, with its host. That is the one whose agent listens at the seat's address, or else whose machine
+/// has that address too. Where several agents share a machine, none of them stands for it.
+fn locate(controller: &Controller) -> Vec<Seat> {
+    let members = controller.store.registry.members().into_iter();
+    let controllers = controller
+        .followers
+        .versions()
+        .into_keys()
+        .chain([controller.address.clone()]);
+    let seats = (members.map(|it| (Service::Etcd, it)))
+        .chain(controllers.map(|it| (Service::Controller, it)));
+    let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
+    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+        for ((_, address), [listening, having]) in &mut seats {
+            let (machine, ip) = (machine_of(address), machine_of(address).parse::<IpAddr>());
+            // Every machine has these addresses, so a cluster that uses them is a trial on one.
+            if ["127.0.0.1", "::1", "localhost"].contains(&machine) {
+                continue;
+            }
+            for host in hosts {
+                let entry = cluster.catalog.hosts.get(host);
+                if entry.is_some_and(|it| machine_of(&it.registration.peer_address) == machine) {
+                    listening.insert(host.clone());
+                } else if ip
+                    .as_ref()
+                    .is_ok_and(|ip| addresses(cluster, host).contains(ip))
+                {
+                    having.insert(host.clone());
+                }
+            }
+        }
+    });
+    let seat = |((service, address), candidates): (_, [BTreeSet<HostName>; 2])| {
+        let best = candidates.into_iter().find(|hosts| !hosts.is_empty());
+        Seat {
+            service,
+            address,
+            host: best
+                .filter(|hosts| hosts.len() == 1)
+                .and_then(|mut it| it.pop_first()),
+            is_working: false,
+        }
+    };
+    seats.into_iter().map(seat).collect()
+}
+
+/// The name or the IP address in `NAME:PORT`.
+fn machine_of(address: &str) -> &str {
+    let name = address.rsplit_once(':').map_or(address, |(name, _)| name);
+    name.trim_matches(['[', ']'])
+}
+
+fn addresses<'a>(cluster: &'a Cluster, host: &HostName) -> &'a [IpAddr] {
+    let stored = || {
+        Some(
+            &cluster
+                .catalog
+                .rollouts
+                .turn_of(host)?
+                .before
+                .as_ref()?
+                .addresses,
+        )
+    };
+    let reported = cluster.host_status(host).map(|status| &status.addresses);
+    reported.or_else(stored).map_or(&[], Vec::as_slice)
+}
+
+async fn probe(controller: &Controller, seat: &mut Seat) {
+    let answers = async {
+        match seat.service {
+            Service::Etcd => {
+                controller
+                    .store
+                    .registry
+                    .is_member_working(&seat.address)
+                    .await
+            }
+            Service::Controller if seat.address == controller.address => true,
+            Service::Controller => {
+                let url = format!("{}/healthz", base_url(&seat.address, &controller.security));
+                controller
+                    .peers
+                    .get(url)
+                    .send()
+                    .await
+                    .is_ok_and(|it| it.status().is_success())
+            }
+        }
+    };
+    seat.is_working = timeout(PROBE_TIMEOUT, answers).await.unwrap_or(false);
+}
+
+/// A host whose claim has grown goes behind those that already had such a claim, because one of them may have been
+/// called safe.
+fn line(cluster: &Cluster, plane: &ControlPlane) -> Vec<(HostName, u64)> {
+    let clear = plane
+        .hosts()
+        .into_iter()
+        .filter(|host| could_go(cluster, host));
+    let runs =
+        clear.filter_map(|host| Some((host.clone(), cluster.host_status(host)?.incarnation)));
+    let (mut line, earlier) = (Vec::from_iter(runs), &cluster.fleet.control_plane.line);
+    line.sort_by_key(|run| {
+        let place = earlier.iter().position(|it| it == run);
+        (rank(cluster, &run.0).0, place.unwrap_or(usize::MAX))
+    });
+    line
+}

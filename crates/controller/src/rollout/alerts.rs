@@ -1,0 +1,123 @@
+//! The alerts and events of rollouts.
+
+use tidewater_api::{AlertKind, Event, EventKind, RolloutState};
+
+use super::entries::Stage;
+use super::machine::UNTAKEN_MAX;
+use super::stored::{RolloutChange, Stored};
+use super::view;
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::events::event;
+use crate::fleet::Seconds;
+use crate::monitoring::Firing;
+use crate::store::Catalog;
+
+/// How long a host may be blocked before that raises an alert. It is a judgement, which outlasts the reboot of a
+/// host that it waits for.
+const STUCK_SECONDS: Seconds = 30.0 * 60.0;
+
+pub(crate) fn check_rollouts(cluster: &Cluster, firing: &mut Firing) {
+    let mut halts = Vec::new();
+    for rollout in cluster.catalog.rollouts.all() {
+        let (id, entry) = (rollout.id(), rollout.entry);
+        if let (RolloutState::Halted, Some(reason)) = (entry.state, &entry.reason) {
+            halts.push(format!(
+                "rollout {id} has halted, because {reason}. No more hosts go down until you run \
+                 `tidewater rollout resume {id}` or `tidewater rollout cancel {id}`"
+            ));
+        }
+        check_failed_hosts(cluster, rollout, firing);
+        check_stuck_hosts(cluster, rollout, firing);
+    }
+    if !halts.is_empty() {
+        firing.about_host(AlertKind::RolloutHalted, None, halts.join(". Also, "));
+    }
+}
+
+fn check_failed_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
+    let id = rollout.id();
+    for host in rollout.hosts_in(&[Stage::Failed]) {
+        let is_cordoned = cluster
+            .catalog
+            .hosts
+            .get(host)
+            .is_some_and(|entry| entry.cordoned);
+        if let Some(why) = rollout.turn(host).error.as_ref().filter(|_| is_cordoned) {
+            let message = format!(
+                "{host} has failed in rollout {id}, and is cordoned: {why}. Once you have repaired it, run \
+                 `tidewater rollout done {id} --host {host}`"
+            );
+            firing.about_host(AlertKind::PatchFailed, Some(host), message);
+        }
+    }
+}
+
+fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
+    let id = rollout.id();
+    for host in rollout.hosts_in(&[Stage::Ready]) {
+        if rollout
+            .turn(host)
+            .ready_at
+            .is_some_and(|at| clock::age(at) > UNTAKEN_MAX)
+        {
+            let message = format!(
+                "{host} is ready in rollout {id}, and nobody patches it. Run `tidewater rollout work {id} --exec CMD`, \
+                 or check the orchestrator or that host's tidewater-patcher.service"
+            );
+            firing.about_host(AlertKind::RolloutStuck, Some(host), message);
+        }
+    }
+    let is_long = |since: &Seconds| cluster.now - since > STUCK_SECONDS;
+    let Some(outlook) = cluster
+        .fleet
+        .rollouts
+        .get(id)
+        .filter(|it| it.stuck_since.values().any(is_long))
+    else {
+        return;
+    };
+    // One cause, such as a full fleet, can block every host. So they share an alert.
+    let mut stuck = view::stuck_hosts(cluster, rollout, outlook).into_iter();
+    if let Some((host, why)) =
+        stuck.find(|(host, _)| outlook.stuck_since.get(host).is_some_and(is_long))
+    {
+        let message = format!(
+            "rollout {id} cannot get on with {host}: {why}. `tidewater rollout show {id}` lists all that is blocked"
+        );
+        firing.about_host(AlertKind::RolloutStuck, Some(&host), message);
+    }
+}
+
+/// The event for `change`, unless operators cannot see that change.
+pub(crate) fn announce(catalog: &Catalog, change: RolloutChange) -> Option<Event> {
+    let because = |cause: &Option<String>| {
+        cause
+            .as_ref()
+            .map(|it| format!(": {it}"))
+            .unwrap_or_default()
+    };
+    match change {
+        RolloutChange::State(id) => {
+            let entry = catalog.rollouts.get(&id).ok()?.entry;
+            let message = format!("rollout {id} is {}{}", entry.state, because(&entry.reason));
+            Some(event(EventKind::Rollout, entry.state, message))
+        }
+        RolloutChange::Turn {
+            rollout,
+            host,
+            before,
+        } => {
+            let turn = catalog.rollouts.get(&rollout).ok()?.turn(&host);
+            let state = turn.stage.shown();
+            let message = format!(
+                "{host} is {state} in rollout {rollout}{}",
+                because(&turn.error)
+            );
+            (state != before.shown()).then(|| Event {
+                host: Some(host),
+                ..event(EventKind::Rollout, state, message)
+            })
+        }
+    }
+}

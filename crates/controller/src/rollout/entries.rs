@@ -1,0 +1,173 @@
+//! The registry's entries for rollouts. Each step rewrites only a few small ones, however large the fleet is.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, TurnTimes};
+use tidewater_ownership::HostName;
+
+use crate::store::Group;
+
+/// An operator's order to patch some hosts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RolloutEntry {
+    pub id: String,
+    pub options: RolloutOptions,
+    pub state: RolloutState,
+    /// Why the rollout has stopped, unless an operator told it to.
+    pub reason: Option<String>,
+    /// How many hosts have failed since it was started, or was last resumed after a halt.
+    pub failures: usize,
+    /// What was sent for the intents that it has withdrawn.
+    pub bytes_sent: u64,
+    pub started_by: String,
+    pub started_at: Timestamp,
+    pub ended_at: Option<Timestamp>,
+}
+
+impl RolloutEntry {
+    pub(super) fn new(id: String, options: RolloutOptions, author: &str, now: Timestamp) -> Self {
+        Self {
+            id,
+            options,
+            state: RolloutState::Running,
+            reason: None,
+            failures: 0,
+            bytes_sent: 0,
+            started_by: author.to_owned(),
+            started_at: now,
+            ended_at: None,
+        }
+    }
+}
+
+/// A rollout's hosts. The entry is written once, together with the rollout's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Roster(pub BTreeSet<HostName>);
+
+/// Every change of any rollout expects and rewrites this one entry. So each is decided from all earlier ones, and
+/// no limit can be passed by two steps that each stay within it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sequence {}
+
+impl Sequence {
+    pub(crate) const ID: &str = "sequence";
+}
+
+/// How far one host has got. A host that has never left [`Stage::Waiting`] has no entry.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub stage: Stage,
+    pub times: TurnTimes,
+    /// When the host last became ready. From the first such moment on, an orchestrator may be patching it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ready_at: Option<Timestamp>,
+    /// Who has taken the host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker: Option<String>,
+    /// Why the host has failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// Whether the host's cordon is the rollout's, and so ends once the host is done.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_cordoned: bool,
+    /// The host as it was before it went down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<Baseline>,
+}
+
+/// What must be remembered of a host while it is down, because the next leader will not have heard it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Baseline {
+    /// Its [`tidewater_api::agent::AgentId::boot`].
+    pub boot: u64,
+    /// How many of its drives did not work.
+    pub faulty_drives: usize,
+    /// How many controllers and members of etcd worked on it.
+    pub seats: usize,
+    pub addresses: Vec<IpAddr>,
+}
+
+/// The stages of a turn, in their usual order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    #[default]
+    Waiting,
+    /// It takes no new copy, and its own are leaving.
+    Draining,
+    /// It is empty, and has one of the `max_down` places. It waits for evidence from after it got that place, and
+    /// for guests to stop waiting for the standbys that it keeps.
+    Clearing,
+    /// It may be taken.
+    Ready,
+    /// It has been taken, or has fallen silent while it was ready.
+    Down,
+    /// Its patch has succeeded, and it has yet to show that it works.
+    Patched,
+    Done,
+    Failed,
+    Skipped,
+}
+
+impl Stage {
+    /// The stages that count against `max_down`.
+    pub(crate) const PLACED: &[Self] = &[Self::Clearing, Self::Ready, Self::Down, Self::Patched];
+    /// The stages that count against `max_out`. Those that free a place come before those that need one.
+    pub(crate) const OUT: &[Self] = &[
+        Self::Patched,
+        Self::Down,
+        Self::Ready,
+        Self::Clearing,
+        Self::Draining,
+    ];
+    pub(crate) const ENDED: &[Self] = &[Self::Done, Self::Failed, Self::Skipped];
+
+    pub(crate) fn is_out(self) -> bool {
+        Self::OUT.contains(&self)
+    }
+
+    pub(crate) fn has_place(self) -> bool {
+        Self::PLACED.contains(&self)
+    }
+
+    /// The state that operators see.
+    pub(crate) fn shown(self) -> RolloutHostState {
+        match self {
+            Self::Waiting => RolloutHostState::Waiting,
+            Self::Draining | Self::Clearing => RolloutHostState::Draining,
+            Self::Ready => RolloutHostState::Ready,
+            Self::Down | Self::Patched => RolloutHostState::Down,
+            Self::Done => RolloutHostState::Done,
+            Self::Failed => RolloutHostState::Failed,
+            Self::Skipped => RolloutHostState::Skipped,
+        }
+    }
+}
+
+impl Turn {
+    /// Whether someone may be patching or rebooting the host.
+    pub(crate) fn may_be_patching(&self) -> bool {
+        self.stage.has_place() && self.ready_at.is_some()
+    }
+}
+
+/// What a rollout has done with one group of disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JourneyEntry {
+    /// Where its owners and its standbys were before the rollout first moved it.
+    pub home: HostName,
+    pub standby_home: Option<HostName>,
+    /// How many handoffs have been ordered.
+    pub handoffs: u8,
+}
+
+pub(super) fn turn_id(rollout: &str, host: &HostName) -> String {
+    format!("{rollout}/{host}")
+}
+
+pub(super) fn journey_id(rollout: &str, group: &Group) -> String {
+    let group = serde_json::to_string(group).expect("a group is plain data");
+    format!("{rollout}/{group}")
+}

@@ -1,0 +1,68 @@
+//! Excuses the standbys that stay on a host through its reboot.
+//!
+//! An owner that loses its sync standby makes guests wait until it has noticed that. So it is told ahead, and claims
+//! the epoch that releases them while the standby still answers. An excused standby also raises no alert.
+
+use jiff::Timestamp;
+use tidewater_ownership::{Change, DiskRecord};
+
+use super::entries::Stage;
+use super::machine::Draft;
+use super::stored::Stored;
+use crate::cluster::Cluster;
+use crate::store::RegistryUpdate;
+use crate::{clock, disks, standbys};
+
+/// The updates that leave exactly those standbys excused which should be.
+pub(super) fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let catalog = cluster.catalog;
+    let keeping = catalog
+        .rollouts
+        .active()
+        .filter(|it| it.entry.options.keep_standbys);
+    let kept = keeping
+        .flat_map(|it| it.hosts_in(Stage::PLACED))
+        .flat_map(|host| {
+            let is_here = move |record: &DiskRecord| {
+                record
+                    .standby
+                    .as_ref()
+                    .is_some_and(|it| it.location.host == *host && !it.is_excused)
+            };
+            catalog.on_host(host).filter(move |record| is_here(record))
+        });
+    let changed = kept
+        .chain(catalog.records(&catalog.index.excused))
+        .filter_map(|record| {
+            let is_due = is_due(cluster, record);
+            let change = [Change::ExcuseStandby(is_due)];
+            (is_due != record.has_excused_standby())
+                .then(|| disks::revise(cluster, record, &change).ok())?
+        });
+    changed.collect()
+}
+
+/// An excuse begins when the host is about to be handed out. It ends when the standby has caught up, or has had as
+/// long for that as a host has to come back.
+fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let Some(standby) = &record.standby else {
+        return false;
+    };
+    let excuses = |rollout: Stored| {
+        let (turn, options) = (rollout.turn(&standby.location.host), &rollout.entry.options);
+        match turn.stage {
+            _ if !options.keep_standbys => false,
+            Stage::Clearing => Draft::new(rollout, Timestamp::now()).closure().is_none(),
+            Stage::Ready | Stage::Down | Stage::Patched => true,
+            Stage::Done => {
+                let is_recent = |at| clock::age(at).as_secs_f64() < options.host_timeout_seconds;
+                standby.is_excused
+                    && turn.times.ended_at.is_some_and(is_recent)
+                    && !cluster.is_known_down(&standby.location.host)
+                    && !standbys::is_caught_up(cluster, record, &standby.location)
+            }
+            Stage::Waiting | Stage::Draining | Stage::Failed | Stage::Skipped => false,
+        }
+    };
+    cluster.catalog.rollouts.all().any(excuses)
+}

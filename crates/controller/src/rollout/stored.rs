@@ -1,0 +1,265 @@
+//! The catalog's copy of the rollouts' entries, indexed so that no step needs a scan of all hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::sync::{Arc, LazyLock};
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::window::{self, BadWindow, Window};
+use tidewater_ownership::HostName;
+use tidewater_registry::Revision;
+
+use super::entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::Group;
+use crate::store::{Entry, KeyChange, Versioned, decode_change as decode};
+
+/// All rollouts.
+#[derive(Debug, Default)]
+pub(crate) struct Rollouts {
+    entries: BTreeMap<String, Versioned<RolloutEntry>>,
+    parts: BTreeMap<String, Parts>,
+    /// The id of the rollout that has each host out.
+    out: BTreeMap<HostName, String>,
+    pub(super) sequence: Option<Versioned<Sequence>>,
+}
+
+/// All of one rollout but its own entry.
+#[derive(Debug, Default)]
+pub(crate) struct Parts {
+    pub roster: Arc<BTreeSet<HostName>>,
+    pub turns: BTreeMap<HostName, Versioned<Turn>>,
+    by_stage: BTreeMap<Stage, BTreeSet<HostName>>,
+    pub journeys: BTreeMap<Group, JourneyEntry>,
+}
+
+/// One rollout, as the catalog has it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stored<'a> {
+    pub entry: &'a Versioned<RolloutEntry>,
+    pub parts: &'a Parts,
+}
+
+/// A change that operators or a host must learn of.
+#[derive(Debug)]
+pub(crate) enum RolloutChange {
+    /// The rollout with this id has another state.
+    State(String),
+    Turn {
+        rollout: String,
+        host: HostName,
+        before: Stage,
+    },
+}
+
+impl Rollouts {
+    /// Applies a key's new value, if `prefix` is one of the rollouts'.
+    pub(crate) fn apply(
+        &mut self,
+        prefix: &str,
+        change: KeyChange,
+    ) -> Result<Option<RolloutChange>, Box<dyn Error>> {
+        let (id, rest) = change.id.split_once('/').unwrap_or((change.id, ""));
+        let mut news = None;
+        match prefix {
+            Sequence::PREFIX => self.sequence = decode(change)?,
+            RolloutEntry::PREFIX => news = self.set_entry(id, decode(change)?),
+            Roster::PREFIX => {
+                let roster = decode::<Roster>(change)?.map(|roster| roster.value.0);
+                self.parts_of(id).roster = Arc::new(roster.unwrap_or_default());
+            }
+            Turn::PREFIX => news = self.set_turn(id, rest.parse()?, decode(change)?),
+            JourneyEntry::PREFIX => {
+                let (group, journeys) =
+                    (serde_json::from_str(rest)?, &mut self.parts_of(id).journeys);
+                match decode(change)? {
+                    Some(journey) => journeys.insert(group, journey.value),
+                    None => journeys.remove(&group),
+                };
+            }
+            _ => return Ok(None),
+        }
+        self.parts.retain(|_, it| {
+            !(it.roster.is_empty() && it.turns.is_empty() && it.journeys.is_empty())
+        });
+        Ok(news)
+    }
+
+    fn parts_of(&mut self, id: &str) -> &mut Parts {
+        self.parts.entry(id.to_owned()).or_default()
+    }
+
+    fn set_entry(
+        &mut self,
+        id: &str,
+        after: Option<Versioned<RolloutEntry>>,
+    ) -> Option<RolloutChange> {
+        let before = self.entries.remove(id).map(|entry| entry.state);
+        let after = self.entries.entry(id.to_owned()).or_insert(after?);
+        (before != Some(after.state)).then(|| RolloutChange::State(id.to_owned()))
+    }
+
+    fn set_turn(
+        &mut self,
+        id: &str,
+        host: HostName,
+        after: Option<Versioned<Turn>>,
+    ) -> Option<RolloutChange> {
+        let stage = after.as_ref().map(|turn| turn.stage);
+        let before = self.parts_of(id).set_turn(&host, after);
+        if stage.is_some_and(Stage::is_out) {
+            self.out.insert(host.clone(), id.to_owned());
+        } else if before.is_out() {
+            self.out.remove(&host);
+        }
+        let rollout = id.to_owned();
+        stage.map(|_| RolloutChange::Turn {
+            rollout,
+            host,
+            before,
+        })
+    }
+
+    /// The rollout with this id, or an error for the operator.
+    pub(crate) fn get(&self, id: &str) -> ApiResult<Stored<'_>> {
+        let found = self.entries.get(id).zip(self.parts.get(id));
+        found
+            .map(|(entry, parts)| Stored { entry, parts })
+            .ok_or_else(|| {
+                ApiError::not_found(format!(
+                    "there is no rollout {id}. `tidewater rollout list` shows them all"
+                ))
+            })
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = Stored<'_>> {
+        self.entries.keys().filter_map(|id| self.get(id).ok())
+    }
+
+    /// The rollouts that have not ended, or that were cancelled and still have a host out.
+    pub(crate) fn active(&self) -> impl Iterator<Item = Stored<'_>> {
+        self.all()
+            .filter(|it| !it.entry.state.is_final() || it.count(Stage::OUT) > 0)
+    }
+
+    pub(crate) fn has_hosts_out(&self) -> bool {
+        !self.out.is_empty()
+    }
+
+    /// The rollout that has `host` out.
+    pub(crate) fn holding(&self, host: &HostName) -> Option<Stored<'_>> {
+        self.get(self.out.get(host)?).ok()
+    }
+
+    /// The turn of `host`, if it is out.
+    pub(crate) fn turn_of(&self, host: &HostName) -> Option<&Versioned<Turn>> {
+        self.holding(host)?.parts.turns.get(host)
+    }
+
+    /// Whether a rollout has handed `host` out, and it is not back.
+    pub(crate) fn is_patching(&self, host: &HostName) -> bool {
+        self.turn_of(host)
+            .is_some_and(|turn| turn.may_be_patching())
+    }
+
+    /// The revision that a report of `host` must have seen, if its turn waits for such a report.
+    pub(crate) fn awaited_report(&self, host: &HostName) -> Option<Revision> {
+        let turn = self.turn_of(host)?;
+        matches!(turn.stage, Stage::Clearing | Stage::Patched).then_some(turn.version)
+    }
+}
+
+impl Parts {
+    pub(super) fn new(roster: BTreeSet<HostName>) -> Self {
+        Self {
+            roster: Arc::new(roster),
+            ..Self::default()
+        }
+    }
+
+    /// Replaces or deletes a host's turn, and returns the stage that it had.
+    pub(super) fn set_turn(&mut self, host: &HostName, after: Option<Versioned<Turn>>) -> Stage {
+        let before = self
+            .turns
+            .remove(host)
+            .map(|turn| turn.stage)
+            .unwrap_or_default();
+        self.by_stage.entry(before).or_default().remove(host);
+        if let Some(after) = after {
+            self.by_stage
+                .entry(after.stage)
+                .or_default()
+                .insert(host.clone());
+            self.turns.insert(host.clone(), after);
+        }
+        before
+    }
+}
+
+impl<'a> Stored<'a> {
+    pub(crate) fn id(self) -> &'a str {
+        &self.entry.id
+    }
+
+    pub(crate) fn turn(self, host: &HostName) -> &'a Turn {
+        static WAITING: LazyLock<Turn> = LazyLock::new(Turn::default);
+        self.parts
+            .turns
+            .get(host)
+            .map_or(&*WAITING, |turn| &turn.value)
+    }
+
+    /// The hosts that have reached one of `stages`.
+    pub(crate) fn hosts_in(self, stages: &'a [Stage]) -> impl Iterator<Item = &'a HostName> {
+        stages
+            .iter()
+            .filter_map(|stage| self.parts.by_stage.get(stage))
+            .flatten()
+    }
+
+    pub(crate) fn count(self, stages: &[Stage]) -> usize {
+        let sets = stages
+            .iter()
+            .filter_map(|stage| self.parts.by_stage.get(stage));
+        sets.map(BTreeSet::len).sum()
+    }
+
+    /// How many hosts have yet to end their turns.
+    pub(crate) fn hosts_left(self) -> usize {
+        self.parts
+            .roster
+            .len()
+            .saturating_sub(self.count(Stage::ENDED))
+    }
+
+    /// The mean time for which the hosts that are done were down.
+    pub(crate) fn mean_seconds_down(self) -> Option<f64> {
+        let times = self
+            .hosts_in(&[Stage::Done])
+            .map(|host| self.turn(host).times);
+        let downs = times.filter_map(|it| {
+            Some(
+                it.ended_at?
+                    .duration_since(it.down_at?)
+                    .as_secs_f64()
+                    .max(0.0),
+            )
+        });
+        let (sum, count) = downs.fold((0.0, 0.0), |(sum, count), down| (sum + down, count + 1.0));
+        (count > 0.0).then(|| sum / count)
+    }
+
+    /// When the rollout's windows will have been open for `work` from `now` on, and one is open.
+    pub(crate) fn after_open_for(
+        self,
+        now: Timestamp,
+        work: SignedDuration,
+    ) -> Result<Option<Timestamp>, BadWindow> {
+        let windows = self.entry.options.windows.iter().map(|text| text.parse());
+        Ok(window::after_open_for(
+            &windows.collect::<Result<Vec<Window>, _>>()?,
+            now,
+            work,
+        ))
+    }
+}

@@ -1,0 +1,145 @@
+//! Turns a step of the machine into a transaction, together with all that follows from it.
+
+use jiff::SignedDuration;
+use serde_json::value::{RawValue, to_raw_value};
+use tidewater_api::RolloutState;
+use tidewater_ownership::HostName;
+use tidewater_registry::Transaction;
+
+use super::entries::{
+    JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn, journey_id, turn_id,
+};
+use super::machine::Draft;
+use super::stored::Stored;
+use crate::cluster::Cluster;
+use crate::intents;
+use crate::store::{Avoid, Entry, HostEntry, Intent, Producer, RegistryUpdate, Wish};
+use crate::{clock, hosts};
+
+/// An empty update, which commits only if no rollout has changed since.
+pub(super) fn in_sequence(cluster: &Cluster) -> RegistryUpdate {
+    let read = cluster.catalog.rollouts.sequence.as_ref();
+    cluster
+        .new_update()
+        .replace(Sequence::ID, read, &Sequence {})
+}
+
+/// The update that stores `draft`.
+pub(super) fn of(cluster: &Cluster, draft: Draft) -> RegistryUpdate {
+    let Draft {
+        stored,
+        entry,
+        turns,
+        ..
+    } = draft;
+    let id = stored.id();
+    let mut update = in_sequence(cluster).put(id, &entry);
+    if entry.state != stored.entry.state {
+        update = update.note(format!("rollout {id} is {}", entry.state));
+    }
+    for (host, mut turn) in turns {
+        update = close_or_open(cluster, update, stored, &host, turn.stage);
+        update = cordon(cluster, update, &host, stored.turn(&host).stage, &mut turn);
+        let note = format!("{host} is {:?} in rollout {id}", turn.stage);
+        update = update.put(&*turn_id(id, &host), &turn).note(note);
+    }
+    update
+}
+
+/// A host is avoided for exactly as long as it is out. The intent moves nothing, because the scheduler does that.
+fn close_or_open(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    rollout: Stored,
+    host: &HostName,
+    stage: Stage,
+) -> RegistryUpdate {
+    let id = format!("{}-{host}", rollout.id());
+    match (rollout.turn(host).stage.is_out(), stage.is_out()) {
+        (false, true) => {
+            let wish = Wish::Avoid(Avoid {
+                hosts: [host.clone()].into(),
+                keep_standbys: rollout.entry.options.keep_standbys,
+                is_directed: true,
+                ..Avoid::default()
+            });
+            let mut intent = Intent::new(cluster, wish, Producer::Rollout(rollout.id().to_owned()));
+            intent.id = id;
+            intents::store(cluster, update, &intent)
+        }
+        (true, false) => intents::withdraw(cluster, update, &id),
+        _ => update,
+    }
+}
+
+/// Cordons a host that has gone down and is given up on, because its patch may be bad or may still reboot it.
+/// Only such a cordon is lifted when the host is done after all.
+fn cordon(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    host: &HostName,
+    before: Stage,
+    turn: &mut Turn,
+) -> RegistryUpdate {
+    let Some(entry) = cluster.catalog.hosts.get(host) else {
+        return update;
+    };
+    let changed = match (before, turn.stage) {
+        (_, Stage::Failed) | (Stage::Down | Stage::Patched, Stage::Skipped) if !entry.cordoned => {
+            hosts::cordoned(cluster, host, entry)
+        }
+        (_, Stage::Done) if turn.has_cordoned => HostEntry {
+            cordoned: false,
+            ..entry.value.clone()
+        },
+        _ => return update,
+    };
+    turn.has_cordoned = changed.cordoned;
+    update.replace(host, Some(entry), &changed)
+}
+
+/// The next updates that delete the rollouts which ended over `keep` ago. A rollout's own entry goes last.
+pub(super) fn expired(cluster: &Cluster, keep: SignedDuration) -> Option<RegistryUpdate> {
+    const AT_ONCE: usize = Transaction::OPERATIONS_MAX / 2 - 2;
+    let is_old = |it: &Stored| {
+        it.count(Stage::OUT) == 0 && it.entry.ended_at.is_some_and(|at| clock::age(at) > keep)
+    };
+    let has_intents = |it: &Stored| {
+        cluster
+            .catalog
+            .intents
+            .of_producer(&Producer::Rollout(it.id().to_owned()))
+            .next()
+            .is_some()
+    };
+    let old = cluster
+        .catalog
+        .rollouts
+        .all()
+        .find(|it| is_old(it) && !has_intents(it))?;
+    let (id, parts, mut update) = (old.id(), old.parts, in_sequence(cluster));
+    for host in parts.turns.keys().take(AT_ONCE) {
+        update = update.delete::<Turn>(&turn_id(id, host));
+    }
+    for group in parts.journeys.keys().take(AT_ONCE) {
+        update = update.delete::<JourneyEntry>(&journey_id(id, group));
+    }
+    if parts.turns.len().max(parts.journeys.len()) <= AT_ONCE {
+        update = update.delete::<Roster>(id).delete::<RolloutEntry>(id);
+    }
+    Some(update)
+}
+
+/// The value with which a backup's entry is restored, if that is a running rollout. It may have been halted or
+/// cancelled since, so no host is rebooted on the backup's word.
+pub(crate) fn paused_by_restore(key: &str, json: &RawValue) -> Option<Box<RawValue>> {
+    key.strip_prefix(&RolloutEntry::key(""))?;
+    let mut entry: RolloutEntry = serde_json::from_str(json.get()).ok()?;
+    (entry.state == RolloutState::Running).then(|| {
+        entry.state = RolloutState::Paused;
+        entry.reason = Some(
+            "the registry was restored, and may not know all that has been patched".to_owned(),
+        );
+        to_raw_value(&entry).ok()
+    })?
+}

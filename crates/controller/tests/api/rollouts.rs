@@ -1,0 +1,262 @@
+//! Rollouts as an orchestrator drives them, and where they meet other orders.
+
+use serde_json::json;
+use tidewater_api::*;
+
+use crate::browser::Browser;
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
+
+fn of(hosts: &[&str], options: RolloutOptions) -> StartRollout {
+    StartRollout {
+        all: hosts.is_empty(),
+        hosts: hosts.iter().copied().map(name).collect(),
+        options,
+        ..StartRollout::default()
+    }
+}
+
+async fn start(cluster: &Cluster, hosts: &[&str], options: RolloutOptions) -> String {
+    cluster
+        .client
+        .start_rollout(&of(hosts, options))
+        .await
+        .unwrap()
+        .id
+}
+
+/// Waits until a host of the rollout is in `state`, and returns the first such host.
+async fn host_in(cluster: &Cluster, id: &str, state: RolloutHostState) -> RolloutHost {
+    until(async || {
+        cluster
+            .client
+            .rollout(id)
+            .await
+            .ok()?
+            .hosts
+            .into_iter()
+            .find(|it| it.state == state)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bad_orders_are_refused_and_a_host_is_in_one_rollout_at_a_time() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, usual) = (&cluster.client, RolloutOptions::default);
+        for (request, saying) in [
+            (StartRollout::default(), "selects no host"),
+            (of(&["oak"], usual()), "no host oak"),
+            (
+                StartRollout {
+                    labels: vec!["ssd=yes".into()],
+                    ..of(&["ash"], usual())
+                },
+                "no host has the label",
+            ),
+            (
+                of(
+                    &[],
+                    RolloutOptions {
+                        max_down: Some(0),
+                        ..usual()
+                    },
+                ),
+                "at least 1",
+            ),
+            (
+                of(
+                    &[],
+                    RolloutOptions {
+                        host_timeout_seconds: -1.0,
+                        ..usual()
+                    },
+                ),
+                "above zero",
+            ),
+            (
+                of(
+                    &[],
+                    RolloutOptions {
+                        windows: vec!["soon".into()],
+                        ..usual()
+                    },
+                ),
+                "\"soon\"",
+            ),
+        ] {
+            assert_refused(client.start_rollout(&request).await, saying);
+        }
+        cluster.create("db", "birch").await;
+        let first = start(&cluster, &["ash", "aspen"], usual()).await;
+        assert_refused(
+            client.start_rollout(&of(&[], usual())).await,
+            "is part of rollout",
+        );
+        start(&cluster, &["beech"], usual()).await;
+
+        let host = host_in(&cluster, &first, RolloutHostState::Ready)
+            .await
+            .name;
+        let by = |worker: &str| TakeHost {
+            worker: worker.into(),
+            from: None,
+        };
+        client.take_host(&first, &host, &by("one")).await.unwrap();
+        assert_refused(
+            client.take_host(&first, &host, &by("two")).await,
+            "one has taken it",
+        );
+        client.cancel_rollout(&first).await.unwrap();
+        let again = of(&["ash", "aspen"], usual());
+        assert_refused(client.start_rollout(&again).await, "is not back");
+        assert_refused(
+            client.start_move(&move_to("db", host.as_str())).await,
+            &format!("rollout {first}"),
+        );
+        client
+            .finish_host(&first, &host, &FinishHost::default())
+            .await
+            .unwrap();
+        host_in(&cluster, &first, RolloutHostState::Done).await;
+        client.start_rollout(&again).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_goes_out_before_the_window_and_the_estimate_includes_the_wait() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let day = (jiff::Timestamp::now() + jiff::SignedDuration::from_hours(72)).strftime("%A");
+        let windows = vec![day.to_string()];
+        let id = start(
+            &cluster,
+            &[],
+            RolloutOptions {
+                windows,
+                ..Default::default()
+            },
+        )
+        .await;
+        let shown = until(async || {
+            cluster
+                .client
+                .rollout(&id)
+                .await
+                .ok()
+                .filter(|it| it.seconds_left.is_some())
+        })
+        .await;
+        assert!(shown.reason.unwrap().contains("the next window opens"));
+        assert!(shown.seconds_left > Some(47.0 * 3600.0));
+        assert_eq!(shown.counts[&RolloutHostState::Waiting], 4);
+        let early = cluster
+            .client
+            .finish_host(&id, &name("ash"), &FinishHost::default())
+            .await;
+        assert_refused(early, "has not been handed out");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_evacuated_host_stays_cordoned_a_removed_one_is_skipped_and_a_restore_pauses() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.stop_until_down("aspen").await;
+        let id = start(&cluster, &["ash", "aspen"], RolloutOptions::default()).await;
+        let evacuate = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..Default::default()
+        };
+        cluster.client.evacuate(&evacuate).await.unwrap();
+        assert_eq!(
+            host_in(&cluster, &id, RolloutHostState::Ready).await.name,
+            name("ash")
+        );
+        assert_refused(
+            cluster.client.start_move(&move_to("db", "ash")).await,
+            "ash",
+        );
+        let silent = host_in(&cluster, &id, RolloutHostState::Waiting).await;
+        assert!(silent.blocked_by.unwrap().contains("does not report"));
+        cluster.client.remove_host(&silent.name).await.unwrap();
+        host_in(&cluster, &id, RolloutHostState::Skipped).await;
+
+        let backup = cluster.backup().await;
+        cluster.restore(Some(&backup)).await;
+        let client = &cluster.client;
+        assert_eq!(
+            client.rollout(&id).await.unwrap().state,
+            RolloutState::Paused
+        );
+        client.resume_rollout(&id).await.unwrap();
+        client
+            .finish_host(&id, &name("ash"), &FinishHost::default())
+            .await
+            .unwrap();
+        until(async || client.rollout(&id).await.ok()?.ended_at).await;
+        assert!(cluster.host("ash").await.cordoned);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_dashboard_and_the_metrics_show_a_rollout_and_no_failure_becomes_markup() {
+    const HOSTILE: &str = "<img src=x onerror=alert(1)>";
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        let options = RolloutOptions {
+            max_failures: 1,
+            ..Default::default()
+        };
+        let id = start(&cluster, &[], options).await;
+        let mut browser = Browser::start().await;
+        browser.open(&cluster).await;
+        browser.click("#rollouts a").await;
+        for failure in [None, Some(HOSTILE.to_owned())] {
+            let host = host_in(&cluster, &id, RolloutHostState::Ready).await.name;
+            let take = TakeHost {
+                worker: "test".into(),
+                from: None,
+            };
+            cluster.client.take_host(&id, &host, &take).await.unwrap();
+            browser.see("#rollouts", "1 down").await;
+            cluster
+                .client
+                .finish_host(
+                    &id,
+                    &host,
+                    &FinishHost {
+                        failure,
+                        worker: None,
+                    },
+                )
+                .await
+                .unwrap();
+        }
+        browser.see("#timeline", HOSTILE).await;
+        browser.see("#rollouts", "1 ready").await;
+        browser.see("#timeline", "ready").await;
+        browser.screenshot("rollout").await;
+        assert_eq!(browser.count("#timeline tbody tr").await, 4);
+        assert_eq!(browser.count("#timeline img").await, 0);
+        assert_eq!(browser.complaints().await, json!([]));
+        let metrics = cluster
+            .request(reqwest::Method::GET, "/metrics")
+            .send()
+            .await
+            .unwrap();
+        assert!(
+            metrics
+                .text()
+                .await
+                .unwrap()
+                .contains(r#"tidewater_rollout_hosts{state="failed"} 1"#)
+        );
+    })
+    .await;
+}

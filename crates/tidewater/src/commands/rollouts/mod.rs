@@ -1,0 +1,221 @@
+//! The `rollout` commands.
+
+mod start;
+mod supervisor;
+mod worker;
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use tidewater_api::{Client, FinishHost, Rollout, RolloutHostState, RolloutState, TakeHost};
+use tidewater_ownership::HostName;
+
+use self::start::Start;
+use self::supervisor::Supervise;
+use self::worker::Worker;
+use super::values::{Patience, Waiting};
+use crate::access::Access;
+use crate::output::{Output, remark};
+use crate::wait;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum RolloutCommand {
+    /// Empty hosts a few at a time, have each patched, and put it back in use
+    Start(Box<Start>),
+    /// Show a rollout and its hosts
+    Show {
+        #[command(flatten)]
+        rollout: Id,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// List the rollouts
+    List,
+    /// Let no more moves start, and no more hosts go down. What is under way continues
+    Pause(Id),
+    /// Continue a rollout that is paused or halted. Hosts that have failed stay so
+    Resume(Id),
+    /// End a rollout, abort its moves, and put its hosts back in use. VMs stay where they are
+    Cancel(Id),
+    /// Patch a rollout's hosts as `rollout start --exec` does. Several workers may run at once
+    Work {
+        #[command(flatten)]
+        rollout: Id,
+        /// Run this for each host that is ready, with TIDEWATER_HOST set. Exit 0 means that it was patched
+        #[arg(long, value_name = "CMD", value_parser = shell_command)]
+        exec: String,
+        // It is implied, and is accepted because `rollout start` has it.
+        #[arg(long = "wait", hide = true)]
+        _wait: bool,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Say that you are about to patch a host that is ready. Exit 1 if you must not
+    Take(Turn),
+    /// Say that a host has been patched. It is done once it reports again
+    Done {
+        #[command(flatten)]
+        turn: Turn,
+        // Off by default. It states an outcome, so there is no gain to measure. See journal/rollout.md.
+        /// Say that its patch has failed instead
+        #[arg(long)]
+        failed: bool,
+    },
+    /// Leave a host out of a rollout. One that has gone down is cordoned
+    Skip(Turn),
+    /// Hand a host out again, which has failed, was skipped, or is down with nobody patching it
+    Retry(Turn),
+    #[command(hide = true)]
+    Supervise(Supervise),
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Id {
+    /// The rollout's id, as `rollout list` shows it
+    id: String,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Turn {
+    /// The rollout's id, as `rollout list` shows it
+    id: String,
+    /// One of its hosts
+    #[arg(long)]
+    host: HostName,
+}
+
+impl RolloutCommand {
+    pub(crate) async fn run(self, access: &Access, output: &Output) -> Result<()> {
+        let client = &access.client()?;
+        let worker = |command| Worker::new(access.arguments(), command);
+        let rollout = match self {
+            Self::Start(start) => {
+                let rollout = client.start_rollout(&start.request()).await?;
+                if rollout.dry_run {
+                    return show_plan(&rollout, output);
+                } else if start.waiting.wait || start.exec.is_some() {
+                    return follow(
+                        client,
+                        rollout,
+                        start.exec.map(worker),
+                        start.waiting.patience,
+                        output,
+                    )
+                    .await;
+                }
+                rollout
+            }
+            Self::Show { rollout, waiting } => match client.rollout(&rollout.id).await? {
+                rollout if waiting.wait => {
+                    return follow(client, rollout, None, waiting.patience, output).await;
+                }
+                rollout => rollout,
+            },
+            Self::Work {
+                rollout,
+                exec,
+                patience,
+                ..
+            } => {
+                let rollout = client.rollout(&rollout.id).await?;
+                return follow(client, rollout, Some(worker(exec)), patience, output).await;
+            }
+            Self::List => return output.show(&client.rollouts().await?),
+            Self::Supervise(command) => return command.run(client).await,
+            Self::Pause(Id { id }) => client.pause_rollout(&id).await?,
+            Self::Resume(Id { id }) => client.resume_rollout(&id).await?,
+            Self::Cancel(Id { id }) => client.cancel_rollout(&id).await?,
+            Self::Take(Turn { id, host }) => {
+                let worker = format!("`rollout take` {:08x}", fastrand::u32(..));
+                client
+                    .take_host(&id, &host, &TakeHost { worker, from: None })
+                    .await?
+            }
+            Self::Done { turn, failed } => {
+                let failure = failed.then(|| "`rollout done --failed` was run for it".to_owned());
+                client
+                    .finish_host(
+                        &turn.id,
+                        &turn.host,
+                        &FinishHost {
+                            failure,
+                            worker: None,
+                        },
+                    )
+                    .await?
+            }
+            Self::Skip(Turn { id, host }) => client.skip_host(&id, &host).await?,
+            Self::Retry(Turn { id, host }) => client.retry_host(&id, &host).await?,
+        };
+        output.show(&rollout)
+    }
+}
+
+/// An empty command would call every host patched. It is what an unset variable gives.
+fn shell_command(text: &str) -> Result<String, &'static str> {
+    match text.trim() {
+        "" => Err("the command is empty"),
+        _ => Ok(text.to_owned()),
+    }
+}
+
+/// Prints the plan from a dry run. Fails if the rollout could not end by itself.
+fn show_plan(plan: &Rollout, output: &Output) -> Result<()> {
+    output.show(plan)?;
+    let blocked = plan
+        .hosts
+        .iter()
+        .find_map(|host| Some((&host.name, host.blocked_by.as_ref()?)));
+    match (plan.seconds_left, blocked) {
+        (Some(_), _) => Ok(()),
+        (None, Some((host, why))) => bail!("{host} could not be patched: {why}"),
+        (None, None) => bail!("no order was found in which every host can be emptied"),
+    }
+}
+
+/// Waits until the rollout has ended or halted, while `worker` patches its hosts. Fails unless it has completed.
+async fn follow(
+    client: &Client,
+    mut rollout: Rollout,
+    mut worker: Option<Worker>,
+    patience: Patience,
+    output: &Output,
+) -> Result<()> {
+    let tend = |rollout: &Rollout| worker.iter_mut().for_each(|worker| worker.tend(rollout));
+    let waited = wait::until_ended(client, &mut rollout, patience.silence_timeout, tend).await;
+    let (id, state, reason) = (rollout.id.clone(), rollout.state, rollout.reason.clone());
+    if waited.is_ok() {
+        if let Some(worker) = worker {
+            worker
+                .finish(client, &rollout, patience.silence_timeout)
+                .await;
+        }
+        rollout = client.rollout(&id).await.unwrap_or(rollout);
+    }
+    output.show(&rollout)?;
+    waited?;
+    match state {
+        RolloutState::Cancelled => bail!("the rollout was cancelled, so not every host is patched"),
+        RolloutState::Halted => bail!(
+            "the rollout has halted, because {}. `tidewater rollout resume {id}` lets it go on",
+            reason.unwrap_or_default()
+        ),
+        _ => {}
+    }
+    let unpatched = [RolloutHostState::Failed, RolloutHostState::Skipped];
+    for host in rollout
+        .hosts
+        .iter()
+        .filter(|host| unpatched.contains(&host.state))
+    {
+        remark(format_args!(
+            "{} is not patched: its state is {}",
+            host.name, host.state
+        ));
+    }
+    Ok(())
+}
+
+/// The pause before a request that got no answer is sent again.
+const RETRY_DELAY: Duration = Duration::from_millis(200);

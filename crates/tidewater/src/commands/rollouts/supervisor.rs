@@ -1,0 +1,78 @@
+//! The process that takes one host, runs the operator's command for it, and says how that went.
+//!
+//! It has a session of its own, so it outlives its worker and that worker's terminal. A patch is thus never cut
+//! short, and its outcome is never lost, unless this machine dies.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::Result;
+use clap::Args;
+use rustix::io::Errno;
+use rustix::process::{Pid, setsid, test_kill_process_group};
+use tidewater_api::agent::this_boot;
+use tidewater_api::{Client, ClientError, FinishHost, ProblemKind, TakeHost};
+use tokio::process::Command;
+use tokio::time::{Instant, sleep};
+
+use super::{RETRY_DELAY, Turn};
+use crate::patcher::failure_of;
+
+#[derive(Debug, Args)]
+pub(crate) struct Supervise {
+    #[command(flatten)]
+    turn: Turn,
+    #[arg(long)]
+    exec: String,
+    #[arg(long)]
+    from: Option<String>,
+}
+
+impl Supervise {
+    pub(super) async fn run(self, client: &Client) -> Result<()> {
+        let Turn { id, host } = &self.turn;
+        let worker = format!("process {}{}", setsid()?.as_raw_nonzero(), place());
+        let request = TakeHost {
+            worker: worker.clone(),
+            from: self.from,
+        };
+        let rollout = match client.take_host(id, host, &request).await {
+            // Another worker was first, or the host may not go down any more.
+            Err(ClientError::Refused {
+                kind: ProblemKind::Conflict,
+                ..
+            }) => return Ok(()),
+            taken => taken?,
+        };
+        let mut shell = Command::new("sh");
+        shell.arg("-c").arg(&self.exec);
+        shell.envs([("TIDEWATER_HOST", host.as_str()), ("TIDEWATER_ROLLOUT", id)]);
+        let failure = failure_of(&mut shell, "its command").await;
+        let (worker, ended_at) = (Some(worker), Instant::now());
+        let outcome = FinishHost { failure, worker };
+        let is_of_use = || ended_at.elapsed().as_secs_f64() < rollout.options.host_timeout_seconds;
+        loop {
+            match client.finish_host(id, host, &outcome).await {
+                Err(ClientError::Unknown(_)) if is_of_use() => sleep(RETRY_DELAY).await,
+                answer => return Ok(answer.map(drop)?),
+            }
+        }
+    }
+}
+
+/// Ends the name of each supervisor whose process id means the same here. The machine's name is for people.
+fn place() -> String {
+    let machine = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let namespace = fs::metadata("/proc/self/ns/pid").map_or(0, |it| it.ino());
+    format!(" on {} ({:x})", machine.trim(), this_boot() ^ namespace)
+}
+
+/// Whether the supervisor called `worker` has provably ended, together with all that it had started.
+pub(super) fn has_died(worker: &str) -> bool {
+    let group = || {
+        let number = worker.strip_prefix("process ")?.strip_suffix(&place())?;
+        Pid::from_raw(number.parse().ok().filter(|pid| *pid > 1)?)
+    };
+    this_boot() != 0
+        && group().is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH))
+}

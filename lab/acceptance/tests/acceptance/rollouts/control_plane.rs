@@ -1,0 +1,105 @@
+//! Hosts that also run a member of etcd or a controller.
+
+use anyhow::{Result, ensure};
+use tidewater_rig::wait_until;
+
+use super::*;
+use crate::harness::{finish, run_scenario, three_hosts, with_cluster};
+
+const MACHINES: [(&str, &str); 3] = [("ash", "etcd-0"), ("birch", "etcd-1"), ("cedar", "etcd-2")];
+
+/// Has `host` give the address of `node` as its own. No peer ever dials it, because these tests have no disks.
+fn share_machine(cluster: &Cluster, host: &str, node: &str) -> Result<()> {
+    let address = format!("{}:7401", cluster.node(node).listen_address().ip());
+    cluster.node(host).kill();
+    cluster
+        .node(host)
+        .start_with(|agent| _ = agent.args(["--advertise", &address]))?;
+    wait_until("the new address", TIMEOUT, || {
+        Ok(cluster.operate("host list")?.to_string().contains(&address))
+    })
+}
+
+fn until_safe(cluster: &Cluster, hosts: &[&str]) -> Result<()> {
+    wait_for("other hosts to be safe", TIMEOUT, || {
+        let safe = hosts_that_are(cluster, "safe_to_power_off")?;
+        ensure!(safe == hosts, "{safe:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
+    run_scenario(
+        three_hosts()?.store(tidewater_rig::Store::Etcd { members: 3 }),
+        |cluster| {
+            MACHINES
+                .iter()
+                .try_for_each(|(host, member)| share_machine(cluster, host, member))?;
+            cluster.operate("host cordon cedar")?;
+            until_safe(cluster, &["cedar"])?;
+            cluster.operate("host wait cedar --safe")?;
+            cluster.operate("host cordon ash")?;
+            until_safe(cluster, &["cedar"])?;
+            cluster.node("etcd-1").kill();
+            until_safe(cluster, &["birch"])?;
+            cluster.node("etcd-1").start()?;
+
+            let patches = Patches::new(cluster)?;
+            let worker = patches.worker("start --all --max-out 3 --canary 0")?;
+            for number in 0..3 {
+                let host = patches.nth(number)?;
+                let (_, member) = MACHINES
+                    .iter()
+                    .find(|it| it.0 == host)
+                    .context("no such host")?;
+                cluster.node(member).kill();
+                patches.end(&host, 0)?;
+                until_blocked(cluster, "its member of etcd does not answer")?;
+                ensure!(
+                    patches.begun()?.len() == number + 1,
+                    "a second member was taken down"
+                );
+                cluster.node(member).start()?;
+            }
+            ensure!(finish(worker)?.0 == Some(0));
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn the_host_of_the_only_controller_is_patched_only_if_that_is_allowed_and_then_last() -> Result<()>
+{
+    with_cluster(|cluster| {
+        share_machine(cluster, "ash", "controller-0")?;
+        wait_until("the plan to be refused", TIMEOUT, || {
+            Ok(cluster
+                .refusal("rollout start --all --max-out 3 --dry-run")?
+                .contains("the only controller"))
+        })?;
+        let worker = cluster.begin("rollout start --all --max-out 3 --exec true")?;
+        until(cluster, "the others", |it| {
+            hosts_in(it, &["done"]) == ["birch", "cedar"]
+        })?;
+        ensure!(
+            hosts_in(
+                &until_blocked(cluster, "the only controller")?,
+                &["waiting"]
+            ) == ["ash"]
+        );
+        steer(cluster, "skip --host ash")?;
+        ensure!(finish(worker)?.0 == Some(0));
+
+        let patches = Patches::new(cluster)?;
+        let worker =
+            patches.worker("start --all --max-out 3 --canary 0 --allow-controller-outage")?;
+        (0..2).try_for_each(|number| patches.end(&patches.nth(number)?, 0))?;
+        ensure!(patches.nth(2)? == "ash" && hosts_in(&latest(cluster)?, &["done"]).len() == 2);
+        cluster.node("controller-0").kill();
+        patches.end("ash", 0)?;
+        cluster.node("controller-0").start()?;
+        ensure!(finish(worker)?.0 == Some(0));
+        Ok(())
+    })
+}

@@ -1,0 +1,139 @@
+//! The three ways in which hosts are patched, and what happens when a patch or its worker fails.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper,
+    waitpgid,
+};
+
+use super::*;
+use crate::harness::{finish, run_scenario, three_hosts, with_cluster};
+
+#[test]
+fn a_bad_patch_halts_the_rollout_and_the_worker_waits_for_its_other_commands() -> Result<()> {
+    with_cluster(|cluster| {
+        let patches = Patches::new(cluster)?;
+        let mut worker = patches.worker("start --all --max-out 2 --canary 0")?;
+        let (bad, slow) = (patches.nth(0)?, patches.nth(1)?);
+        cluster.operate(&format!("host cordon {slow}"))?;
+        patches.end(&bad, 7)?;
+        until(cluster, "the halt", |it| it["state"] == "halted")?;
+        ensure!(cluster.alert_kinds()? == ["patch_failed", "rollout_halted"]);
+        ensure!(worker.try_wait()?.is_none(), "it has left a command behind");
+        patches.end(&slow, 0)?;
+        let (code, halted) = finish(worker)?;
+        ensure!(
+            code == Some(1) && halted.to_string().contains("exit status: 7"),
+            "{halted}"
+        );
+        ensure!(patches.begun()?.len() == 2 && hosts_that_are(cluster, "cordoned")?.contains(&bad));
+
+        steer(cluster, &format!("retry --host {bad}"))?;
+        steer(cluster, "resume")?;
+        let ended = steer(cluster, "work --exec true")?;
+        ensure!(hosts_in(&ended, &["done"]).len() == 3, "{ended}");
+        ensure!(
+            hosts_that_are(cluster, "cordoned")? == [slow] && cluster.alert_kinds()?.is_empty()
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_host_that_does_not_return_or_whose_command_hangs_halts_the_rollout() -> Result<()> {
+    with_cluster(|cluster| {
+        let patches = Patches::new(cluster)?;
+        let hung = patches.worker("start --host ash --max-out 1 --host-timeout 1s")?;
+        let (code, halted) = finish(hung)?;
+        ensure!(
+            code == Some(1) && hosts_in(&halted, &["failed"]) == ["ash"],
+            "{halted}"
+        );
+        patches.end("ash", 0)?;
+
+        let worker =
+            patches.worker("start --host birch --host cedar --max-out 2 --host-timeout 3s")?;
+        let canary = patches.nth(1)?;
+        cluster.node(&canary).kill();
+        patches.end(&canary, 0)?;
+        let (code, halted) = finish(worker)?;
+        ensure!(
+            code == Some(1) && hosts_in(&halted, &["failed"]) == [&canary],
+            "{halted}"
+        );
+        ensure!(patches.begun()?.len() == 2);
+        Ok(())
+    })
+}
+
+#[test]
+fn each_command_runs_once_through_the_death_of_its_worker_unless_it_dies_too() -> Result<()> {
+    run_scenario(
+        three_hosts()?.host("dogwood", "south").tls(true),
+        |cluster| {
+            // A container's first process may never reap the supervisors that lose their worker.
+            set_child_subreaper(Some(getpid()))?;
+            let patches = Patches::new(cluster)?;
+            let mut first = patches.worker("start --all --max-out 2 --canary 0")?;
+            let (survivor, victim) = (patches.nth(0)?, patches.nth(1)?);
+            kill_process(Pid::from_child(&first), Signal::TERM)?;
+            first.wait()?;
+            let group = fs::read_to_string(patches.directory.join(format!("{victim}.group")))?;
+            let group = Pid::from_raw(group.trim().parse()?).context("no group")?;
+            kill_process_group(group, Signal::KILL)?;
+            while waitpgid(group, WaitOptions::empty()).is_ok() {}
+
+            let work = format!("work {}", latest_id(cluster)?);
+            let workers = [patches.worker(&work)?, patches.worker(&work)?];
+            ensure!(patches.nth(2)? == victim);
+            patches.end(&survivor, 0)?;
+            (2..5).try_for_each(|number| patches.end(&patches.nth(number)?, 0))?;
+            for worker in workers {
+                ensure!(finish(worker)?.0 == Some(0));
+            }
+            let begun = patches.begun()?;
+            ensure!(
+                begun.len() == 5 && BTreeSet::from_iter(&begun).len() == 4,
+                "{begun:?}"
+            );
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn a_host_runs_its_own_script_once_in_each_turn_and_never_for_an_operators_command() -> Result<()> {
+    with_cluster(|cluster| {
+        let [script, state, log] =
+            ["patch", "state", "runs"].map(|name| cluster.sandbox().path(name));
+        fs::write(
+            &script,
+            format!(
+                "#!/bin/sh\necho >>{0}; [ $(wc -l <{0}) = 2 ]",
+                log.display()
+            ),
+        )?;
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o755))?;
+        let mut patcher = cluster
+            .cli()
+            .command(&["patcher", "--name", "ash", "--reboot", ""]);
+        patcher
+            .arg("--script")
+            .arg(&script)
+            .arg("--state")
+            .arg(&state);
+        let _patcher = cluster.sandbox().spawn("patcher", &mut patcher)?;
+
+        cluster.operate("rollout start --host ash --max-out 1 --exec true")?;
+        let halt = cluster.refusal("rollout start --host ash --max-out 1 --wait")?;
+        ensure!(halt.contains("patch ended with exit status: 1"), halt);
+        steer(cluster, "retry --host ash")?;
+        steer(cluster, "resume")?;
+        steer(cluster, "show --wait")?;
+        ensure!(fs::read_to_string(log)?.lines().count() == 2);
+        Ok(())
+    })
+}
