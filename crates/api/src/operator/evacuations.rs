@@ -135,6 +135,10 @@ pub struct StartEvacuation {
     pub hosts: Vec<HostName>,
     /// The racks whose hosts are to be emptied as well.
     pub racks: Vec<String>,
+    /// The only hosts that disks, standbys and machines may go to, cordoned or not. By default any open host may.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub to: Vec<HostName>,
     /// Only shows the plan.
     pub dry_run: bool,
     /// Each move stays `ready` until it is completed or aborted, for orchestrators.

@@ -144,6 +144,13 @@ fn covering(cluster: &Cluster, entry: &Intent) -> ApiResult<Option<String>> {
         .avoid()
         .is_some_and(|it| entry.hosts().all(|host| it.hosts.contains(host)))
     {
+        let (wanted, allowed) = (entry.only_to(), other.only_to());
+        if !wanted.is_empty() && wanted != allowed {
+            return Err(ApiError::conflict(format!(
+                "evacuation {id} already does that, with other destinations. Stop it with \
+                 `tidewater evacuation cancel {id}`, and try again"
+            )));
+        }
         return join(other, entry.hold).map(Some);
     }
     Err(ApiError::conflict(format!(
@@ -195,8 +202,22 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
     if hosts.is_empty() {
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
+    for to in &request.to {
+        crate::upgrades::expect_version(
+            cluster,
+            tidewater_version::Version::PLACEMENT,
+            "`evacuate --to`",
+        )?;
+        cluster.host_entry(to)?;
+        if hosts.contains(to) {
+            return Err(ApiError::invalid(format!(
+                "{to} is to be emptied, so leave it out of --to"
+            )));
+        }
+    }
     let avoid = Avoid {
         hosts: hosts.into_iter().cloned().collect(),
+        to: request.to.iter().cloned().collect(),
         ..Avoid::default()
     };
     Ok(Intent {

@@ -58,7 +58,7 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     announce_move(state, id, ending.state);
                 }
             }
-            CatalogChange::Homes { .. } | CatalogChange::Rules => {}
+            CatalogChange::Homes { .. } => {}
             CatalogChange::Intent { id, before } => {
                 if let Some(entry) = state
                     .catalog

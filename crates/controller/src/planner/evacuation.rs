@@ -49,6 +49,10 @@ pub(super) struct Round {
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
 /// host under evacuation.
 pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
+    sites.closed_racks = sites.rack_uplinks.keys().cloned().collect();
+    for open in sites.hosts.values().filter(|site| site.is_open()) {
+        sites.closed_racks.remove(&open.rack);
+    }
     let mut links = AllLinks::default();
     for disk in &disks {
         links.count(&sites, disk);
@@ -287,7 +291,7 @@ impl Round {
             {
                 if ready < group.len() || self.is_parted(group) {
                     self.waiting.insert(disk.id, Wait::Siblings);
-                } else if disk.machine().is_some() {
+                } else if disk.takes_machine {
                     self.waiting.insert(disk.id, Wait::Machine);
                 } else {
                     self.apply(index, Step::ReleaseHold);
@@ -422,7 +426,7 @@ impl Round {
 
     /// Whether the group's moves must stop short of their handoffs until they are released.
     pub(super) fn is_held(&self, group: &Group) -> bool {
-        group.len() > 1 || self.order(group).hold || self.disks[group[0]].machine().is_some()
+        group.len() > 1 || self.order(group).hold || self.disks[group[0]].takes_machine
     }
 
     fn wait(&mut self, group: &Group, wait: &Wait) {

@@ -112,7 +112,7 @@ impl Disk {
     fn seat(&self, purpose: Purpose) -> Seat {
         match purpose {
             Purpose::Standby => Seat::Standby,
-            Purpose::Move if self.machine().is_some() => Seat::Owner,
+            Purpose::Move if self.takes_machine => Seat::Owner,
             Purpose::Move => Seat::Disks,
         }
     }

@@ -95,7 +95,7 @@ pub fn plan_migrations(
 ) -> Vec<Departure> {
     let mut companions = HashMap::<_, Vec<_>>::new();
     for disk in disks {
-        if let Some((vm, _)) = disk.machine() {
+        if let Some(vm) = disk.vm.as_deref().filter(|_| disk.takes_machine) {
             companions.entry(vm).or_default().push(disk);
         }
     }

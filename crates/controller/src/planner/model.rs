@@ -24,6 +24,8 @@ pub struct Sites {
     pub rack_uplinks: BTreeMap<String, u64>,
     /// Where this round of planning is sending the VMs that are kept apart.
     pub arrivals: Presence,
+    /// Capped racks that are known to have no open host, so that no placement looks through the fleet for one.
+    pub closed_racks: BTreeSet<String>,
 }
 
 /// One host, as the planner sees it.
@@ -113,9 +115,9 @@ pub struct Disk {
     pub only_to: Arc<BTreeSet<HostName>>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
-    /// Set while the machine of the disk's VM has yet to go where the disk goes. The value is the memory
-    /// that it needs there. The disk does not hand over until the machine has arrived.
-    pub machine_memory: Option<u64>,
+    /// Whether the machine of the disk's VM has yet to go where the disk goes. The disk does not hand over until
+    /// the machine has arrived.
+    pub takes_machine: bool,
     /// The disk's move, queued or under way.
     pub job: Option<Job>,
 }
@@ -389,11 +391,6 @@ impl Disk {
         self.write_bytes_per_second as f64
             + self.writes_per_second as f64 * WRITE_COST_BYTES
             + self.flushes_per_second as f64 * FLUSH_COST_BYTES
-    }
-
-    /// The name of the machine that goes with the disk, and the memory that it needs.
-    pub fn machine(&self) -> Option<(&str, u64)> {
-        self.vm.as_deref().zip(self.machine_memory)
     }
 
     /// How much more data the disk has than any copy of it on `host`.

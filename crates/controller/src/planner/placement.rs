@@ -264,12 +264,6 @@ impl<'a> Constraints<'a> {
     fn new(sites: &'a Sites, disk: &'a Disk, purpose: Purpose) -> Self {
         let is_move = purpose == Purpose::Move;
         let rack = |host| sites.hosts.get(host).map(|site| &site.rack);
-        let has_open_host = |rack: &String| {
-            sites
-                .hosts
-                .values()
-                .any(|site| site.rack == *rack && site.is_open())
-        };
         let destination = disk.job.as_ref().map(|job| &job.to);
         // A disk whose move is only prepared may stay with its owner for days. But a standby that is
         // evacuated too takes over only after that move.
@@ -291,8 +285,9 @@ impl<'a> Constraints<'a> {
             siblings: disk.siblings.as_ref().filter(|_| is_move),
             other_copys_rack: other_copy.and_then(rack),
             third_copys_rack: third_copy.and_then(rack),
-            capped_rack: rack(&disk.owner)
-                .filter(|rack| sites.rack_uplinks.contains_key(*rack) && has_open_host(rack)),
+            capped_rack: rack(&disk.owner).filter(|rack| {
+                sites.rack_uplinks.contains_key(*rack) && !sites.closed_racks.contains(*rack)
+            }),
         }
     }
 

@@ -158,7 +158,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         only_to: Default::default(),
         standby_must_leave: false,
         standby_home: None,
-        machine_memory: None,
+        takes_machine: false,
         job,
     }
 }

@@ -138,8 +138,6 @@ pub(crate) enum CatalogChange {
     },
     Rollout(RolloutChange),
     Racks,
-    /// The rules of some VM have changed.
-    Rules,
     /// An operator has given this order.
     Order(Box<tidewater_api::Event>),
     Revocations,
@@ -239,7 +237,6 @@ impl Catalog {
             }
             RulesEntry::PREFIX => {
                 self.rules.set(id, decode(change)?);
-                return Ok(Some(CatalogChange::Rules));
             }
             OrderEntry::PREFIX => {
                 let event = decode::<OrderEntry>(change)?.map(|entry| entry.value.0);

@@ -32,9 +32,7 @@ impl MachineInput {
         let mut machine = machine(cluster, vm, entry, aim);
         for disk in disks {
             if goes_with(disk, &machine) {
-                // While the machine migrates, its destination accounts for its memory.
-                let is_counted = entry.migration.is_some();
-                disk.machine_memory = Some(if is_counted { 0 } else { machine.memory_bytes });
+                disk.takes_machine = true;
             } else if disk.order.is_none() && aim.to.as_ref().is_some_and(|to| *to != disk.owner) {
                 // The disk's standby may be sent ahead before the disk moves.
                 machine.obstacle = Some("its disks go first".to_owned());

@@ -35,15 +35,13 @@ pub(crate) fn choose_host(
         is_open(host) && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
     };
     let to = to.or(vms::vm_host(cluster, vm).filter(is_apart));
-    let memory = machine
-        .filter(|it| Some(&it.host) != to)
-        .map(|it| it.memory_needed());
+    let takes_machine = machine.is_some_and(|it| Some(&it.host) != to);
     let leaving = cluster
         .catalog
         .of_vm(vm)
         .filter(|it| Some(&it.owner.host) != to);
     let disks = Vec::from_iter(leaving.map(|record| Disk {
-        machine_memory: memory,
+        takes_machine,
         job: None,
         ..planner_disk(cluster, record)
     }));
@@ -71,16 +69,18 @@ pub(crate) fn choose_host(
         active_replacement(record).is_some_and(|at| at.host == *to)
             && standbys::is_unit_apart(cluster, record)
     });
-    let problem = match (memory, verdict) {
-        (None, _) if disks.is_empty() => format!("it is already on {to}. Choose another host"),
+    let problem = match verdict {
+        _ if !takes_machine && disks.is_empty() => {
+            format!("it is already on {to}. Choose another host")
+        }
         _ if awaits_this_move => format!(
             "{to} is getting a new standby of it, which waits until its disks are on one host. Choose another host"
         ),
-        (_, Err(Unfit::Full)) => format!("{to} has no room for its disks"),
-        (_, Err(Unfit::Namesake(_))) => namesake_problem(to, vm),
-        (_, Err(Unfit::NoLibvirt)) => vms::libvirt_problem(cluster, to),
-        (_, Err(why)) => return Err(placement::refusal(vm, to, &why)),
-        (_, Ok(())) => return Ok(to.clone()),
+        Err(Unfit::Full) => format!("{to} has no room for its disks"),
+        Err(Unfit::Namesake(_)) => namesake_problem(to, vm),
+        Err(Unfit::NoLibvirt) => vms::libvirt_problem(cluster, to),
+        Err(why) => return Err(placement::refusal(vm, to, &why)),
+        Ok(()) => return Ok(to.clone()),
     };
     Err(ApiError::conflict(format!("cannot move {vm}: {problem}")))
 }

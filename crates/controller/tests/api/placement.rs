@@ -14,6 +14,8 @@ on_both_registries! {
     an_evacuation_that_would_break_a_rule_is_refused_with_that_rule,
     a_failover_breaks_a_rule_and_raises_an_alert_until_the_vm_is_moved,
     labels_outlive_a_new_registration_and_rules_end_with_their_vm,
+    an_evacuation_uses_only_the_listed_hosts_whatever_was_prepared,
+    a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may,
     nothing_new_is_stored_until_an_upgrade_is_finished,
 }
 
@@ -209,4 +211,48 @@ async fn nothing_new_is_stored_until_an_upgrade_is_finished(cluster: Cluster) {
     set_cluster_version(&cluster, PREVIOUS).await;
     assert_refused(label(&cluster, "ash", "eu").await, "upgrade finish");
     assert_refused(require(&cluster, "one", "eu").await, "upgrade finish");
+}
+
+async fn an_evacuation_uses_only_the_listed_hosts_whatever_was_prepared(cluster: Cluster) {
+    let client = &cluster.client;
+    let to = |host, prepare| StartEvacuation {
+        to: vec![name(host)],
+        prepare,
+        ..of("ash")
+    };
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.create("guarded", "birch").await;
+    cluster.protect("guarded", Some("ash"), false).await;
+    assert_refused(client.evacuate(&to("ash", false)).await, "out of --to");
+    assert_refused(client.evacuate(&to("oak", false)).await, "no host oak");
+    let id = client.evacuate(&to("beech", true)).await.unwrap().id;
+    evacuation_until(&cluster, &id, |it| !it.moves.is_empty()).await;
+    assert_refused(
+        client.evacuate(&to("aspen", true)).await,
+        "other destinations",
+    );
+
+    client.cordon_host(&name("aspen")).await.unwrap();
+    complete(&cluster, client.evacuate(&to("aspen", false)).await).await;
+    assert_eq!(owner(&cluster, "db").await, "aspen");
+    let standby = cluster.record("guarded").await.standby.unwrap();
+    assert_eq!(standby.location.host, name("aspen"));
+}
+
+async fn a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may(cluster: Cluster) {
+    let client = &cluster.client;
+    cluster.create_for(Some("one"), "one", "ash").await;
+    let away = client.evacuate(&of("ash")).await.unwrap();
+    complete(&cluster, Ok(away.clone())).await;
+    require(&cluster, "one", "eu").await.unwrap();
+    let back = client
+        .return_evacuation(&away.id, &ReturnEvacuation::default())
+        .await
+        .unwrap();
+    let says_why = |it: &Evacuation| it.blocked.iter().any(|it| it.reason.contains("zone=eu"));
+    evacuation_until(&cluster, &back.id, says_why).await;
+    label(&cluster, "ash", "eu").await.unwrap();
+    complete(&cluster, Ok(back)).await;
+    assert_eq!(owner(&cluster, "one").await, "ash");
 }

@@ -61,7 +61,7 @@ fn machine(vm: &str) -> Machine {
 fn disks_of(vm: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
     let with_machine = |disk| Disk {
         vm: Some(vm.to_owned()),
-        machine_memory: Some(4 * GIB),
+        takes_machine: true,
         wants: wants(vm),
         ..disk
     };
@@ -101,7 +101,7 @@ fn the_machine_waits_for_all_its_disks_and_they_wait_for_it() {
     assert!(depart(&sites, &disks, &[machine("web")])[0].is_ok());
     assert!(plan(sites.clone(), disks.clone()).decisions.is_empty());
 
-    disks.iter_mut().for_each(|disk| disk.machine_memory = None);
+    disks.iter_mut().for_each(|disk| disk.takes_machine = false);
     let released = plan(sites, disks).decisions.concat();
     assert!(released.len() == 2 && released.iter().all(|it| it.steps == [Step::ReleaseHold]));
 }

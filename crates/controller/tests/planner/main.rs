@@ -78,7 +78,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         seeds: Vec::new(),
         abandoned: Vec::new(),
         siblings: None,
-        machine_memory: None,
+        takes_machine: false,
         order: Some(Order {
             use_standbys: true,
             ..Order::default()

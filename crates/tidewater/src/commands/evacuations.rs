@@ -21,6 +21,9 @@ pub(crate) struct Evacuate {
     /// A rack whose hosts are all to be emptied and cordoned. May be repeated
     #[arg(long = "rack", value_name = "RACK", group = "what")]
     racks: Vec<String>,
+    /// A host to send disks, standbys and VMs to, cordoned or not. May be repeated [default: any open host]
+    #[arg(long, value_name = "HOST")]
+    to: Vec<HostName>,
     // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
     // because the command then evacuates nothing. Turn it on when planning maintenance. See journal/monitoring.md.
     /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
@@ -66,6 +69,7 @@ impl Evacuate {
         let request = StartEvacuation {
             hosts: self.hosts,
             racks: self.racks,
+            to: self.to,
             dry_run: self.dry_run,
             hold: self.hold || self.exec.is_some(),
             all_at_once: self.all_at_once,
