@@ -44,6 +44,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
 | [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
+| [threads-for-queues](threads-for-queues.md) | a guest's busy queues are lent to other threads |
 | [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
 | [nbd](nbd.md) | serving NBD |
 | [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |
@@ -53,6 +54,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
+| [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
@@ -125,6 +128,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
+| [placement-rule](placement-rule.md) | labels, VMs that stay apart, VMs that cannot migrate, and sampling hosts |
+| [event-log](event-log.md) | events that outlive their leader without loading etcd |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 

@@ -5,6 +5,8 @@ mod backups;
 mod libvirt;
 mod placement;
 mod protection;
+mod rebalancings;
+mod rollouts;
 mod vms;
 
 use std::collections::BTreeMap;
@@ -485,6 +487,11 @@ impl Client {
         let query = |request: RequestBuilder| request.query(&[("after", after)]);
         self.call(RetryPolicy::WaitForLeader, Method::GET, "/v1/events", query)
             .await
+    }
+
+    /// The events of a period that have outlived their leaders or will, oldest first.
+    pub async fn past_events(&self, period: &EventPeriod) -> ClientResult<Vec<Event>> {
+        self.list("/v1/events/past", period).await
     }
 
     /// The cluster's version, and that of each controller and host.

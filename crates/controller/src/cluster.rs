@@ -13,7 +13,7 @@ use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, Epoch, HostName, M
 
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
-use crate::store::{Catalog, EvacuationEntry, HostEntry, MoveEntry, RegistryUpdate, Versioned};
+use crate::store::{Catalog, HostEntry, Intent, MoveEntry, RegistryUpdate, Versioned};
 
 /// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
 #[derive(Debug)]
@@ -119,6 +119,12 @@ impl Cluster<'_> {
         })
     }
 
+    /// Whether nothing is to be placed on `host`, because it is cordoned, is being emptied, or is not registered.
+    pub(crate) fn is_closed(&self, host: &HostName) -> bool {
+        self.catalog.hosts.get(host).is_none_or(|it| it.cordoned)
+            || self.catalog.emptying(host).is_some()
+    }
+
     /// The latest report of `host`, however old it is.
     pub(crate) fn host_status(&self, host: &HostName) -> Option<&HostStatus> {
         self.fleet.hosts.get(host)
@@ -172,12 +178,23 @@ impl Cluster<'_> {
         self.seconds_listening().min(self.now - received)
     }
 
-    /// Whether `host` is down, cordoned, without live copies, and had no guest when it was last heard,
-    /// and so was probably powered off on purpose.
+    /// Whether `host` is down, and was probably powered off on purpose. Either a rollout has handed it out, or it
+    /// is cordoned, has no live copy, and had no guest when it was last heard.
     pub(crate) fn is_off_on_purpose(&self, host: &HostName) -> bool {
-        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
-            && !self.is_up(host)
-            && self.catalog.live_copies_on(host).next().is_none()
+        let is_emptied = || {
+            (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
+                && self.catalog.live_copies_on(host).next().is_none()
+        };
+        let is_patching =
+            || self.catalog.rollouts.is_patching(host) && self.has_nothing_to_lose(host);
+        !self.is_up(host) && (is_emptied() || is_patching())
+    }
+
+    /// Whether `host` owns no disk, and had no guest when it was last heard.
+    pub(crate) fn has_nothing_to_lose(&self, host: &HostName) -> bool {
+        (self.catalog.live_copies_on(host)).all(|(_, role)| role != ownership::Role::Owner)
+            && (self.host_status(host)).is_none_or(|it| it.guests.values().all(|count| *count == 0))
+            && !self.may_have_died_with_guests(host)
     }
 
     /// Whether `host` is down, and may have died with a guest that has not been fenced since. Without a
@@ -356,13 +373,13 @@ impl Cluster<'_> {
     }
 
     /// The registry's entry for an evacuation, or an error for the operator.
-    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<EvacuationEntry>> {
+    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<Intent>> {
         let missing = || {
             ApiError::not_found(format!(
                 "there is no evacuation {id}. `tidewater evacuation list` shows them all"
             ))
         };
-        self.catalog.evacuations.get(id).ok_or_else(missing)
+        (self.catalog.intents.get(id).filter(|it| it.is_operators())).ok_or_else(missing)
     }
 
     /// The registry's entry for a move, or an error for the operator.

@@ -7,6 +7,7 @@
 //! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,11 +26,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, State};
 use crate::config::Config;
+use crate::events::Order;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
 use crate::moves::{self, LAST_REPORT_TIMEOUT};
+use crate::reconciler::Agenda;
 use crate::relay::Relay;
 use crate::state_lock::StateLock;
 use crate::store::{
@@ -95,10 +98,14 @@ pub(crate) struct Controller {
     pollers: Arc<()>,
     /// Makes the registry watch check at once whether the store has started cold.
     pub suspect_restart: Notify,
-    /// Starts the next round of planning early.
-    pub replan: Notify,
+    pub agenda: Agenda,
+    /// Notified whenever the reconciler has looked at something: at once after a change of a group, an intent or a
+    /// host, and four times a second while any of them waits.
+    pub reconciled: watch::Sender<()>,
     /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
     pub planning: tokio::sync::Mutex<()>,
+    /// Held while a rebalancing is planned and stored, or cancelled.
+    pub rebalancing: tokio::sync::Mutex<()>,
     /// Held while an evacuation is checked and stored, so that two orders do not count on the same room.
     pub ordering_evacuation: tokio::sync::Mutex<()>,
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
@@ -106,6 +113,7 @@ pub(crate) struct Controller {
     pub inbox: Inbox,
     pub may_lack_space: crate::capacity::reclaiming::Suspects,
     pub tries: Tries,
+    pub rollouts: crate::rollout::Signals,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
@@ -146,6 +154,10 @@ pub(crate) struct Caller {
     pub has_lost_result: Arc<OnceLock<()>>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
+    /// Without TLS, the address that the request came from, before any controller forwarded it.
+    pub address: Option<IpAddr>,
+    /// What the log of events is to say, if the request is an operator's change.
+    pub order: Option<Arc<Order>>,
 }
 
 impl Caller {
@@ -196,6 +208,7 @@ impl Controller {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
             last_catch_up: tokio::sync::Mutex::default(),
+            rebalancing: tokio::sync::Mutex::default(),
             state: StateLock::new(State::new(
                 security.is_tls(),
                 config.waive_after,
@@ -219,10 +232,12 @@ impl Controller {
             order_watchers: Mutex::default(),
             pollers: Arc::default(),
             suspect_restart: Notify::new(),
-            replan: Notify::new(),
+            agenda: Agenda::default(),
+            reconciled: watch::Sender::new(()),
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
             tries: Tries::default(),
+            rollouts: Default::default(),
             verifications: Verifications::default(),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
@@ -361,6 +376,10 @@ impl Controller {
                 };
                 (mark, cluster.catalog.cluster_version(), decided)
             };
+            let order = (caller.order.as_ref()).filter(|_| version >= Version::STORED_EVENTS);
+            if let (Some(order), Ok(result)) = (order, &outcome) {
+                update = order.add_to(update, &serde_json::to_value(result).unwrap_or_default());
+            }
             if let Some(id) = &caller.request {
                 let outcome = match &outcome {
                     Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
@@ -378,6 +397,7 @@ impl Controller {
                 );
             }
             if let Some(revision) = self.store.commit(update, &caller.name).await? {
+                caller.order.iter().for_each(|order| order.set_recorded());
                 caller.decided_at.get_or_init(|| mark);
                 caller.has_result.get_or_init(|| ());
                 self.reach(revision).await?;
@@ -536,6 +556,13 @@ impl Controller {
         match self.read_briefly(show) {
             Some(shown) => shown,
             None => self.until(show).await,
+        }
+    }
+
+    /// Finds out whether this process was paused, before the hosts' silence is held against them.
+    pub(crate) fn notice_pause(&self) {
+        if !self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
+            self.state.write().fleet.notice_pause();
         }
     }
 

@@ -14,7 +14,9 @@ mod monitoring;
 mod moves;
 mod placement;
 mod protection;
+mod rebalancings;
 mod revocations;
+mod rollouts;
 mod upgrades;
 mod vms;
 
@@ -29,7 +31,9 @@ pub use monitoring::*;
 pub use moves::*;
 pub use placement::*;
 pub use protection::*;
+pub use rebalancings::*;
 pub use revocations::*;
+pub use rollouts::*;
 pub use upgrades::*;
 pub use vms::*;
 
@@ -75,5 +79,7 @@ display_as_json!(
     EventKind,
     MachineState,
     MoveState,
+    RolloutHostState,
+    RolloutState,
     StandbyState
 );

@@ -42,6 +42,8 @@ pub enum AlertKind {
     HostFull,
     /// Less than a tenth of a host's file system is free.
     HostSpaceLow,
+    /// A host's patch has failed, or the host was not back in time. It has been cordoned.
+    PatchFailed,
     /// A host has stopped reporting.
     HostDown,
     /// So many hosts are silent that none of them is failed over automatically.
@@ -88,6 +90,10 @@ pub enum AlertKind {
     VmStuck,
     /// A guest's requests wait for a handover that has not come.
     HandoverPending,
+    /// A rollout has stopped itself, and waits for an operator.
+    RolloutHalted,
+    /// A rollout has been unable to get on with a host for half an hour.
+    RolloutStuck,
 
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
@@ -108,6 +114,7 @@ impl AlertKind {
         Self::CertificateExpiry,
         Self::HostFull,
         Self::HostSpaceLow,
+        Self::PatchFailed,
         Self::HostDown,
         Self::FailoverHeldBack,
         Self::DriveUnavailable,
@@ -128,6 +135,8 @@ impl AlertKind {
         Self::MoveStuck,
         Self::VmStuck,
         Self::HandoverPending,
+        Self::RolloutHalted,
+        Self::RolloutStuck,
         Self::StandbySharesRack,
         Self::RuleBroken,
         Self::HostOvercommitted,
@@ -136,7 +145,7 @@ impl AlertKind {
     ];
 }
 
-/// A change in the state of a disk, move, evacuation, host or alert.
+/// An operator's order, or a change in the state of a disk, move, evacuation, host or alert.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     /// When the leader saw the change.
@@ -160,6 +169,9 @@ pub struct Event {
     pub vm: Option<String>,
     /// The evacuation that the event concerns.
     pub evacuation: Option<String>,
+    /// Who gave the order: the role and the name in the certificate or, without TLS, the address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     /// The change, for a person to read.
     pub message: String,
 }
@@ -180,6 +192,10 @@ pub enum EventKind {
     Alert,
     /// A VM's machine has begun or ended a migration, or has been started on another host.
     Vm,
+    /// An operator has asked for a change, and was not refused. The message is the request.
+    Order,
+    /// A rollout, or one of its hosts, has changed its state.
+    Rollout,
 }
 
 /// The events that follow a cursor.
@@ -215,6 +231,19 @@ pub struct EventFilter {
     pub host: Option<HostName>,
     /// Only events whose disk or VM has a name that starts with this.
     pub prefix: Option<String>,
+    /// Only events from before this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub before: Option<Timestamp>,
+}
+
+/// The query of a request for past events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventPeriod {
+    /// Only events from this time on.
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
 }
 
 /// The holder of the certificate that a request was made with.

@@ -4,7 +4,6 @@
 //! None of it is written to the registry with each report, so 2,000 hosts can each report every
 //! second. A new leader starts with none, and has it back after one round of reports.
 
-mod events;
 mod failovers;
 mod host_status;
 mod lag;
@@ -17,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-pub(crate) use events::{EventLog, event};
 pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
@@ -36,6 +34,7 @@ use tidewater_ownership::{
 };
 
 use crate::clock;
+use crate::events::EventLog;
 use crate::store::{Catalog, Ending};
 
 /// How many reasons for failed creations are kept for the requests that wait for them. The value
@@ -86,6 +85,9 @@ pub(crate) struct Fleet {
     unreported_guests: HashMap<HostName, BTreeSet<DiskName>>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
+    pub control_plane: crate::hosts::ControlPlane,
+    /// The outlook of each rollout that has not ended, by its id.
+    pub rollouts: HashMap<String, crate::rollout::Outlook>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
@@ -116,8 +118,6 @@ pub(crate) struct Fleet {
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
     pub obstacles: obstacles::Obstacles,
-    /// The orders that acted on each disk in the last round of planning.
-    pub steering: HashMap<DiskId, Steering>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
@@ -158,15 +158,6 @@ pub(crate) struct MoveProgress {
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
     pub announced: Option<MoveState>,
-}
-
-/// The ids of the orders that act on one disk. Any other that wants the disk must wait.
-#[derive(Debug)]
-pub(crate) struct Steering {
-    /// The order that may make or steer the disk's move.
-    pub mover: Option<String>,
-    /// The return that is bringing back the disk's standby, or waits for those of the disk's VM.
-    pub returning: Option<String>,
 }
 
 /// What the leader remembers about a disk whose standby is lost or out of service.
@@ -236,6 +227,8 @@ impl Fleet {
             unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
+            control_plane: Default::default(),
+            rollouts: HashMap::new(),
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
@@ -251,11 +244,10 @@ impl Fleet {
             grants: HashMap::new(),
             waiting: HashMap::new(),
             obstacles: Default::default(),
-            steering: HashMap::new(),
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
-            events: EventLog::new(clock),
+            events: EventLog::new(clock, catalog),
             announced_up: BTreeSet::new(),
         }
     }
@@ -264,6 +256,8 @@ impl Fleet {
     /// statistics, and the high-water marks, which the registry may have lost in a rollback.
     pub(crate) fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
+        fleet.events.inherit(&self.events, catalog);
+        fleet.control_plane = self.control_plane.unprobed();
         let copies = catalog.disks.values().flat_map(|record| record.copies());
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);
@@ -370,14 +364,8 @@ impl Fleet {
         }
     }
 
-    /// Applies a report, unless a later one has overtaken it. Returns whether the planner has
-    /// something new to decide.
-    pub(crate) fn apply_report(
-        &mut self,
-        catalog: &Catalog,
-        host: &HostName,
-        mut report: Report,
-    ) -> bool {
+    /// Applies a report, unless a later one has overtaken it.
+    pub(crate) fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
         let now = self.now();
         let measured = report
             .echo
@@ -389,7 +377,7 @@ impl Fleet {
             });
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
-            return false;
+            return;
         }
         let calls = &mut self.roll_calls;
         calls.latest_seen = calls.latest_seen.max(report.seen);
@@ -407,37 +395,15 @@ impl Fleet {
                 pending.outcome = Some(outcome);
             }
         }
-        let changed_phase = report.moves.iter().any(|report| {
-            let before = previous.and_then(|previous| previous.moves.get(&report.id));
-            before.is_none_or(|before| before.phase != report.phase)
-        });
-        let has_seeded_replacement = report.standbys.iter().any(|standby| {
-            let before = previous.and_then(|previous| previous.standbys.get(&standby.copy));
-            catalog.index.rehoming.contains(&standby.disk)
-                && standby.caught_up
-                && before.is_none_or(|before| !before.caught_up)
-        });
-        let has_retired_copy = report.copies.iter().any(|copy| {
-            let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
-            let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
-            has_retired(copy) && before.is_some_and(|before| !has_retired(before))
-        });
         self.index_guests(host, &report.guests);
         self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
-        let has_failed_creation = status.troubled.iter().any(|copy| {
-            status
-                .copies
-                .get(copy)
-                .is_some_and(|report| catalog.index.uninitialized.contains(&report.disk))
-        });
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
-        changed_phase || has_failed_creation || has_retired_copy || has_seeded_replacement
     }
 
     /// The hosts whose last reports have a guest of `disk`, or that have forwarded requests for it since.
@@ -677,6 +643,9 @@ impl Fleet {
     /// Starts and ends the soft state of the copies and the move in a disk record that has changed.
     pub(crate) fn follow(&mut self, before: Option<&DiskRecord>, after: Option<&DiskRecord>) {
         let now = self.now();
+        if let Some(gone) = before.filter(|_| after.is_none()) {
+            self.unprotected.remove(&gone.id);
+        }
         let old_job = before.and_then(|record| record.moving.as_ref());
         let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
         let ended_job = old_job.filter(|job| Some(job.id) != new_id);

@@ -1,15 +1,26 @@
 //! The controller's Prometheus metrics, computed afresh for each scrape. The number of series does
 //! not grow with the fleet.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
 use tidewater_api::metrics::{Scrape, count};
-use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
+use tidewater_api::{
+    AlertKind, DiskStandby, MoveState, RolloutHostState, RolloutState, StandbyState, Standbys,
+};
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
+use crate::reconciler::Agenda;
 use crate::{moves, standbys};
 
 /// Encodes the metrics. A follower has no reports, so it gives only those about itself.
-pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> String {
+pub(super) fn render(
+    cluster: &Cluster,
+    space: crate::capacity::FleetSpace,
+    agenda: &Agenda,
+) -> String {
     let mut scrape = Scrape::new("tidewater");
     scrape.gauge(
         "controller_leader",
@@ -23,9 +34,17 @@ pub(super) fn render(cluster: &Cluster, space: crate::capacity::FleetSpace) -> S
         revision,
     );
     if cluster.leading {
+        let missed = agenda.missed_wakeups.load(Ordering::Relaxed) as f64;
+        scrape.gauge(
+            "missed_wakeups",
+            "Steps that only the reconciler's slow sweep has found",
+            missed,
+        );
         fleet(cluster, &mut scrape);
         space.add_to(&mut scrape);
+        kernels(cluster, &mut scrape);
         moves(cluster, &mut scrape);
+        rollouts(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }
     scrape.finish()
@@ -42,7 +61,11 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
     scrape.gauge(
         "evacuations",
         "Evacuations under way",
-        catalog.active_evacuations().count() as f64,
+        catalog
+            .intents
+            .active()
+            .filter(|it| it.is_operators())
+            .count() as f64,
     );
     let kinds = cluster.fleet.alerts.values().map(|alert| alert.kind);
     scrape.family(
@@ -50,6 +73,58 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
         "Alerts that are firing",
         "kind",
         count(AlertKind::ALL.iter().copied(), kinds),
+    );
+}
+
+/// Shows how far a patch has got. Each agent's own metrics have its host's kernel and time of boot.
+fn kernels(cluster: &Cluster, scrape: &mut Scrape) {
+    const KERNELS_MAX: usize = 32;
+    let systems = || cluster.fleet.hosts.values().flat_map(|it| &it.system);
+    let mut hosts = BTreeMap::<_, u32>::new();
+    systems().for_each(|it| *hosts.entry(&it.kernel).or_default() += 1);
+    let mut hosts = Vec::from_iter(hosts);
+    hosts.sort_by_key(|(_, count)| Reverse(*count));
+    let commonest = hosts.into_iter().take(KERNELS_MAX);
+    let commonest = commonest.map(|(kernel, count)| (kernel, count.into()));
+    scrape.family(
+        "hosts_by_kernel",
+        "Hosts that run each of the commonest kernels",
+        "kernel",
+        commonest,
+    );
+    if let Some(oldest) = systems().map(|it| it.booted_at).min() {
+        let help = "When the host booted that has been up for longest";
+        scrape.gauge("oldest_boot_time_seconds", help, oldest as f64);
+    }
+}
+
+fn rollouts(cluster: &Cluster, scrape: &mut Scrape) {
+    use RolloutState::{Halted, Paused, Running};
+    let unfinished = cluster
+        .catalog
+        .rollouts
+        .all()
+        .filter(|it| !it.entry.state.is_final());
+    let all = Vec::from_iter(unfinished.map(|it| crate::rollout::show(cluster, it, true)));
+    let states = count([Running, Paused, Halted], all.iter().map(|it| it.state));
+    scrape.family("rollouts", "Rollouts that have not ended", "state", states);
+    let hosts = RolloutHostState::ALL.map(|state| {
+        (
+            state,
+            all.iter()
+                .filter_map(|it| it.counts.get(&state))
+                .sum::<u64>() as f64,
+        )
+    });
+    scrape.family("rollout_hosts", "Their hosts", "state", hosts);
+    let sent = all.iter().map(|it| (&it.id, it.bytes_sent as f64));
+    scrape.family("rollout_sent_bytes", "What each has sent", "rollout", sent);
+    let left = all.iter().filter_map(|it| Some((&it.id, it.seconds_left?)));
+    scrape.family(
+        "rollout_remaining_seconds",
+        "The time that each has left",
+        "rollout",
+        left,
     );
 }
 

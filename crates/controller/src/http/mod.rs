@@ -25,9 +25,11 @@ mod monitoring;
 mod moves;
 mod parameters;
 mod placement;
+mod rebalancings;
 mod relayed_reports;
 mod reply;
 mod revocations;
+mod rollouts;
 mod server;
 mod standbys;
 mod upgrades;
@@ -99,6 +101,8 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(failovers::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
+        .merge(rollouts::routes())
+        .merge(rebalancings::routes())
         .merge(monitoring::routes())
         .merge(upgrades::routes())
         .merge(agents::routes())

@@ -12,8 +12,9 @@ use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
 use super::alerts::Firing;
 use crate::cluster::State;
 use crate::controller::Controller;
-use crate::fleet::event;
+use crate::events::{event, move_event};
 use crate::moves;
+use crate::rollout::{self, RolloutChange};
 use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
 
 /// Who has to be woken after the catalog has changed.
@@ -23,8 +24,8 @@ pub(crate) struct Wakeups {
     pub hosts: BTreeSet<HostName>,
     /// Whether every host's orders may have changed.
     pub every_host: bool,
-    /// Whether the next round of planning should start early.
-    pub planner: bool,
+    /// Whether a rollout has changed.
+    pub rollouts: bool,
 }
 
 /// Brings the soft state up to date with the changes of one transaction, which the catalog already
@@ -42,15 +43,30 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
             CatalogChange::Machine { vm, before } => {
                 apply_machine_change(state, vm, before.as_deref(), &mut wakeups);
             }
+            CatalogChange::Rollout(change) => {
+                wakeups.rollouts = true;
+                if let RolloutChange::Turn { host, .. } = &change {
+                    wakeups.hosts.insert(host.clone());
+                }
+                if let Some(event) = rollout::announce(&state.catalog, change) {
+                    state.fleet.events.push(event);
+                }
+            }
             CatalogChange::MoveEnded(id) => {
                 let entry = state.catalog.moves.get(&id);
                 if let Some(ending) = entry.and_then(|entry| entry.ending.as_ref()) {
                     announce_move(state, id, ending.state);
                 }
             }
-            CatalogChange::Evacuation(id) => {
-                wakeups.planner = true;
-                if let Some(entry) = state.catalog.evacuations.get(&id) {
+            CatalogChange::Homes { .. } => {}
+            CatalogChange::Intent { id, before } => {
+                if let Some(entry) = state
+                    .catalog
+                    .intents
+                    .get(&id)
+                    .filter(|it| it.is_operators())
+                    && before.is_none_or(|it| it.announced_state() != entry.announced_state())
+                {
                     let announced = entry.announced_state();
                     let message = format!("evacuation {id} is {announced}");
                     state.fleet.events.push(Event {
@@ -59,7 +75,7 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     });
                 }
             }
-            CatalogChange::Rules => wakeups.planner = true,
+            CatalogChange::Order(event) => state.fleet.events.push(*event),
             CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
                 wakeups.every_host = true
             }
@@ -110,7 +126,6 @@ fn apply_machine_change(
     let after = state.catalog.machines.stored(&vm).map(|entry| &entry.value);
     let hosts = before.into_iter().chain(after).flat_map(VmEntry::hosts);
     wakeups.hosts.extend(hosts.cloned());
-    wakeups.planner = true;
     let (Some(before), Some(after)) = (before, after) else {
         return;
     };
@@ -149,7 +164,6 @@ fn apply_disk_change(
     state.fleet.follow(before, after);
     for record in before.into_iter().chain(after) {
         wakeups.hosts.extend(record.hosts().cloned());
-        wakeups.planner |= record.moving.is_some();
     }
     let (Some(before), Some(after)) = (before, after) else {
         return;
@@ -237,19 +251,8 @@ fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
     };
     let cluster = state.current();
     let job = cluster.under_way(entry).map_or(&entry.job, |(_, job)| job);
-    let to = job.to.host.clone();
-    let message = format!(
-        "the move of {} from {} to {to} is {move_state}",
-        entry.name, entry.from
-    );
-    state.fleet.events.push(Event {
-        disk: Some(entry.name.clone()),
-        host: Some(to),
-        move_id: Some(id),
-        vm: entry.vm.clone(),
-        evacuation: entry.job.evacuation.clone(),
-        ..event(EventKind::Move, move_state, message)
-    });
+    let event = move_event(entry, &job.to.host, move_state);
+    state.fleet.events.push(event);
 }
 
 /// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an

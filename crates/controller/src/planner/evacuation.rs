@@ -14,7 +14,7 @@ use tidewater_ownership::{DiskId, HostName, Refusal};
 use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
-use super::placement::{Purpose, place_together};
+use super::placement::{Purpose, is_allowed, place_together};
 use crate::placement::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
@@ -49,6 +49,10 @@ pub(super) struct Round {
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
 /// host under evacuation.
 pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
+    sites.closed_racks = sites.rack_uplinks.keys().cloned().collect();
+    for open in sites.hosts.values().filter(|site| site.is_open()) {
+        sites.closed_racks.remove(&open.rack);
+    }
     let mut links = AllLinks::default();
     for disk in &disks {
         links.count(&sites, disk);
@@ -179,6 +183,7 @@ impl Round {
             (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
+        groups.sort_by_key(|group| self.order(group).rank);
         let ranks = self
             .disks
             .iter()
@@ -236,6 +241,7 @@ impl Round {
             let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
+                || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
                 || (self.sites.check_suitable(&job.to, disk))
                     .is_err_and(|it| it != Unfit::NoLibvirt)
@@ -285,7 +291,7 @@ impl Round {
             {
                 if ready < group.len() || self.is_parted(group) {
                     self.waiting.insert(disk.id, Wait::Siblings);
-                } else if disk.machine().is_some() {
+                } else if disk.takes_machine {
                     self.waiting.insert(disk.id, Wait::Machine);
                 } else {
                     self.apply(index, Step::ReleaseHold);
@@ -420,7 +426,7 @@ impl Round {
 
     /// Whether the group's moves must stop short of their handoffs until they are released.
     pub(super) fn is_held(&self, group: &Group) -> bool {
-        group.len() > 1 || self.order(group).hold || self.disks[group[0]].machine().is_some()
+        group.len() > 1 || self.order(group).hold || self.disks[group[0]].takes_machine
     }
 
     fn wait(&mut self, group: &Group, wait: &Wait) {

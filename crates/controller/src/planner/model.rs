@@ -24,6 +24,8 @@ pub struct Sites {
     pub rack_uplinks: BTreeMap<String, u64>,
     /// Where this round of planning is sending the VMs that are kept apart.
     pub arrivals: Presence,
+    /// Capped racks that are known to have no open host, so that no placement looks through the fleet for one.
+    pub closed_racks: BTreeSet<String>,
 }
 
 /// One host, as the planner sees it.
@@ -113,9 +115,9 @@ pub struct Disk {
     pub only_to: Arc<BTreeSet<HostName>>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
-    /// Set while the machine of the disk's VM has yet to go where the disk goes. The value is the memory
-    /// that it needs there. The disk does not hand over until the machine has arrived.
-    pub machine_memory: Option<u64>,
+    /// Whether the machine of the disk's VM has yet to go where the disk goes. The disk does not hand over until
+    /// the machine has arrived.
+    pub takes_machine: bool,
     /// The disk's move, queued or under way.
     pub job: Option<Job>,
 }
@@ -133,6 +135,10 @@ pub struct Order {
     pub is_preparing: bool,
     /// Whether a disk may be handed over to its standby, instead of being copied to a new host.
     pub use_standbys: bool,
+    /// Whether standbys stay on the hosts, so that a promotion leaves nothing to send.
+    pub keeps_standbys: bool,
+    /// Groups with lower ranks are queued first.
+    pub rank: u64,
     /// Whether an operator has chosen the destination, so that its cordon is no obstacle.
     pub ignores_cordon: bool,
 }
@@ -309,6 +315,7 @@ impl Site {
     pub fn has_room_for(&self, data_bytes: u64) -> bool {
         let need = Need {
             data_bytes,
+            size_bytes: data_bytes,
             is_active: true,
         };
         self.space.can_take(std::iter::once((DiskId::nil(), need)))
@@ -386,11 +393,6 @@ impl Disk {
             + self.flushes_per_second as f64 * FLUSH_COST_BYTES
     }
 
-    /// The name of the machine that goes with the disk, and the memory that it needs.
-    pub fn machine(&self) -> Option<(&str, u64)> {
-        self.vm.as_deref().zip(self.machine_memory)
-    }
-
     /// How much more data the disk has than any copy of it on `host`.
     pub fn bytes_needed_on(&self, host: &HostName) -> u64 {
         if self.standby.as_ref() == Some(host) {
@@ -406,6 +408,7 @@ impl Disk {
         let is_queued = |job: &Job| job.to == *host && job.stage == MoveStage::Queued;
         Need {
             data_bytes: self.allocated_bytes.max(self.thick_bytes),
+            size_bytes: self.wants.needs.largest_disk_bytes,
             is_active: !self.job.as_ref().is_some_and(is_queued),
         }
     }
@@ -417,7 +420,7 @@ impl Disk {
 
     /// Whether an evacuation promotes the disk, and so must then replace the standby that it leaves behind.
     pub fn leaves_standby_behind(&self) -> bool {
-        self.order.is_some() && self.home.is_none() && self.is_promoted()
+        self.order.is_some_and(|it| !it.keeps_standbys) && self.home.is_none() && self.is_promoted()
     }
 
     /// How much a move to `host` would have to send.

@@ -7,8 +7,8 @@ use std::ops::RangeBounds;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use tidewater_api::Revocation;
 use tidewater_api::agent::RegistryMark;
+use tidewater_api::{MoveState, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, MoveId, Origin, Retired,
     Role,
@@ -18,9 +18,14 @@ use tidewater_version::Version;
 
 use super::compatibility::{self, Incompatible};
 use super::entries::*;
+use super::evacuations::EvacuationEntry;
 use super::failovers::FailoverEntry;
+use super::homes::{self, Homes, HomesEntry};
+use super::intents::{Intent, Intents};
+use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rules::{GroupEntry, Rules, RulesEntry};
+use crate::rollout::{RolloutChange, Rollouts};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -38,7 +43,8 @@ pub(crate) struct Catalog {
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
     pub scrubs: BTreeMap<DiskId, Versioned<ScrubEntry>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
-    pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
+    pub intents: Intents,
+    pub homes: Homes,
     pub failovers: BTreeMap<HostName, Versioned<FailoverEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
@@ -49,6 +55,8 @@ pub(crate) struct Catalog {
     pub arrivals: BTreeMap<HostName, Versioned<ArrivalEntry>>,
     pub machines: Machines,
     pub rules: Rules,
+    pub log: Log,
+    pub rollouts: Rollouts,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
@@ -77,6 +85,8 @@ pub(crate) struct Index {
     pub renamed: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
+    /// Disks whose standby is excused.
+    pub excused: BTreeSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
     pub in_units: BTreeSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host, or has been and is still awaited.
@@ -94,10 +104,12 @@ pub(crate) struct Index {
     pub arrivals: BTreeSet<(u64, HostName)>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
-    /// For each evacuation, all its moves.
+    /// For each intent, all its moves.
     pub moves_of: HashMap<String, BTreeSet<MoveId>>,
-    /// For each evacuation, each disk's latest move.
+    /// For each intent, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
+    /// For each disk, the intents under which `evacuated` lists it.
+    pub moved_by: HashMap<DiskId, BTreeSet<String>>,
 }
 
 /// A change to the catalog that the leader's soft state or a waiting agent has to learn of.
@@ -117,10 +129,17 @@ pub(crate) enum CatalogChange {
         before: Option<Box<VmEntry>>,
     },
     MoveEnded(MoveId),
-    Evacuation(String),
+    Intent {
+        id: String,
+        before: Option<Box<Intent>>,
+    },
+    Homes {
+        intent: String,
+    },
+    Rollout(RolloutChange),
     Racks,
-    /// The rules of some VM have changed.
-    Rules,
+    /// An operator has given this order.
+    Order(Box<tidewater_api::Event>),
     Revocations,
     Generation,
 }
@@ -130,9 +149,9 @@ type DecodeError = Box<dyn std::error::Error>;
 
 /// A key's new value, or `None` if the key was deleted. `id` is the part after the prefix.
 #[derive(Clone, Copy)]
-struct KeyChange<'a> {
+pub(crate) struct KeyChange<'a> {
     key: &'a str,
-    id: &'a str,
+    pub id: &'a str,
     value: Option<&'a [u8]>,
     version: Revision,
 }
@@ -186,9 +205,18 @@ impl Catalog {
                 };
                 return Ok(Some(CatalogChange::Host { name, before }));
             }
+            Intent::PREFIX => return Ok(Some(self.set_intent(id, decode(change)?, false))),
             EvacuationEntry::PREFIX => {
-                set(&mut self.evacuations, change)?;
-                return Ok(Some(CatalogChange::Evacuation(id.to_owned())));
+                let entry = decode::<EvacuationEntry>(change)?;
+                let (intent, homes) = entry.map(|it| it.value.split()).unzip();
+                self.homes.set(id, homes.flatten());
+                let intent = intent.map(|value| Versioned { value, version });
+                return Ok(Some(self.set_intent(id, intent, true)));
+            }
+            HomesEntry::PREFIX => {
+                self.homes.set(id, decode(change)?.map(|it| it.value));
+                let intent = homes::intent_of(id).to_owned();
+                return Ok(Some(CatalogChange::Homes { intent }));
             }
             VmEntry::PREFIX => {
                 let before = self.machines.set(id, decode(change)?).map(Box::new);
@@ -209,7 +237,15 @@ impl Catalog {
             }
             RulesEntry::PREFIX => {
                 self.rules.set(id, decode(change)?);
-                return Ok(Some(CatalogChange::Rules));
+            }
+            OrderEntry::PREFIX => {
+                let event = decode::<OrderEntry>(change)?.map(|entry| entry.value.0);
+                (self.log).set(|log| &mut log.orders, id, Vec::from_iter(event.clone()));
+                return Ok(event.map(|event| CatalogChange::Order(Box::new(event))));
+            }
+            EventsEntry::PREFIX => {
+                let events = decode::<EventsEntry>(change)?.map(|entry| entry.value.0);
+                (self.log).set(|log| &mut log.batches, id, events.unwrap_or_default());
             }
             GroupEntry::PREFIX => {
                 set(&mut self.rules.groups, change)?;
@@ -246,7 +282,12 @@ impl Catalog {
             RequestEntry::PREFIX => {
                 set(&mut self.requests, change)?;
             }
-            _ => {}
+            _ => {
+                return Ok(self
+                    .rollouts
+                    .apply(prefix, change)?
+                    .map(CatalogChange::Rollout));
+            }
         }
         Ok(None)
     }
@@ -257,6 +298,17 @@ impl Catalog {
             (self.index.by_generation.values()).filter_map(|ids| ids.range(..limit).next_back());
         let deleted = self.tombstones.range(..limit).next_back().map(|(id, _)| id);
         recorded.chain(deleted).max().copied()
+    }
+
+    fn set_intent(
+        &mut self,
+        id: &str,
+        after: Option<Versioned<Intent>>,
+        is_old_form: bool,
+    ) -> CatalogChange {
+        let before = self.intents.set(id, after, is_old_form).map(Box::new);
+        let id = id.to_owned();
+        CatalogChange::Intent { id, before }
     }
 
     fn set_disk(&mut self, id: DiskId, after: Option<Versioned<DiskRecord>>) -> CatalogChange {
@@ -277,11 +329,23 @@ impl Catalog {
         after: Option<Versioned<MoveEntry>>,
     ) -> Option<CatalogChange> {
         let before = self.moves.remove(&id);
+        self.log.set_move(id, before.as_deref(), after.as_deref());
         if let Some(before) = &before {
             self.index.history.remove(&(before.started_at, id));
             if let Some(evacuation) = before.job.evacuation.as_ref().filter(|_| after.is_none()) {
                 let moves = self.index.evacuated.entry(evacuation.clone()).or_default();
-                moves.retain(|_, (_, latest)| *latest != id);
+                if moves
+                    .get(&before.disk)
+                    .is_some_and(|(_, latest)| *latest == id)
+                {
+                    moves.remove(&before.disk);
+                    enter_under(
+                        &mut self.index.moved_by,
+                        &before.disk,
+                        evacuation.clone(),
+                        false,
+                    );
+                }
                 if moves.is_empty() {
                     self.index.evacuated.remove(evacuation);
                 }
@@ -299,6 +363,12 @@ impl Catalog {
             let of_evacuation = self.index.evacuated.entry(evacuation.clone()).or_default();
             let latest = of_evacuation.entry(after.disk).or_insert(place);
             *latest = place.max(*latest);
+            enter_under(
+                &mut self.index.moved_by,
+                &after.disk,
+                evacuation.clone(),
+                true,
+            );
             (self.index.moves_of.entry(evacuation.clone()).or_default()).insert(id);
         }
         let ended_now = after.ending.is_some() && before.is_none_or(|entry| entry.ending.is_none());
@@ -431,28 +501,18 @@ impl Catalog {
             .collect()
     }
 
-    pub(crate) fn active_evacuations(&self) -> impl Iterator<Item = &Versioned<EvacuationEntry>> {
-        self.evacuations
-            .values()
-            .filter(|evacuation| !evacuation.state.is_final())
+    /// The latest move that the intent `id` has made of `disk`.
+    pub(crate) fn latest_move(&self, id: &str, disk: DiskId) -> Option<&MoveEntry> {
+        Some(
+            self.moves
+                .get(&self.index.evacuated.get(id)?.get(&disk)?.1)?,
+        )
     }
 
-    /// The evacuation that covers `host`, if it has been started and has not ended.
-    pub(crate) fn emptying(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
-        self.evacuation_of(host)
-            .filter(|evacuation| !evacuation.is_preparing)
-    }
-
-    /// The evacuation that covers `host` and has not ended. It may be only preparing.
-    pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
-        self.active_evacuations()
-            .find(|evacuation| evacuation.hosts.contains(host))
-    }
-
-    /// The entry that moves `vm` alone, if one has not ended.
-    pub(crate) fn move_of_vm(&self, vm: &str) -> Option<&Versioned<EvacuationEntry>> {
-        self.active_evacuations()
-            .find(|entry| entry.vm.as_ref().is_some_and(|(moved, _)| moved == vm))
+    /// The [`Catalog::latest_move`], if it has handed the disk over.
+    pub(crate) fn completed_move(&self, id: &str, disk: DiskId) -> Option<&MoveEntry> {
+        let latest = self.latest_move(id, disk)?;
+        (latest.ending.as_ref()?.state == MoveState::Completed).then_some(latest)
     }
 
     /// The disk that is being made from `copy` right now.
@@ -523,6 +583,7 @@ impl Index {
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),
+            (&mut self.excused, record.has_excused_standby()),
             (&mut self.in_units, !record.protected_with.is_empty()),
             (
                 &mut self.rehoming,
@@ -554,10 +615,10 @@ impl Index {
 }
 
 /// Adds `id` to the set under `key`, or removes it. A set that becomes empty is dropped.
-fn enter_under<K: Clone + Eq + Hash>(
-    index: &mut HashMap<K, BTreeSet<DiskId>>,
+pub(super) fn enter_under<K: Clone + Eq + Hash, T: Ord>(
+    index: &mut HashMap<K, BTreeSet<T>>,
     key: &K,
-    id: DiskId,
+    id: T,
     present: bool,
 ) {
     if present {
@@ -570,7 +631,7 @@ fn enter_under<K: Clone + Eq + Hash>(
     }
 }
 
-fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>, DecodeError> {
+pub(crate) fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>, DecodeError> {
     let KeyChange { key, version, .. } = change;
     let value = change.value.map(|json| compatibility::decode(key, json));
     Ok(value.transpose()?.map(|value| Versioned { value, version }))

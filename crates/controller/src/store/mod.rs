@@ -14,8 +14,12 @@ mod catalog;
 mod compatibility;
 mod edit;
 mod entries;
+mod evacuations;
 mod failovers;
+mod homes;
+mod intents;
 mod loads;
+mod log;
 mod machines;
 mod rules;
 
@@ -25,13 +29,17 @@ use std::time::Duration;
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
 pub(crate) use batches::COMMITS_AT_ONCE;
-pub(crate) use catalog::{Catalog, CatalogChange};
+pub(crate) use catalog::{Catalog, CatalogChange, KeyChange, decode as decode_change};
 use compatibility::DecodeError;
 pub use compatibility::Incompatible;
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
+pub(crate) use evacuations::EvacuationEntry;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
+pub(crate) use homes::{Home, HomesEntry};
+pub(crate) use intents::{Avoid, Group, Intent, Producer, Put, Wish};
+pub(crate) use log::{EventsEntry, OrderEntry, log_entry_id};
 pub(crate) use machines::{
     Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
 };

@@ -14,8 +14,10 @@ mod hook;
 mod hosts;
 mod manual;
 mod moves;
+mod rebalance;
 mod registry;
 mod revocation;
+mod rollouts;
 mod tls;
 mod upgrades;
 mod values;
@@ -27,6 +29,7 @@ use tidewater_api::Client;
 pub(crate) use self::dashboard::Dashboard;
 pub(crate) use self::manual::ManualCommand;
 pub(crate) use self::registry::RegistryCommand;
+pub(crate) use self::rollouts::RolloutCommand;
 pub(crate) use self::tls::TlsCommand;
 use crate::output::Output;
 
@@ -55,6 +58,8 @@ pub(crate) enum OperatorCommand {
     /// Follow, pause and cancel evacuations
     #[command(subcommand)]
     Evacuation(evacuations::EvacuationCommand),
+    /// Move a few VMs, so that the hosts are about equally full and no rule of placement is broken
+    Rebalance(rebalance::Rebalance),
     /// Keep a second copy of a disk current, and fail over to it
     #[command(subcommand)]
     Standby(disks::StandbyCommand),
@@ -68,7 +73,7 @@ pub(crate) enum OperatorCommand {
     Upgrade(upgrades::UpgradeCommand),
     /// List the alerts that are firing now
     Alerts,
-    /// Print what happens in the cluster, as it happens
+    /// Print what happens in the cluster, or what has happened
     Events(events::Follow),
 }
 
@@ -83,6 +88,7 @@ impl OperatorCommand {
             Self::Move(command) => command.run(client, output).await,
             Self::Evacuate(command) => command.run(client, output).await,
             Self::Evacuation(command) => command.run(client, output).await,
+            Self::Rebalance(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
             Self::Backup(command) => command.run(client, output).await,
             Self::Failover(command) => command.run(client, output).await,

@@ -5,6 +5,8 @@ mod automatic_failover;
 mod checks;
 mod evacuations;
 mod handovers;
+mod mobility;
 mod restarts;
+mod rollouts;
 mod second_boots;
 mod upgrades;
