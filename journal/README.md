@@ -54,6 +54,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
+| [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
@@ -66,6 +68,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
