@@ -30,3 +30,7 @@ virtio's specification only permits deallocation with its flag `unmap`, and does
 
 A tester of this fix moved the disk during such a request. The plain export answered `EPERM`, although the start of the range had been zeroed, which breaks P12. A divided write already closes the connection in that case,
 and so does this request now. The test is `zeroes_that_may_make_no_hole_are_refused_only_if_none_has_landed`.
+
+## Afterwards
+
+Holes are now filled too, except in a disk that is marked as sparse. [thick-disks](../thick-disks.md) has the reasons.
