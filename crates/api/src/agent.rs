@@ -21,7 +21,7 @@ use tidewater_ownership::{
 };
 use tidewater_version::Version;
 
-use crate::drives::{DriveList, DriveReport, Placement, SpaceReport};
+use crate::drives::{DriveList, DriveOrders, DriveReport, Placement, SpaceReport};
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -703,6 +703,9 @@ pub struct Orders {
     /// The drives that the registry knows this host to have, or to have had.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]
     pub drives: DriveList,
+    /// Which of those are cordoned, and where their copies are to go.
+    #[serde(default, skip_serializing_if = "DriveOrders::is_empty")]
+    pub drive_orders: DriveOrders,
     /// The drive for each replica that this host has yet to make. This does not change the token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub placements: BTreeMap<CopyId, Placement>,

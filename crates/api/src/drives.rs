@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::DriveId;
+use tidewater_ownership::{CopyId, DriveId};
 
 /// The drives that a host has, and those that it has had.
 ///
@@ -67,7 +67,7 @@ pub struct DriveReport {
 }
 
 /// What the controller must know of a drive's space, beside its size and what is free.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceReport {
     /// The drive, unless the host has only its data directory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -78,6 +78,26 @@ pub struct SpaceReport {
     pub held_bytes: u64,
     /// How much more free space the guests and standbys there want. Stale copies give way for this.
     pub lacking_bytes: u64,
+    /// The copies that are being relocated to this drive, each with the space that it has taken there. A
+    /// relocation that has failed gives the reason instead, until it may be tried again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub arriving: BTreeMap<CopyId, Result<u64, String>>,
+}
+
+/// What a host is to do about the drives that an operator is emptying.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DriveOrders {
+    /// The drives that get no new copy while another can take it.
+    pub cordoned: BTreeSet<DriveId>,
+    /// The copies that are to be *relocated*: each goes on, as the same copy, on another drive of its host.
+    pub relocations: BTreeMap<CopyId, DriveId>,
+}
+
+impl DriveOrders {
+    /// Whether there is nothing to do.
+    pub fn is_empty(&self) -> bool {
+        self.cordoned.is_empty() && self.relocations.is_empty()
+    }
 }
 
 /// The [`DriveReport::problem`] of a drive on which the agent's check neither succeeds nor fails.

@@ -144,16 +144,20 @@ impl DoubtFile {
         Ok(())
     }
 
-    /// Stores that the closed copy's files, which now have `identity`, are as current as they were before.
-    pub(crate) fn carry_over(&self, identity: &Identity) -> io::Result<()> {
+    /// Stores that the closed copy's files, which are now in `directory` with `identity`, are as current as before.
+    pub(crate) fn carry_over(
+        &self,
+        directory: &dyn Directory,
+        identity: &Identity,
+    ) -> io::Result<()> {
         let Some(ends_at) = *self.ends_at.lock() else {
             return Ok(());
         };
         let contents = Contents {
-            fingerprint: Fingerprint::take(&*self.directory, identity),
+            fingerprint: Fingerprint::take(directory, identity),
             ends_at,
         };
-        Slot::create(&*self.directory, Path::new(DOUBT_FILE), &contents).map(drop)
+        Slot::create(directory, Path::new(DOUBT_FILE), &contents).map(drop)
     }
 
     /// Stores that a stale copy at `position` has all the data that it ever had, unless it is in doubt. Its

@@ -4,7 +4,7 @@ mod bad_sectors;
 mod thick;
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -76,8 +76,10 @@ pub struct Image {
     sync_counter: Option<Box<SyncCounter>>,
     /// Whether the image lies outside the copy's directory.
     is_in_place: bool,
-    /// The blocks that have been written, while such an image is being migrated. The lock is never held over I/O.
+    /// The blocks that have been written, while the image is being migrated. The lock is never held over I/O.
     changes: Mutex<Option<BlockBitmap>>,
+    /// Whether `changes` may be present, so that no other write takes its lock.
+    is_migrating: AtomicBool,
     /// Present while an owner keeps pins. The lock is never held over I/O.
     preserver: Mutex<Option<Weak<dyn Preserver>>>,
 }
@@ -98,6 +100,7 @@ impl Image {
             sync_counter: None,
             is_in_place: false,
             changes: Mutex::default(),
+            is_migrating: false.into(),
             preserver: Mutex::default(),
         }
     }
@@ -136,13 +139,15 @@ impl Image {
 
     /// Marks the blocks of later writes in `next`, and returns those that have been marked so far.
     pub(crate) fn swap_changes(&self, next: Option<BlockBitmap>) -> Option<BlockBitmap> {
-        std::mem::replace(&mut self.changes.lock(), next)
+        let mut changes = self.changes.lock();
+        self.is_migrating.store(next.is_some(), Ordering::SeqCst);
+        std::mem::replace(&mut changes, next)
     }
 
     /// Call once a change of `bytes` has been queued or made. A mark that came sooner could be taken, and the
     /// old blocks be copied, before the change.
     fn note_change(&self, bytes: ByteRange) {
-        if self.is_in_place
+        if self.is_migrating.load(Ordering::SeqCst)
             && let Some(changes) = &*self.changes.lock()
             && let Some(blocks) = BlockRange::covering(bytes).overlap(changes.whole_disk())
         {

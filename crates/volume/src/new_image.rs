@@ -76,6 +76,11 @@ impl NewImage {
         }
     }
 
+    /// Returns the space that the image takes so far.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.image.allocated_bytes()
+    }
+
     /// Makes `bytes` a hole again.
     pub fn erase(&self, bytes: ByteRange) -> io::Result<()> {
         self.image.apply(&WriteOp::zero(bytes))

@@ -69,6 +69,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         rack_grant,
         migration_share,
         drives,
+        drive_orders,
         placements,
         peers_with_drives,
         replica_proofs,
@@ -81,7 +82,9 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         return;
     }
     context.record_mark_and_peers(mark, peers);
-    context.drives.learn_orders(&drives, placements);
+    context
+        .drives
+        .learn_orders(&drives, placements, drive_orders);
     *context.peers_with_drives.lock() = peers_with_drives;
     *context.replica_proofs.lock() = replica_proofs;
     context.links.set_rack_grant(rack_grant);

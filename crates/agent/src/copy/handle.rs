@@ -28,7 +28,7 @@ use super::seed::SeedSlot;
 use super::task::Command;
 use crate::context::{CachedRecord, Context, RecordCache};
 use crate::drives::Drive;
-use crate::host::in_place::InPlace;
+use crate::host::migration::Migrating;
 use crate::peer::handshake::{PeerHello, PeerRequest};
 
 /// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
@@ -67,7 +67,7 @@ pub(crate) struct LocalCopy {
     pub(super) verifications: watch::Sender<usize>,
     /// Notified when the image may have come to lack blocks.
     pub(super) provisioning_due: tokio::sync::Notify,
-    pub in_place: InPlace,
+    pub migrating: Migrating,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,

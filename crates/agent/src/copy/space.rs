@@ -60,6 +60,15 @@ impl LocalCopy {
         Ok(())
     }
 
+    /// Frees the space of this closed copy's image, once that has been deleted. It blocks.
+    pub(crate) fn free_deleted_image(&self) {
+        if !self.holds_instant()
+            && let Err(error) = self.volume.free_deleted_image()
+        {
+            tracing::warn!(%error, "a deleted image keeps its space until its last connection has ended");
+        }
+    }
+
     /// Serves a write. If that finds no room, it is tried again for as long as a stale copy may give way. It
     /// waits outside the gate, so it never delays a handoff.
     pub(super) async fn write_with_room(

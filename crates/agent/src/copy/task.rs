@@ -134,7 +134,7 @@ pub(crate) fn start(
         lent: Arc::default(),
         verifications: watch::Sender::default(),
         provisioning_due: Default::default(),
-        in_place: Default::default(),
+        migrating: Default::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),

@@ -95,8 +95,10 @@ pub(crate) struct Drive {
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
-    /// Held by the one copy that is making an image of its own here, so that it can count on the free space.
+    /// Held by the one copy that is being migrated from here, so that it can count on the free space.
     pub migrating: tokio::sync::Mutex<()>,
+    /// See [`tidewater_api::drives::SpaceReport::arriving`].
+    pub arriving: Mutex<BTreeMap<CopyId, Result<u64, String>>>,
     /// Whoever is making a copy here holds a clone of this, so that a drive which hangs meanwhile is noticed.
     pub making: Arc<()>,
     /// Holds the lock that keeps other agents out.
@@ -248,6 +250,7 @@ impl Candidate {
             pressure: Pressure::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
+            arriving: Mutex::default(),
             making: Arc::default(),
             directory: self.directory,
             id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_api::drives::{DriveList, DriveReport, Placement, SpaceReport};
+use tidewater_api::drives::{DriveList, DriveOrders, DriveReport, Placement, SpaceReport};
 use tidewater_mirror::DriveShare;
 use tidewater_ownership::{CopyId, DriveId};
 use tidewater_space::{Margins, copy_bytes};
@@ -62,6 +62,7 @@ pub(crate) struct Drives {
     state: Mutex<State>,
     /// Wakes its subscribers when a drive has been attached, labelled or retired, or may be labelled.
     changed: watch::Sender<()>,
+    pub orders: watch::Sender<DriveOrders>,
 }
 
 #[derive(Debug, Default)]
@@ -149,6 +150,7 @@ impl Drives {
                 ..State::default()
             }),
             changed: watch::Sender::new(()),
+            orders: watch::Sender::default(),
         }
     }
 
@@ -191,7 +193,14 @@ impl Drives {
     }
 
     /// Takes in what the orders say. This must precede the records that came with them.
-    pub(crate) fn learn_orders(&self, list: &DriveList, placements: BTreeMap<CopyId, Placement>) {
+    pub(crate) fn learn_orders(
+        &self,
+        list: &DriveList,
+        placements: BTreeMap<CopyId, Placement>,
+        orders: DriveOrders,
+    ) {
+        self.orders
+            .send_if_modified(|known| std::mem::replace(known, orders) != *known);
         let mut state = self.state.lock();
         state.placements = placements;
         let is_news = state.merge(list);
@@ -281,6 +290,14 @@ impl Drives {
     /// Returns the drive that has a directory for `copy`. This does no I/O, so a drive that hangs does
     /// not hold up the copies on the others.
     pub(crate) fn locate(&self, copy: CopyId) -> Result<Option<Arc<Drive>>, DriveError> {
+        match &self.holders(copy)?[..] {
+            [one, other, ..] => Err(DriveError::Twice(one.path.clone(), other.path.clone())),
+            holders => Ok(holders.first().cloned()),
+        }
+    }
+
+    /// Like [`Drives::locate`], but for a copy whose relocation may have been interrupted.
+    pub(crate) fn holders(&self, copy: CopyId) -> Result<Vec<Arc<Drive>>, DriveError> {
         let state = self.state.lock();
         let lists_it = |id: &DriveId| {
             let mut listed = state.indexed.get(id).into_iter().flatten();
@@ -291,13 +308,8 @@ impl Drives {
         }
         // A lone drive is always asked, so that a directory is found if it is put back.
         let is_lone = state.mounts.len() == 1;
-        let mut holders = state.attached().filter(|it| is_lone || it.holds(copy));
-        match (holders.next(), holders.next()) {
-            (Some(one), Some(other)) => {
-                Err(DriveError::Twice(one.path.clone(), other.path.clone()))
-            }
-            (holder, _) => Ok(holder.cloned()),
-        }
+        let holders = state.attached().filter(|it| is_lone || it.holds(copy));
+        Ok(holders.cloned().collect())
     }
 
     /// Fails if a copy that was not found may still exist.
@@ -330,6 +342,9 @@ impl Drives {
             (
                 drive.holds(copy),
                 drive.file_bytes_max.is_none_or(|it| it >= size_bytes),
+                drive
+                    .id()
+                    .is_none_or(|id| !self.orders.borrow().cordoned.contains(&id)),
                 is_preferred,
                 placement.is_some_and(|placement| drive.id() == Some(placement.drive)),
                 free_bytes >= bytes,
@@ -377,6 +392,7 @@ fn describe_space(config: &Config, drive: &Drive, space: &space::Space) -> Space
         drive: drive.id(),
         reserved_bytes: Margins::new(space.capacity_bytes, config.reserve).reserved_bytes(),
         held_bytes,
+        arriving: drive.arriving.lock().clone(),
         lacking_bytes: wanted.map_or(0, |it| it.saturating_sub(space.free_bytes + held_bytes)),
     }
 }

@@ -15,7 +15,7 @@ use crate::copy::LocalCopy;
 #[derive(Debug)]
 pub(crate) struct OwnCopy {
     copy: Mutex<Arc<LocalCopy>>,
-    /// Whether the device goes on after the copy has been opened anew with an image of its own.
+    /// Whether the device goes on after the copy has been opened anew with a new image.
     outlasts_migration: bool,
     requester: Requester,
     hung_up: CancellationToken,
@@ -61,18 +61,19 @@ impl BlockDevice for OwnCopy {
         false
     }
 
-    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+    async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
         let mut copy = Arc::clone(&self.copy.lock());
-        while self.outlasts_migration && copy.volume.identity().is_in_place() {
-            let reply = Box::pin(self.execute_on(&copy, request.clone())).await;
-            let next = copy.in_place.reopened.get().cloned();
-            let Some(next) = next.filter(|_| reply == Err(Error::NotOwner)) else {
+        loop {
+            let may_be_reopened = copy.volume.identity().is_in_place() || copy.drive.id().is_some();
+            let again = (self.outlasts_migration && may_be_reopened).then(|| request.clone());
+            let reply = self.execute_on(&copy, request).await;
+            let next = (copy.migrating.reopened.get()).filter(|_| reply == Err(Error::NotOwner));
+            let Some(next) = next.cloned().zip(again) else {
                 return reply;
             };
-            *self.copy.lock() = Arc::clone(&next);
-            copy = next;
+            (copy, request) = next;
+            *self.copy.lock() = Arc::clone(&copy);
         }
-        self.execute_on(&copy, request).await
     }
 
     fn hang_up(&self) {

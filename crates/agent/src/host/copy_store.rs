@@ -25,7 +25,7 @@ const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 /// The copies' directories on one drive.
 #[derive(Clone, Debug)]
 pub(crate) struct CopyStore {
-    context: Arc<Context>,
+    pub(super) context: Arc<Context>,
     pub drive: Arc<Drive>,
 }
 
@@ -414,7 +414,7 @@ impl CopyStore {
         self.drive.check().map_err(failed)
     }
 
-    fn path(&self, copy: CopyId) -> PathBuf {
+    pub(super) fn path(&self, copy: CopyId) -> PathBuf {
         copy_directory(&self.drive.path, copy)
     }
 }

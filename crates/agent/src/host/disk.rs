@@ -205,7 +205,7 @@ impl Disk {
         tokio::select! {
             biased;
             () = self.follow_record(find) => {}
-            never = self.migrate_copies_in_place() => match never {},
+            never = self.migrate_copies() => match never {},
         }
     }
 
@@ -282,7 +282,8 @@ impl Disk {
 
     /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
     pub(super) async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
-        let Some(drive) = self.context.drives.locate(id)? else {
+        let context = Arc::clone(&self.context);
+        let Some(drive) = unblock(move || super::relocation::settle(&context, id)).await? else {
             return Ok(None);
         };
         let store = CopyStore::new(&self.context, &drive);
@@ -543,9 +544,16 @@ impl Disk {
             Ok(drive) if drives.expect_none_missing().is_ok() => drive,
             _ => return false,
         };
-        self.close(id).await;
+        let open = self.copy(id);
+        let is_closed = self.close(id).await;
         let store = drive.map(|drive| CopyStore::new(&self.context, &drive));
-        if let Err(error) = unblock(move || store.map_or(Ok(()), |store| store.delete(id))).await {
+        let delete = move || {
+            store.map_or(Ok(()), |store| store.delete(id))?;
+            open.filter(|_| is_closed)
+                .inspect(|copy| copy.free_deleted_image());
+            Ok(())
+        };
+        if let Err(error) = unblock(delete).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;

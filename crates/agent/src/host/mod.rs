@@ -3,7 +3,8 @@
 //! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
 //! its copies in line with the disk's record. [`copy_store`] does the file operations. [`drive_watch`]
 //! attaches the drives that hold the copies, and [`reserve`] sets space aside on each. [`fill`] copies
-//! the first contents of a new disk, and [`in_place`] migrates the disks that earlier versions imported.
+//! the first contents of a new disk, and [`migration`] gives a copy that is in use a new image, which may be
+//! part of its [`relocation`] to another drive.
 
 pub(crate) mod copy_store;
 pub(crate) mod cuts;
@@ -11,7 +12,8 @@ pub(crate) mod disk;
 pub(crate) mod drive_watch;
 mod fill;
 pub(crate) mod import;
-pub(crate) mod in_place;
+pub(crate) mod migration;
+mod relocation;
 pub(crate) mod reserve;
 mod succession;
 

@@ -63,6 +63,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .map(|entry| entry.drives.clone())
             .unwrap_or_default(),
         placements: capacity::placements(cluster, host),
+        drive_orders: Default::default(),
         peers_with_drives: (peers.keys().filter(|peer| hosts::has_drives(cluster, peer)))
             .cloned()
             .collect(),

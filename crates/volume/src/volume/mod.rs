@@ -6,6 +6,7 @@ mod image_file;
 pub(crate) mod in_place;
 mod interrupted;
 mod last_write;
+mod migration;
 mod sequence;
 mod succession;
 
@@ -19,8 +20,8 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, V
 
 pub use self::backups::ChangedBlocks;
 use self::image_file::Fit;
-pub use self::in_place::Migration;
 use self::last_write::LastWrite;
+pub use self::migration::Migration;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
@@ -609,6 +610,18 @@ impl Volume {
     /// Whether the image has been deleted or replaced while it was open, so that a close will lose it. It blocks.
     pub fn is_image_deleted(&self) -> bool {
         closed_image::last_write_if_deleted(&*self.directory, &self.identity, &self.image).is_some()
+    }
+
+    /// Frees the space of a closed copy's image if that has been deleted. An idle connection could otherwise hold
+    /// it for as long as it lasts. Nothing may be reading the image. It blocks.
+    pub fn free_deleted_image(&self) -> io::Result<()> {
+        let file = self.image.file();
+        let links = file.descriptor().map(rustix::fs::fstat).transpose()?;
+        let is_deleted = links.is_some_and(|it| it.st_nlink == 0) && self.is_image_deleted();
+        match is_deleted && self.state.check_open().is_err() && !self.identity.is_in_place() {
+            true => file.set_length(0),
+            false => Ok(()),
+        }
     }
 
     fn flush_and_record_losses(&self) -> io::Result<()> {

@@ -1,17 +1,15 @@
 //! An image that an earlier version imported *in place*, and that is still its operator's file.
 //!
-//! No such image is made any more. Those that exist are served until their [`Migration`] to an image of
+//! No such image is made any more. Those that exist are served until their [`crate::Migration`] to an image of
 //! the copy's own has ended. Meanwhile the file is locked, [`sync_counter`] shows a revert of its file
 //! system, and no backlog is trusted unless the file is provably as an orderly close left it. Once the
 //! copy is stale the file is its operator's again, so it is neither read nor written. It is never deleted.
 
-mod migration;
 pub(crate) mod sync_counter;
 
 use std::io;
 use std::path::Path;
 
-pub use self::migration::Migration;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::state::Identity;
@@ -24,7 +22,7 @@ const LEFTOVERS: [&str; 5] = [
     "final-checkpoint",
     "released",
     "seed",
-    migration::DRAFT_FILE,
+    super::migration::DRAFT_FILE,
 ];
 
 impl Identity {

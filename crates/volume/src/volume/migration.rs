@@ -1,21 +1,21 @@
-//! Gives a copy that is in place an image of its own, while the copy is in use.
+//! Gives a copy a new image while the copy is in use: one of its own if it is in place, or one on another drive.
 //!
-//! The file is copied to a draft in rounds. The first has all of its data, and each later one has the
+//! The image is copied to a draft in rounds. The first has all of its data, and each later one has the
 //! blocks that were written during the one before. The last round runs once the copy has been closed.
-//! Replacing the identity file then ends the migration in one step. A crash before that step leaves the
-//! copy in place with every write in its file, and the migration starts again.
+//! For a copy in place, replacing the identity file then ends the migration in one step. A crash before that
+//! step leaves the copy with every write in its old image, and the migration starts again.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::sync_counter;
+use super::in_place::sync_counter;
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::new_image::NewImage;
 use crate::state::{IDENTITY_FILE, Identity};
-use crate::storage::{Slot, block_on};
+use crate::storage::{Directory, Slot, block_on};
 use crate::units::{BlockBitmap, ByteRange, block_count};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
@@ -31,6 +31,8 @@ const PIECE_BYTES_MAX: u64 = 1 << 20;
 #[derive(Debug)]
 pub struct Migration {
     volume: Arc<Volume>,
+    /// The directory of the draft.
+    directory: Arc<dyn Directory>,
     draft: NewImage,
     size_bytes: u64,
     /// Whether the file has all of its blocks, so that the draft must get them too.
@@ -51,9 +53,19 @@ impl Migration {
         spare_bytes: u64,
     ) -> io::Result<Self> {
         assert!(volume.identity.is_in_place(), "the image is not its own");
-        let (directory, size_bytes) = (&volume.directory, volume.size_bytes());
         // An earlier migration may have crashed just before its end.
-        directory.remove(name)?;
+        volume.directory.remove(name)?;
+        Self::begin_in(volume, &volume.directory, drive, spare_bytes)
+    }
+
+    /// Like [`Migration::begin`], with the draft in any `directory`. [`Migration::finish_image`] ends it.
+    pub fn begin_in(
+        volume: &Arc<Volume>,
+        directory: &Arc<dyn Directory>,
+        drive: &Arc<DriveQueue>,
+        spare_bytes: u64,
+    ) -> io::Result<Self> {
+        let size_bytes = volume.size_bytes();
         let data_bytes = volume.image.allocated_bytes();
         let needed_bytes = data_bytes + spare_bytes + directory.reserve().headroom_bytes();
         let free_bytes = directory.free_bytes()?;
@@ -67,6 +79,7 @@ impl Migration {
         let draft_name = Path::new(DRAFT_FILE);
         let mut migration = Self {
             volume: Arc::clone(volume),
+            directory: Arc::clone(directory),
             draft: NewImage::create(Arc::clone(directory), draft_name, size_bytes, drive)?,
             size_bytes,
             is_thick: data_bytes == size_bytes,
@@ -90,9 +103,13 @@ impl Migration {
         self.begin_round().map(|()| true)
     }
 
-    /// Copies the rest, and makes the draft the image, as `name`. [`Volume::close`] must have succeeded, and
-    /// the copy is to be opened anew whether this succeeds or not.
-    pub fn finish(mut self, name: &Path) -> io::Result<Identity> {
+    /// Returns the space that the draft takes so far.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.draft.allocated_bytes()
+    }
+
+    /// Copies the rest, makes the draft durable and renames it to `name`. [`Volume::close`] must have succeeded.
+    pub fn finish_image(&mut self, name: &Path) -> io::Result<()> {
         let volume = Arc::clone(&self.volume);
         assert!(
             volume.state.check_open().is_err(),
@@ -105,9 +122,28 @@ impl Migration {
         volume.image.check_length()?;
         self.draft.sync()?;
 
-        let directory = &*volume.directory;
         crash::point("migration-before-rename");
-        directory.rename(Path::new(DRAFT_FILE), name)?;
+        self.directory.rename(Path::new(DRAFT_FILE), name)
+    }
+
+    /// Stores that the draft's directory, which has been given all of the copy's files, is as current as the copy
+    /// was. Without this the copy is taken for one that was put back from a backup, which only costs time.
+    pub fn vouch_for_files(&self) {
+        self.vouch_for(&self.volume.identity);
+    }
+
+    fn vouch_for(&self, identity: &Identity) {
+        crash::point("migration-before-fingerprint");
+        if let Err(error) = self.volume.doubt.carry_over(&*self.directory, identity) {
+            tracing::warn!(%error, "the copy will be compared with the disk's others");
+        }
+    }
+
+    /// Ends the migration of a copy in place, whose image is then called `name`. [`Volume::close`] must have
+    /// succeeded, and the copy is to be opened anew whether this succeeds or not.
+    pub fn finish(mut self, name: &Path) -> io::Result<Identity> {
+        self.finish_image(name)?;
+        let (volume, directory) = (&self.volume, &*self.directory);
         // From here on, the time that the close has stored shows a revert of the file.
         sync_counter::forget(&volume.directory)?;
         directory.sync()?;
@@ -117,11 +153,7 @@ impl Migration {
             ..volume.identity.clone()
         };
         Slot::create(directory, Path::new(IDENTITY_FILE), &identity)?;
-        // Without this the copy is taken for one that was put back from a backup, which only costs time.
-        crash::point("migration-before-fingerprint");
-        if let Err(error) = volume.doubt.carry_over(&identity) {
-            tracing::warn!(%error, "the copy will be compared with the disk's others");
-        }
+        self.vouch_for(&identity);
         Ok(identity)
     }
 
@@ -182,7 +214,7 @@ impl Migration {
 impl Drop for Migration {
     fn drop(&mut self) {
         self.volume.image.swap_changes(None);
-        if let Err(error) = self.volume.directory.remove(Path::new(DRAFT_FILE)) {
+        if let Err(error) = self.directory.remove(Path::new(DRAFT_FILE)) {
             tracing::warn!(%error, "cannot remove the draft of an image");
         }
     }

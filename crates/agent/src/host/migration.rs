@@ -1,0 +1,297 @@
+//! Runs the [`Migration`] of each copy that an earlier version left in its operator's file, and of each that
+//! the orders send to another drive.
+//!
+//! A migration ends by opening the copy anew, much as a restart of the agent would. So it waits for a
+//! moment at which that costs no more than a short pause of the guest.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_api::agent::IMAGE_FILE;
+use tidewater_ownership::{DriveId, Role, Validity};
+use tidewater_version::Version;
+use tidewater_volume::storage::is_out_of_space;
+use tidewater_volume::{Migration, unblock};
+use tokio::time::sleep;
+
+use super::copy_store::CopyStore;
+use super::disk::Disk;
+use super::relocation;
+use crate::copy::{self, LocalCopy};
+use crate::drives::Drive;
+
+/// The least pause between two tries, and between two looks at what a migration waits for. The constants
+/// here are judgements.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After a try that has failed, the drive is left alone for this many times as long as the try took.
+const REST_FACTOR: u32 = 10;
+/// How long a relocation that has failed is reported as such, so that the controller tries another host.
+const FAILURE_TIME: Duration = Duration::from_secs(30);
+/// The guest waits for the last round, which takes about as long as the one before. That may take this long
+/// for each round so far, so that a busy guest gets a longer pause instead of none.
+const ROUND_TIME_STEP: Duration = Duration::from_millis(50);
+const ROUNDS_MAX: u32 = 40;
+/// No operator has asked for an own image, so it leaves this fraction of its drive free for the thin disks
+/// there. It is the level of `host_space_low`.
+const SPARE_DIVISOR: u64 = 10;
+
+/// What a copy shows of its migration.
+#[derive(Debug, Default)]
+pub(crate) struct Migrating {
+    /// Why the last try to give it an image of its own failed.
+    pub in_place_problem: Mutex<Option<String>>,
+    /// The same copy, once a migration has opened it anew with every write.
+    pub reopened: OnceLock<Arc<LocalCopy>>,
+}
+
+/// Where a migration puts the new image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goal {
+    OwnImage,
+    Drive(DriveId),
+}
+
+impl Disk {
+    pub(super) async fn migrate_copies(&self) -> Infallible {
+        let mut copies = self.copies.subscribe();
+        let mut versions = self.context.cluster_version.subscribe();
+        let mut orders = self.context.drives.orders.subscribe();
+        loop {
+            let with_goal = |copy: &Arc<LocalCopy>| Some((self.goal(copy)?, Arc::clone(copy)));
+            let due = copies.borrow_and_update().values().find_map(with_goal);
+            match due {
+                // Few disks need this, so it is kept out of the task of every disk.
+                Some((goal, copy)) => Box::pin(self.try_to_migrate(copy, goal)).await,
+                None => tokio::select! {
+                    _ = copies.changed() => {}
+                    _ = versions.changed() => {}
+                    _ = orders.changed() => {}
+                },
+            }
+        }
+    }
+
+    fn goal(&self, copy: &LocalCopy) -> Option<Goal> {
+        if copy.volume.epochs().validity != Validity::Live {
+            return None;
+        } else if copy.volume.identity().is_in_place() {
+            let is_allowed = *self.context.cluster_version.borrow() >= Some(Version::OWN_IMAGES);
+            return is_allowed.then_some(Goal::OwnImage);
+        }
+        let to = *self
+            .context
+            .drives
+            .orders
+            .borrow()
+            .relocations
+            .get(&copy.id())?;
+        (copy.drive.id() != Some(to)).then_some(Goal::Drive(to))
+    }
+
+    /// Makes one try, and the pause that must follow it.
+    async fn try_to_migrate(&self, copy: Arc<LocalCopy>, goal: Goal) {
+        let turn = copy.drive.migrating.lock().await;
+        let to = match goal {
+            Goal::OwnImage => Some(Arc::clone(&copy.drive)),
+            Goal::Drive(id) => {
+                (self.context.drives.usable().into_iter()).find(|it| it.id() == Some(id))
+            }
+        };
+        let Some(to) = to.filter(|_| self.may_migrate(&copy, goal)) else {
+            drop(turn);
+            return sleep(RETRY_INTERVAL).await;
+        };
+        let (id, disk, began) = (copy.id(), copy.disk_name(), Instant::now());
+        let problem = self
+            .migrate(&copy, goal, &to)
+            .await
+            .err()
+            .map(|it| it.to_string());
+        let mut rest = RETRY_INTERVAL.max(began.elapsed() * REST_FACTOR);
+        if goal != Goal::OwnImage {
+            let store = CopyStore::new(&self.context, &to);
+            unblock(move || relocation::remove_unfinished(&store, id)).await;
+            match problem {
+                Some(why) => {
+                    tracing::warn!(%disk, why, "a copy stays on its drive for now");
+                    to.arriving.lock().insert(id, Err(why));
+                    rest = FAILURE_TIME;
+                }
+                None => rest = Duration::ZERO,
+            }
+        } else if let Some(current) = self.copy(id) {
+            let known = &mut *current.migrating.in_place_problem.lock();
+            if let (None, Some(why)) = (std::mem::replace(known, problem.clone()), problem) {
+                tracing::warn!(%disk, why, "a copy stays in its imported file for now");
+            }
+        }
+        drop(turn);
+        drop(copy);
+        self.context.report_due.notify_one();
+        sleep(rest).await;
+        to.arriving.lock().remove(&id);
+    }
+
+    /// Whether `copy` still has this `goal`, is known to be current, and opening it anew would disturb no move.
+    fn may_migrate(&self, copy: &Arc<LocalCopy>, goal: Goal) -> bool {
+        let is_open = (self.copy(copy.id())).is_some_and(|open| Arc::ptr_eq(&open, copy));
+        let is_settled = self.record_cache.record().is_some_and(|record| {
+            let is_at_work = match record.role(copy.id()) {
+                Some(Role::Owner) => copy.volume.gate().is_open(),
+                role => role == Some(Role::Standby),
+            };
+            is_at_work && record.foreground_move().is_none()
+        });
+        is_open && self.goal(copy) == Some(goal) && is_settled && !copy.volume.is_in_doubt()
+    }
+
+    /// Migrates `copy`, unless something comes up that the migration has to give way to.
+    async fn migrate(&self, copy: &Arc<LocalCopy>, goal: Goal, to: &Arc<Drive>) -> io::Result<()> {
+        let show_progress = |bytes| {
+            if goal != Goal::OwnImage {
+                to.arriving.lock().insert(copy.id(), Ok(bytes));
+            }
+        };
+        show_progress(0);
+        let Some(mut migration) = self.begin_migration(copy, goal, to).await? else {
+            return Ok(());
+        };
+
+        let (mut rounds, mut round_began) = (0, Instant::now());
+        let given_up = loop {
+            if !self.may_migrate(copy, goal) {
+                break Ok(());
+            }
+            let (has_ended_round, bytes);
+            let step = move || (migration.step(), migration.allocated_bytes(), migration);
+            (has_ended_round, bytes, migration) = unblock(step).await;
+            show_progress(bytes);
+            match has_ended_round {
+                Ok(true) => rounds += 1,
+                Ok(false) => continue,
+                Err(error) => break Err(error),
+            }
+            let is_short = round_began.elapsed() <= ROUND_TIME_STEP * rounds;
+            if !is_short && rounds >= ROUNDS_MAX {
+                break Err(io::Error::other(
+                    "it is written faster than it can be copied",
+                ));
+            } else if is_short && self.may_reopen(copy).await {
+                let _busy = self.busy.lock().await;
+                if self.may_migrate(copy, goal) {
+                    return self.finish_migration(copy, migration, to).await;
+                }
+            } else if is_short {
+                sleep(RETRY_INTERVAL).await;
+                rounds -= 1;
+            }
+            round_began = Instant::now();
+        };
+        unblock(move || drop(migration)).await;
+        given_up
+    }
+
+    /// Makes the draft, once the drive has room for it. Returns `None` if the migration has to give way.
+    async fn begin_migration(
+        &self,
+        copy: &Arc<LocalCopy>,
+        goal: Goal,
+        to: &Arc<Drive>,
+    ) -> io::Result<Option<Migration>> {
+        loop {
+            let share = self.context.drives.share_of(to.device);
+            let (source, store) = (Arc::clone(copy), CopyStore::new(&self.context, to));
+            let begin = move || match goal {
+                Goal::OwnImage => {
+                    let spare_bytes = store.drive.space().capacity_bytes / SPARE_DIVISOR;
+                    Migration::begin(
+                        &source.volume,
+                        Path::new(IMAGE_FILE),
+                        &share.queue,
+                        spare_bytes,
+                    )
+                }
+                Goal::Drive(_) => {
+                    let directory = relocation::prepare(&source, &store)?;
+                    Migration::begin_in(&source.volume, &directory, &share.queue, 0)
+                }
+            };
+            // Deleting a copy must not race with the making of a file in its directory.
+            let busy = self.busy.lock().await;
+            if !self.may_migrate(copy, goal) {
+                return Ok(None);
+            }
+            // The controller has stale copies give way to a relocation that it has ordered.
+            let may_get_room = goal != Goal::OwnImage && to.pressure.has_stale_copies();
+            let begun = unblock(begin).await;
+            drop(busy);
+            if !(may_get_room
+                && begun.as_ref().is_err_and(is_out_of_space)
+                && to.await_room().await)
+            {
+                return begun.map(Some);
+            }
+        }
+    }
+
+    /// Whether no reader would be given up, and a controller answers, without which an owner cannot serve again.
+    async fn may_reopen(&self, copy: &LocalCopy) -> bool {
+        let identity = copy.volume.identity();
+        let located = self.context.locate(identity.disk, &identity.name);
+        !copy.holds_instant() && located.await.is_ok()
+    }
+
+    /// Closes `old`, ends its migration, and opens it anew. Guests' requests wait meanwhile.
+    async fn finish_migration(
+        &self,
+        old: &Arc<LocalCopy>,
+        migration: Migration,
+        to: &Arc<Drive>,
+    ) -> io::Result<()> {
+        let closed = copy::stop(old).await.map_err(io::Error::other);
+        let is_closed = closed.is_ok();
+        let (copy, store) = (Arc::clone(old), CopyStore::new(&self.context, to));
+        let finish = move || {
+            closed.and_then(|()| match copy.volume.identity().is_in_place() {
+                true => migration.finish(Path::new(IMAGE_FILE)).map(drop),
+                false => relocation::commit(&copy, &store, migration),
+            })
+        };
+        let finished = unblock(finish).await;
+        if !is_closed {
+            self.close(old.id()).await;
+        }
+        match self.open(old.id()).await {
+            Ok(Some(stored)) => {
+                stored.drive.remember(stored.volume.identity());
+                let has_every_write = is_closed && !stored.volume.lost_writes();
+                self.adopt(stored).await;
+                if let Some(new) = self.copy(old.id()).filter(|_| has_every_write) {
+                    old.migrating.reopened.get_or_init(|| new);
+                }
+                old.volume.refuse();
+            }
+            // The disk's task opens it again, and reports why it cannot.
+            _ => {
+                self.close(old.id()).await;
+                self.attention.notify_one();
+            }
+        }
+        self.context.report_due.notify_one();
+        finished?;
+        let (disk, left) = (old.disk_name(), Arc::clone(old));
+        match old.volume.identity().is_in_place() {
+            true => {
+                let file = old.volume.identity().image.display();
+                tracing::info!(%disk, %file, "the copy has an image of its own, and no longer needs its imported file");
+            }
+            false => tracing::info!(%disk, drive = ?to.path, "the copy is on another drive"),
+        }
+        tokio::task::spawn_blocking(move || left.free_deleted_image());
+        Ok(())
+    }
+}

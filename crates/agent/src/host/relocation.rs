@@ -1,0 +1,216 @@
+//! Moves a closed copy's directory to another drive of this host. Every function here blocks.
+//!
+//! The copy keeps its id, its epochs and its backlogs, so to the rest of the cluster a relocation looks like a
+//! restart of that one copy. No rename spans two file systems, so these rules make it atomic:
+//!
+//! 1. The new directory is *marked* before it gets any other file, and loses the mark before it is first opened.
+//!    So a marked directory has no write that the old one lacks.
+//! 2. It gets its identity last. Then the old directory loses its own, which *commits* the relocation.
+//! 3. A marked directory is deleted if another has the copy's identity. It is opened only if no drive that might
+//!    have one is missing.
+
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use tidewater_api::agent::{IMAGE_FILE, copy_directory};
+use tidewater_ownership::CopyId;
+use tidewater_volume::storage::{Directory, LocalDirectory, data_in};
+use tidewater_volume::{IDENTITY_FILE, Migration, Volume, crash, pieces};
+
+use super::copy_store::{CopyStore, StoreError};
+use crate::context::Context;
+use crate::copy::LocalCopy;
+use crate::drives::Drive;
+use crate::drives::drive::{FILLING_FILE, copies_root, sync_directory};
+
+/// An empty file in the new directory, which is its mark.
+const MARK_FILE: &str = "arriving";
+/// The identity is copied to this name, and then renamed. No other file is, because a state file that has been
+/// renamed looks as if it had been put back from a backup.
+const PART_FILE: &str = "arriving.part";
+/// An owner's guest waits while the files beside its image are copied, so they may take no more than this. They
+/// usually take a few megabytes. It is a judgement.
+const OWNERS_FILES_BYTES_MAX: u64 = 256 << 20;
+const PIECE_BYTES: u64 = 1 << 20;
+
+/// Makes the marked directory for `copy` on the drive of `to`.
+pub(super) fn prepare(copy: &LocalCopy, to: &CopyStore) -> io::Result<Arc<dyn Directory>> {
+    let bytes: u64 = other_files(copy)?.iter().map(|(_, bytes)| bytes).sum();
+    if copy.may_own() && bytes > OWNERS_FILES_BYTES_MAX {
+        return Err(io::Error::other(
+            "its guest would wait too long for the files beside its image",
+        ));
+    }
+    remove_unfinished(to, copy.id());
+    let path = to.path(copy.id());
+    fs::DirBuilder::new().mode(0o700).create(&path)?;
+    for name in [FILLING_FILE, MARK_FILE] {
+        fs::File::create(path.join(name))?;
+    }
+    sync_directory(&path)?;
+    sync_directory(&copies_root(&to.drive.path))?;
+    Ok(to.drive.with_reserve(path))
+}
+
+/// Removes what a relocation to `store` has left, unless it has got as far as [`settle`] has to decide.
+pub(super) fn remove_unfinished(store: &CopyStore, copy: CopyId) {
+    let is_unfinished =
+        !store.drive.holds(copy) && Found::on(&store.drive, copy).is_ok_and(|it| !it.has_identity);
+    if is_unfinished && let Err(error) = store.delete(copy) {
+        tracing::warn!(%copy, %error, "cannot delete what a relocation has left");
+    }
+}
+
+/// Completes the new directory of the closed `copy`, and commits the relocation. After an error either
+/// directory may be the copy, and [`settle`] finds out which.
+pub(super) fn commit(copy: &LocalCopy, to: &CopyStore, mut migration: Migration) -> io::Result<()> {
+    migration.finish_image(Path::new(IMAGE_FILE))?;
+    let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
+    let new = LocalDirectory(to.path(copy.id()));
+    for (name, _) in other_files(copy)? {
+        copy_file(&old, &name, &new, &name)?;
+    }
+    new.remove(Path::new(FILLING_FILE))?;
+    new.sync()?;
+    crash::point("relocation-before-identity");
+    to.drive.set_held(copy.id(), true);
+    to.context.index().add(&to.drive, copy.volume.identity())?;
+    let [identity, part] = [IDENTITY_FILE, PART_FILE].map(Path::new);
+    copy_file(&old, identity, &new, part)?;
+    new.rename(part, identity)?;
+    new.sync()?;
+    crash::point("relocation-before-commit");
+    Volume::erase_identity(&old)?;
+    migration.vouch_for_files();
+    crash::point("relocation-after-commit");
+    Ok(())
+}
+
+/// The files of `copy` beside its image and its identity, each with its space.
+fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(copy_directory(&copy.drive.path, copy.id()))? {
+        let entry = entry?;
+        let name = entry.file_name();
+        // Such a file only keeps a bad sector of the old drive out of use.
+        let is_unreadable = name.as_encoded_bytes().starts_with(b"bad-sector.");
+        if name != IMAGE_FILE && name != IDENTITY_FILE && !is_unreadable {
+            files.push((
+                name.into(),
+                entry.metadata().map_or(0, |it| it.blocks() * 512),
+            ));
+        }
+    }
+    Ok(files)
+}
+
+/// Copies a file with its holes, and syncs it.
+fn copy_file(
+    from: &dyn Directory,
+    name: &Path,
+    to: &dyn Directory,
+    new_name: &Path,
+) -> io::Result<()> {
+    let source = from.open(name)?.ok_or(io::ErrorKind::NotFound)?;
+    let (target, length) = (to.create(new_name)?, source.length()?);
+    target.set_length(length)?;
+    for data in data_in(&*source, 0..length) {
+        for piece in pieces(data?, PIECE_BYTES) {
+            let mut buffer =
+                vec![0; usize::try_from(piece.end - piece.start).expect("a piece is small")];
+            source.read_at(&mut buffer, piece.start)?;
+            target.write_at(&[&buffer], piece.start)?;
+        }
+    }
+    target.sync()
+}
+
+/// What one drive has of a copy.
+#[derive(Clone, Copy, Debug)]
+struct Found {
+    has_identity: bool,
+    is_marked: bool,
+}
+
+impl Found {
+    fn on(drive: &Drive, copy: CopyId) -> io::Result<Self> {
+        let has = |name| copy_directory(&drive.path, copy).join(name).try_exists();
+        Ok(Self {
+            has_identity: has(IDENTITY_FILE)?,
+            is_marked: has(MARK_FILE)?,
+        })
+    }
+}
+
+/// Which of the directories that a relocation has left is the copy. It is `None` if none is, and if several are,
+/// which only an operator can have brought about.
+fn winner(found: &[Found]) -> Option<usize> {
+    let with = |is_marked| {
+        Vec::from_iter(
+            (0..found.len())
+                .filter(|it| found[*it].has_identity && found[*it].is_marked == is_marked),
+        )
+    };
+    match (&with(false)[..], &with(true)[..]) {
+        (&[only], _) | ([], &[only]) => Some(only),
+        _ => None,
+    }
+}
+
+/// Ends any relocation of `copy`, which must be closed, and returns the drive that has the copy.
+pub(super) fn settle(
+    context: &Arc<Context>,
+    copy: CopyId,
+) -> Result<Option<Arc<Drive>>, StoreError> {
+    let holders = context.drives.holders(copy)?;
+    let found = holders.iter().map(|drive| Found::on(drive, copy));
+    let found = found.collect::<io::Result<Vec<_>>>()?;
+    if let Some(winner) = winner(&found) {
+        if found[winner].is_marked {
+            context.drives.expect_none_missing()?;
+        }
+        for (loser, drive) in holders
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| *index != winner)
+        {
+            if found[loser].is_marked || found[winner].is_marked {
+                CopyStore::new(context, drive).delete(copy)?;
+            } else if fs::remove_dir(copy_directory(&drive.path, copy)).is_ok() {
+                // A crash has come between the making of the directory and of its mark.
+                drive.set_held(copy, false);
+            }
+        }
+        if found[winner].is_marked {
+            crash::point("relocation-before-unmarking");
+            let directory = LocalDirectory(copy_directory(&holders[winner].path, copy));
+            directory.remove(Path::new(MARK_FILE))?;
+            directory.sync()?;
+        }
+    }
+    Ok(context.drives.locate(copy)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_old_directory_wins_until_it_has_lost_its_identity() {
+        let [remains, old, draft, new] =
+            [(false, false), (true, false), (false, true), (true, true)].map(
+                |(has_identity, is_marked)| Found {
+                    has_identity,
+                    is_marked,
+                },
+            );
+        assert_eq!(winner(&[old, draft]), Some(0));
+        assert_eq!(winner(&[new, old]), Some(1));
+        assert_eq!(winner(&[remains, new]), Some(1));
+        assert_eq!(winner(&[new]), Some(0));
+        assert_eq!(winner(&[remains, draft]), None);
+        assert_eq!(winner(&[old, old, new]), None);
+    }
+}
