@@ -200,6 +200,16 @@ impl Client {
         self.send(Method::POST, &path, request).await
     }
 
+    /// Cordons or uncordons one drive of a host.
+    pub async fn cordon_drive(
+        &self,
+        host: &HostName,
+        request: &crate::CordonDrive,
+    ) -> ClientResult<Host> {
+        let path = format!("/v1/hosts/{host}/cordon-drive");
+        self.send(Method::POST, &path, request).await
+    }
+
     /// Forgets a host that is down, and writes off the disks that only it had.
     pub async fn remove_host(&self, host: &HostName) -> ClientResult<Host> {
         self.send_without_body(Method::DELETE, &format!("/v1/hosts/{host}"))

@@ -16,7 +16,7 @@ export async function refreshHost() {
   const host = await find("hosts", name);
   if (!host) return show("host", empty(`There is no host ${name}.`));
   const drives = host.drives.length ? host.drives : [{ ...host, path: "Data directory" }];
-  const drive = (drive) => el("tr", el("td", drive.path), spaceCells([drive]), el("td.text", drive.problem && el("span.bad", prose(drive.problem))));
+  const drive = (drive) => el("tr", el("td", drive.path), spaceCells([drive]), el("td.text", drive.cordoned && el("span.warn", "cordoned "), drive.problem && el("span.bad", prose(drive.problem))));
   show(
     "host",
     title(host.name, hostState(host), el("span.end", button("Evacuate…", "evacuate-host", host.name))),

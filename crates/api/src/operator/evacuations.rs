@@ -33,6 +33,9 @@ pub struct Evacuation {
     /// The hosts that are to be emptied or, by a return, filled again.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
+    /// The drive's directory, if this empties only one drive of its host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drive: Option<String>,
     /// The latest move that it has made of each disk. It is empty in a list of evacuations.
     pub moves: Vec<Move>,
     /// The moves of other orders that it waits for. It is empty in a list of evacuations.
@@ -151,6 +154,10 @@ pub struct StartEvacuation {
     /// evacuation is started.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub prepare: bool,
+    /// Empties and cordons only this drive of the one host. It is a directory as `tidewater host drives` lists
+    /// it, or a drive's id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drive: Option<String>,
 }
 
 /// A request to bring back what an evacuation took away.

@@ -102,6 +102,9 @@ pub struct Drive {
     pub path: PathBuf,
     /// Whether the host is known to have this drive, and has not found it.
     pub is_missing: bool,
+    /// Nothing is placed on a cordoned drive.
+    #[serde(default)]
+    pub cordoned: bool,
     /// How many copies are open on the drive.
     pub copies: u64,
     /// The size of the drive's file system, or zero if the drive takes no new copies.
@@ -113,6 +116,16 @@ pub struct Drive {
     pub space: Space,
     /// Why the drive takes no new copies.
     pub problem: Option<String>,
+}
+
+/// A request to cordon or uncordon one drive.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CordonDrive {
+    /// A directory as `tidewater host drives` lists it, or a drive's id.
+    pub drive: String,
+    /// Whether nothing is to be placed there.
+    pub cordoned: bool,
 }
 
 /// The request of `tidewater host retire-drive`.

@@ -19,6 +19,12 @@ const SETTLING_SECONDS: u64 = 3;
 
 /// The ledger of `host`. It has no drive if the host has not reported.
 pub(crate) fn ledger(cluster: &Cluster, host: &HostName) -> Ledger {
+    let mut ledger = ledger_without_relocations(cluster, host);
+    super::emptying::enter_relocations(cluster, host, &mut ledger);
+    ledger
+}
+
+pub(super) fn ledger_without_relocations(cluster: &Cluster, host: &HostName) -> Ledger {
     let mut ledger = Ledger::new(
         reported_accounts(cluster, host),
         cluster.space_policy.fill_max,
@@ -30,6 +36,11 @@ pub(crate) fn ledger(cluster: &Cluster, host: &HostName) -> Ledger {
     for record in records_in_flux(cluster, host) {
         enter_old_images(cluster, host, record, &mut ledger);
         enter_need(cluster, host, record, &mut ledger);
+    }
+    for (drive, account) in &mut ledger.drives {
+        if drive.is_some_and(|id| hosts::is_drive_cordoned(cluster, host, id)) {
+            account.reserved_bytes = account.capacity_bytes.saturating_sub(account.load_bytes());
+        }
     }
     ledger
 }
@@ -212,7 +223,10 @@ fn enter_need(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &
 }
 
 /// The disk's live copy on `host`. One that is being rebuilt goes before the lost owner beside it.
-fn live_copy_on<'a>(record: &'a DiskRecord, host: &HostName) -> Option<(&'a CopyLocation, Role)> {
+pub(super) fn live_copy_on<'a>(
+    record: &'a DiskRecord,
+    host: &HostName,
+) -> Option<(&'a CopyLocation, Role)> {
     let here = record
         .copies()
         .filter(|(location, _)| location.host == *host);

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod admission;
+mod emptying;
 pub(crate) mod reclaiming;
 mod shortage;
 mod stale;
@@ -16,6 +17,10 @@ pub(crate) use accounts::{
 pub use admission::Overcommit;
 pub(crate) use admission::{
     Policy, expect_may_provision, expect_room, expect_room_to_become, is_overcommitted_by, no_room,
+};
+pub(crate) use emptying::{
+    Departure, drive_orders, emptying, is_drive_empty, local_departures, machine_must_leave,
+    must_leave_host,
 };
 pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space};
 pub(crate) use stale::expired_copies;

@@ -1,9 +1,10 @@
-//! Cordons a host, and keeps note of whether a host has guests. That note tells a cordoned host which has
+//! Cordons a host or a drive, and keeps note of whether a host has guests. That note tells a cordoned host which has
 //! died from one that was powered off on purpose. It also keeps a former data directory from taking the name back.
 
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DriveId, HostName};
 
 use crate::cluster::Cluster;
+use crate::failure::ApiResult;
 use crate::store::{HostEntry, RegistryUpdate};
 
 /// The `entry` of `host`, once that host is cordoned. Whoever cordons a host that is down knows of that, so
@@ -34,4 +35,31 @@ pub(crate) fn note_guests(cluster: &Cluster, host: &HostName) -> Option<Registry
         };
         cluster.new_update().replace(host, Some(entry), &noted)
     })
+}
+
+/// Whether that drive of `host` is to get no new copies.
+pub(crate) fn is_drive_cordoned(cluster: &Cluster, host: &HostName, drive: DriveId) -> bool {
+    (cluster.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned_drives.contains(&drive))
+}
+
+/// Makes `update` cordon or uncordon a drive of `host`.
+pub(crate) fn cordon_drive(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    host: &HostName,
+    drive: DriveId,
+    is_cordoned: bool,
+) -> ApiResult<RegistryUpdate> {
+    crate::upgrades::expect_version(cluster, tidewater_version::Version::CAPACITY, "--drive")?;
+    let entry = cluster.host_entry(host)?;
+    let mut changed = entry.value.clone();
+    (changed.cordoned_drives).retain(|it| *it != drive && entry.drives.in_use.contains_key(it));
+    changed.cordoned_drives.extend(is_cordoned.then_some(drive));
+    let state = if is_cordoned {
+        "cordoned"
+    } else {
+        "uncordoned"
+    };
+    Ok((update.replace(host, Some(entry), &changed))
+        .note(format!("drive {drive} of {host} is {state}")))
 }

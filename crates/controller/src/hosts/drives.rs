@@ -1,16 +1,47 @@
 //! Which of a host's drives are in use, and which are missing.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidewater_api::drives::{DriveReport, HUNG};
 use tidewater_ownership::{CopyLocation, DiskRecord, DriveId, HostName};
 
 use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
 
 /// Whether the registry knows `host` to have drives beside its data directory.
 pub(crate) fn has_drives(cluster: &Cluster, host: &HostName) -> bool {
     let entry = cluster.catalog.hosts.get(host);
     entry.is_some_and(|entry| !entry.drives.in_use.is_empty())
+}
+
+/// The drive of `host` that an operator means by `text`: its id, its directory, or the mount point above that.
+pub(crate) fn find_drive(cluster: &Cluster, host: &HostName, text: &str) -> ApiResult<DriveId> {
+    let (drives, text) = (&cluster.host_entry(host)?.drives.in_use, text.trim());
+    if drives.is_empty() {
+        return Err(ApiError::conflict(format!(
+            "{host} has no drive beside its --data. Leave --drive out, to mean the whole host"
+        )));
+    }
+    let given = Path::new(text);
+    let exact = Vec::from_iter(
+        drives
+            .iter()
+            .filter(|(id, path)| id.to_string() == text || *path == given),
+    );
+    let below = Vec::from_iter(
+        drives
+            .iter()
+            .filter(|(_, path)| path.parent() == Some(given)),
+    );
+    match (&exact[..], &below[..]) {
+        ([(id, _)], _) | ([], [(id, _)]) => Ok(**id),
+        ([], []) => Err(ApiError::not_found(format!(
+            "{host} has no drive {text}. `tidewater host drives {host}` lists them"
+        ))),
+        _ => Err(ApiError::conflict(format!(
+            "{text} may mean several drives of {host}. Give the id that `tidewater host drives {host}` lists"
+        ))),
+    }
 }
 
 /// The directories that `host` last reported. There are none if it has only its data directory.

@@ -20,6 +20,9 @@ pub(crate) fn drives(cluster: &Cluster, host: &HostName) -> Vec<Drive> {
         id: drive.id,
         path: drive.path.clone(),
         is_missing: false,
+        cordoned: drive
+            .id
+            .is_some_and(|id| super::is_drive_cordoned(cluster, host, id)),
         copies: drive.id.map_or(0, copies_on),
         capacity_bytes: drive.capacity_bytes,
         free_bytes: drive.free_bytes,
@@ -30,6 +33,7 @@ pub(crate) fn drives(cluster: &Cluster, host: &HostName) -> Vec<Drive> {
         id: Some(*id),
         path: path.clone(),
         is_missing: true,
+        cordoned: super::is_drive_cordoned(cluster, host, *id),
         copies: 0,
         capacity_bytes: 0,
         free_bytes: 0,

@@ -63,7 +63,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .map(|entry| entry.drives.clone())
             .unwrap_or_default(),
         placements: capacity::placements(cluster, host),
-        drive_orders: Default::default(),
+        drive_orders: capacity::drive_orders(cluster, host),
         peers_with_drives: (peers.keys().filter(|peer| hosts::has_drives(cluster, peer)))
             .cloned()
             .collect(),
@@ -86,6 +86,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         &orders.deleted,
         &orders.peers,
         &orders.drives,
+        &orders.drive_orders,
         orders.migration_share,
     )
         .hash(&mut hasher);

@@ -216,6 +216,9 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        cordoned_drives: known
+            .map(|it| it.cordoned_drives.clone())
+            .unwrap_or_default(),
         labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
         has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),

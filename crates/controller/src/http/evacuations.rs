@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
+use tidewater_ownership::{DriveId, HostName};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -124,7 +125,12 @@ async fn order(
                 "cannot evacuate {disk}, since {reason}"
             )));
         }
-        Ok(intents::order_evacuation(cluster, entry))
+        let drive = emptied_drive(&entry).map(|(host, drive)| (host.clone(), drive));
+        let (mut update, id) = intents::order_evacuation(cluster, entry);
+        if let Some((host, drive)) = drive {
+            update = crate::hosts::cordon_drive(cluster, update, &host, drive, true)?;
+        }
+        Ok((update, id))
     });
     decision.await
 }
@@ -132,6 +138,10 @@ async fn order(
 /// The id of the evacuation that already covers all hosts of `entry`, if there is one. It is an error if
 /// one covers only some of them.
 fn covering(cluster: &Cluster, entry: &Intent) -> ApiResult<Option<String>> {
+    if let Some((host, drive)) = emptied_drive(entry) {
+        let existing = crate::capacity::emptying(cluster, host, drive);
+        return existing.map(|it| join(it, entry.hold)).transpose();
+    }
     let mut others = entry.hosts().filter_map(|host| {
         let other = cluster.catalog.evacuation_of(host)?;
         (entry.is_preparing || !other.is_preparing).then_some((host, other))
@@ -156,6 +166,10 @@ fn covering(cluster: &Cluster, entry: &Intent) -> ApiResult<Option<String>> {
     Err(ApiError::conflict(format!(
         "{host} is already part of evacuation {id}. Leave it out"
     )))
+}
+
+fn emptied_drive(entry: &Intent) -> Option<(&HostName, DriveId)> {
+    entry.avoid().and_then(|it| it.hosts.first().zip(it.drive))
 }
 
 /// The id of `existing`, as the answer to a request for the same work. A request to `hold` the moves is
@@ -215,7 +229,19 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
             )));
         }
     }
+    let drive = match (&request.drive, &request.hosts[..]) {
+        (None, _) => None,
+        (Some(text), [host, ..]) if hosts.len() == 1 && !request.prepare => {
+            Some(crate::hosts::find_drive(cluster, host, text)?)
+        }
+        _ => {
+            return Err(ApiError::invalid(
+                "--drive goes with exactly one host, and not with --prepare",
+            ));
+        }
+    };
     let avoid = Avoid {
+        drive,
         hosts: hosts.into_iter().cloned().collect(),
         to: request.to.iter().cloned().collect(),
         ..Avoid::default()

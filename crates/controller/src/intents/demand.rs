@@ -8,6 +8,7 @@ use tidewater_api::MoveState;
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName};
 
 use super::homes::{home, machine_home, source_of_homes, standbys_host};
+use crate::capacity;
 use crate::cluster::Cluster;
 use crate::standbys::unit;
 use crate::store::{Avoid, Group, Home, Intent, Wish};
@@ -124,15 +125,16 @@ pub(super) fn demand(cluster: &Cluster, intent: &Intent, group: &Group) -> Deman
     demand
 }
 
-/// Whether `avoid` wants the copy of `_record` at `location` to leave its host.
+/// Whether `avoid` wants the copy of `record` at `location` to leave its host.
 pub(super) fn covers(
     cluster: &Cluster,
     avoid: &Avoid,
-    _record: &DiskRecord,
+    record: &DiskRecord,
     location: &CopyLocation,
 ) -> bool {
-    let drive = || cluster.copy_report(location)?.drive;
-    avoid.hosts.contains(&location.host) && (avoid.drive.is_none() || avoid.drive == drive())
+    avoid.hosts.contains(&location.host)
+        && (avoid.drive)
+            .is_none_or(|drive| capacity::must_leave_host(cluster, drive, record, location))
 }
 
 /// Where `intent` has yet to migrate the group's machine. If it holds its moves, the operator does that.
@@ -146,7 +148,12 @@ fn machine_target(cluster: &Cluster, intent: &Intent, group: &Group) -> Option<T
     }
     if let Some(avoid) = intent.avoid() {
         let mut hosts = (entry.migration.iter().map(|it| &it.to)).chain([&entry.host]);
-        let is_covered = avoid.drive.is_none() && hosts.any(|host| avoid.hosts.contains(host));
+        let is_covered = hosts.any(|host| {
+            avoid.hosts.contains(host)
+                && avoid
+                    .drive
+                    .is_none_or(|drive| capacity::machine_must_leave(cluster, host, drive, group))
+        });
         return is_covered.then_some(Target::Away);
     }
     let home = machine_home(cluster, intent, vm)?;

@@ -120,6 +120,8 @@ pub(crate) fn is_done(cluster: &Cluster, intent: &Intent) -> bool {
     is_fulfilled
         && emptied.all(|host| {
             !cluster.has_unsettled_disks(host)
+                && (intent.avoid().and_then(|it| it.drive))
+                    .is_none_or(|it| crate::capacity::is_drive_empty(cluster, host, it))
                 && !hosts::has_retiring_copies(cluster, host)
                 && !hosts::has_awaited_retired_standby(cluster, host)
         })

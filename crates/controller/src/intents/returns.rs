@@ -21,6 +21,9 @@ pub(crate) fn existing_return(cluster: &Cluster, evacuation: &Intent) -> ApiResu
             "only moves {vm}. Undo that with `tidewater vm move`"
         ));
     }
+    if evacuation.avoid().is_some_and(|it| it.drive.is_some()) {
+        return refuse("only empties a drive. `tidewater host uncordon HOST --drive DIR` lets that take new copies".to_owned());
+    }
     if evacuation.is_preparing {
         return refuse("was never started, so nothing has left its hosts".to_owned());
     }

@@ -15,7 +15,7 @@ use crate::hosts::unsafe_reasons;
 use crate::moves::{self, show_move};
 use crate::planner::{self, Step, Wait};
 use crate::store::{Intent, MoveEntry, Versioned};
-use crate::{standbys, vms};
+use crate::{capacity, standbys, vms};
 
 /// The latest move that the evacuation has made of each disk, unless that was withdrawn.
 fn latest_moves<'a>(
@@ -50,7 +50,8 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
     let avoid = original.map_or(entry, |it| &it.value).avoid();
     let (vm, to) = entry.moved_vm().unzip();
     let hosts = avoid.into_iter().flat_map(|it| &it.hosts).chain(to);
-    Evacuation {
+    let mut shown = Evacuation {
+        drive: avoid.and_then(|it| drive_path(cluster, it)),
         id: entry.id.clone(),
         state,
         is_preparing: entry.is_preparing && entry.is_active(),
@@ -73,7 +74,48 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
         started_at: entry.started_at,
         ended_at: entry.ended_at,
         error: entry.error.clone(),
+    };
+    let emptied = entry
+        .avoid()
+        .filter(|_| entry.state != EvacuationState::Completed);
+    for (host, departure) in emptied
+        .into_iter()
+        .flat_map(|it| capacity::local_departures(cluster, it))
+    {
+        let obstacle = departure
+            .obstacle(cluster, host)
+            .filter(|_| entry.is_active());
+        add_departure(&mut shown, &departure, obstacle);
     }
+    shown
+}
+
+/// Counts a copy that only changes drives. Nothing says how fast that goes.
+fn add_departure(
+    shown: &mut Evacuation,
+    departure: &capacity::Departure,
+    obstacle: Option<String>,
+) {
+    match departure.role {
+        ownership::Role::Standby => shown.standbys_left += 1,
+        _ => shown.disks_left += 1,
+    }
+    shown.bytes_remaining = (shown.bytes_remaining).saturating_add(departure.bytes_remaining());
+    shown.seconds_left = None;
+    let disk = departure.record.name.clone();
+    shown
+        .blocked
+        .extend(obstacle.map(|reason| Blocked { disk, reason }));
+}
+
+/// The directory of the drive that `avoid` empties, or its id once it has been retired.
+fn drive_path(cluster: &Cluster, avoid: &crate::store::Avoid) -> Option<String> {
+    let (drive, entry) = (
+        avoid.drive?,
+        cluster.catalog.hosts.get(avoid.hosts.first()?),
+    );
+    let path = entry.and_then(|it| it.drives.in_use.get(&drive));
+    Some(path.map_or_else(|| drive.to_string(), |it| it.display().to_string()))
 }
 
 /// A VM that `evacuation` has yet to migrate. An error from before that evacuation is left out.
@@ -145,13 +187,20 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> 
             None => {}
         }
     }
+    let local = entry
+        .avoid()
+        .into_iter()
+        .flat_map(|it| capacity::local_departures(cluster, it));
+    let local_bytes = local.fold(0, |sum: u64, (_, it)| {
+        sum.saturating_add(it.bytes_remaining())
+    });
     Evacuation {
         state: EvacuationState::Planned,
         moves,
         other_moves,
-        bytes_remaining: planner::bytes_left(&sites, &plan.disks),
+        bytes_remaining: planner::bytes_left(&sites, &plan.disks).saturating_add(local_bytes),
         seconds_left: figures::seconds_left(cluster, entry, &remaining, &sites, &plan.disks)
-            .filter(|_| blocked.is_empty()),
+            .filter(|_| blocked.is_empty() && local_bytes == 0),
         blocked,
         ..evacuation(cluster, entry)
     }

@@ -54,7 +54,7 @@ pub(crate) fn order(intent: &Intent) -> Order {
         hold: intent.hold,
         all_at_once: intent.all_at_once,
         is_preparing: intent.is_preparing,
-        use_standbys: !intent.is_preparing && intent.avoid().is_some(),
+        use_standbys: !intent.is_preparing && intent.hosts().next().is_some(),
         keeps_standbys: intent.avoid().is_some_and(|it| it.keep_standbys),
         ignores_cordon: intent.ignores_cordon(),
         rank: intent.put().map_or(0, |it| it.rank),

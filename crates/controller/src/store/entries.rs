@@ -226,6 +226,9 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
+    /// The drives that take no new copies, although the host does.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: tidewater_api::Labels,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].

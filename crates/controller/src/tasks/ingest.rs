@@ -92,7 +92,13 @@ fn receive(
         if report.space.iter().any(|drive| drive.lacking_bytes > 0) {
             controller.may_lack_space.add(host);
         }
-        if !fleet.has_heard(host) {
+        // Where a drive's copies go depends on the reports.
+        let is_emptying_drive = (catalog.intents.avoiding(host))
+            .any(|it| it.is_active() && it.avoid().is_some_and(|it| it.drive.is_some()));
+        if !fleet.has_heard(host)
+            || is_emptying_drive
+            || report.space.iter().any(|it| !it.arriving.is_empty())
+        {
             controller.notify([host]);
         }
         fleet.apply_report(catalog, host, report);

@@ -24,6 +24,10 @@ pub(crate) struct Evacuate {
     /// A host to send disks, standbys and VMs to, cordoned or not. May be repeated [default: any open host]
     #[arg(long, value_name = "HOST")]
     to: Vec<HostName>,
+    /// Empty and cordon only this drive of the one host. Its copies go to the host's other drives if they
+    /// fit there, and otherwise to other hosts
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["racks", "prepare"])]
+    drive: Option<String>,
     // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
     // because the command then evacuates nothing. Turn it on when planning maintenance. See journal/monitoring.md.
     /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
@@ -75,6 +79,7 @@ impl Evacuate {
             all_at_once: self.all_at_once,
             give_up_seconds: self.give_up.seconds(),
             prepare: self.prepare,
+            drive: self.drive,
         };
         let evacuation = client.evacuate(&request).await?;
         if self.dry_run {

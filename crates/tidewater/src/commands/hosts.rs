@@ -57,11 +57,17 @@ pub(crate) enum HostCommand {
     Cordon {
         /// The host's name
         host: HostName,
+        /// Only this drive, as `host drives` lists it
+        #[arg(long, value_name = "DIR")]
+        drive: Option<String>,
     },
     /// Let disks be placed on a host again, such as after its evacuation
     Uncordon {
         /// The host's name
         host: HostName,
+        /// Only this drive, as `host drives` lists it
+        #[arg(long, value_name = "DIR")]
+        drive: Option<String>,
     },
     /// Let no disk wait for silent hosts, until they are next heard. A disk may then lack flushed
     /// writes that only such a host holds, and that host's copy is kept when it returns
@@ -117,8 +123,28 @@ impl HostCommand {
                 );
                 output.answer(&changed, text)
             }
-            Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
-            Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
+            Self::Cordon {
+                host,
+                drive: Some(drive),
+            } => {
+                let request = tidewater_api::CordonDrive {
+                    drive,
+                    cordoned: true,
+                };
+                output.show(&client.cordon_drive(&host, &request).await?)
+            }
+            Self::Cordon { host, .. } => output.show(&client.cordon_host(&host).await?),
+            Self::Uncordon {
+                host,
+                drive: Some(drive),
+            } => {
+                let request = tidewater_api::CordonDrive {
+                    drive,
+                    cordoned: false,
+                };
+                output.show(&client.cordon_drive(&host, &request).await?)
+            }
+            Self::Uncordon { host, .. } => output.show(&client.uncordon_host(&host).await?),
             Self::Waive { hosts, silent } => {
                 let waived = client.waive_hosts(&Waive { hosts, silent }).await?;
                 let names = Vec::from_iter(waived.iter().map(HostName::as_str)).join(", ");

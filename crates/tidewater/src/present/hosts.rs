@@ -41,6 +41,7 @@ impl Row for Host {
         let state = if self.up { "up" } else { "down" };
         let free_on = |drive: &Drive| match drive.problem {
             Some(_) => "unavailable".to_owned(),
+            None if drive.cordoned => "cordoned".to_owned(),
             None => show_size(drive.free_bytes),
         };
         cells![
@@ -107,7 +108,11 @@ impl Row for Drive {
             size(self.space.promised_bytes),
             size(self.space.reserved_bytes),
             size(self.space.room_bytes),
-            or_dash(self.problem.as_ref()),
+            or_dash(
+                self.problem
+                    .as_deref()
+                    .or(self.cordoned.then_some("cordoned"))
+            ),
         ]
     }
 }

@@ -129,6 +129,7 @@ impl ForPeople for Evacuation {
                 self.vm.as_ref().map_or("Hosts", |_| "To"),
                 Some(joined(&self.hosts)),
             ),
+            ("Only the drive", self.drive.clone()),
             ("State", real.then(|| self.state.to_string())),
             (
                 "Sent",

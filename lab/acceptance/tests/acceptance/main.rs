@@ -34,6 +34,7 @@ mod dead_guests;
 mod disk_io;
 mod disks;
 mod drives;
+mod emptied_drives;
 mod evacuation;
 mod failing_devices;
 mod fallbacks;

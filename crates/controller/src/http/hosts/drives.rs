@@ -1,8 +1,8 @@
-//! Retires one of a host's drives.
+//! Cordons or retires one of a host's drives.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use tidewater_api::{Host, RetireDrive};
+use tidewater_api::{CordonDrive, Host, RetireDrive};
 use tidewater_ownership::{CopyLocation, DiskRecord, DriveId, HostName, Role};
 use utoipa_axum::routes;
 
@@ -13,7 +13,43 @@ use crate::hosts;
 use crate::http::reply::{Reply, Routes, Shared};
 
 pub(in crate::http) fn routes() -> Routes {
-    Routes::new().routes(routes!(retire_drive))
+    Routes::new()
+        .routes(routes!(retire_drive))
+        .routes(routes!(cordon_drive))
+}
+
+/// Keeps placement from choosing one drive, or lets it do so again.
+#[utoipa::path(post, path = "/v1/hosts/{host}/cordon-drive", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host)))]
+async fn cordon_drive(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    Json(request): Json<CordonDrive>,
+) -> Reply<Host> {
+    let decision = controller.decide(&caller, |cluster| {
+        let drive = hosts::find_drive(cluster, &host, &request.drive)?;
+        if let Some(intent) =
+            crate::capacity::emptying(cluster, &host, drive).filter(|_| !request.cordoned)
+        {
+            return Err(ApiError::conflict(format!(
+                "that drive is being emptied. Cancel {intent} first"
+            )));
+        }
+        Ok((
+            hosts::cordon_drive(
+                cluster,
+                cluster.new_update(),
+                &host,
+                drive,
+                request.cordoned,
+            )?,
+            (),
+        ))
+    });
+    decision.await?;
+    let show = |cluster: &Cluster| Ok(hosts::host(cluster, &host, cluster.host_entry(&host)?));
+    controller.read_current(show).await.map(Json)
 }
 
 /// Gives up a drive for good. Its copies count as lost, as if it had been emptied, and its host never
