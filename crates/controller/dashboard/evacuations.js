@@ -28,7 +28,7 @@ export async function refreshEvacuations() {
 function card(evacuation) {
   const { id, state, hosts, ended_at } = evacuation;
   const unnamed = hosts.length - HOSTS_NAMED;
-  const purpose = evacuation.vm ? `${evacuation.vm} to ` : evacuation.returns && "back to ";
+  const purpose = evacuation.vm ? `${evacuation.vm} to ` : evacuation.drive ? `${evacuation.drive} of ` : evacuation.returns && "back to ";
   const title = el("strong", { title: id }, purpose, separated(hosts.slice(0, HOSTS_NAMED).map(hostLink)), unnamed > 0 && ` and ${number(unnamed)} more`);
   const vms = evacuation.vms_left?.length ? `${count(evacuation.vms_left.length, "VM")}, ` : "";
   const left = `${vms}${count(evacuation.disks_left, "disk")}, ${count(evacuation.standbys_left, "standby")} and ${evacuation.is_unheard ? "at most " : ""}${size(evacuation.bytes_remaining)} to go`;

@@ -290,7 +290,6 @@ impl Drive {
         } else {
             copies.remove(&copy);
             self.known.lock().remove(&copy);
-            self.pressure.set_stale(copy, false);
         }
     }
 

@@ -544,16 +544,7 @@ impl Disk {
             Ok(drive) if drives.expect_none_missing().is_ok() => drive,
             _ => return false,
         };
-        let open = self.copy(id);
-        let is_closed = self.close(id).await;
-        let store = drive.map(|drive| CopyStore::new(&self.context, &drive));
-        let delete = move || {
-            store.map_or(Ok(()), |store| store.delete(id))?;
-            open.filter(|_| is_closed)
-                .inspect(|copy| copy.free_deleted_image());
-            Ok(())
-        };
-        if let Err(error) = unblock(delete).await {
+        if let Err(error) = self.close_and_delete(id, drive).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
@@ -572,14 +563,31 @@ impl Disk {
         true
     }
 
+    /// Closes a copy, and frees whatever it has on `drive`.
+    async fn close_and_delete(&self, id: CopyId, drive: Option<Arc<Drive>>) -> io::Result<()> {
+        let open = self.copy(id);
+        let is_closed = self.close(id).await;
+        let Some(drive) = drive else { return Ok(()) };
+        let store = CopyStore::new(&self.context, &drive);
+        let delete = move || {
+            store.delete(id)?;
+            (open.filter(|_| is_closed)).inspect(|copy| copy.free_deleted_image());
+            // Writes that wait for this space must not give up before it is free.
+            drive.pressure.set_stale(id, false);
+            Ok(())
+        };
+        unblock(delete).await
+    }
+
     /// Deletes the copies of a deleted disk, which a rollback of the data directory has brought
     /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
         let copies = self.copies.borrow().clone();
         for (id, copy) in copies {
-            self.close(id).await;
-            let store = CopyStore::new(&self.context, &copy.drive);
-            match unblock(move || store.delete(id)).await {
+            match self
+                .close_and_delete(id, Some(Arc::clone(&copy.drive)))
+                .await
+            {
                 Ok(()) => tracing::info!(copy = %id, "deleted a copy that had outlived its disk"),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
             }

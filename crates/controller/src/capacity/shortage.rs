@@ -17,7 +17,7 @@ const LOW_PERCENT: u64 = 10;
 /// The alert ends only at this share, so that a host near the limit does not raise it again and again.
 const RECOVERED_PERCENT: u64 = 12;
 
-/// With less than this, or than a hundredth of a small file system, a host counts as full. A file
+/// With less than this, or than most of a small file system's headroom, a host counts as full. A file
 /// system refuses writes before its last block is gone, and XFS does so with about a megabyte left.
 const FULL_BYTES: u64 = 16 << 20;
 
@@ -28,8 +28,10 @@ fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) -> Option<Ale
     } else {
         LOW_PERCENT
     };
+    // Incoming copies may fill a drive up to its headroom, and guests can then still write.
+    let headroom_bytes = Margins::new(capacity_bytes, None).headroom_bytes;
     // A capacity of zero means that the agent could not measure it, and raises neither alert.
-    if free_bytes < FULL_BYTES.min(capacity_bytes / 100) {
+    if free_bytes < FULL_BYTES.min(headroom_bytes * 3 / 4) {
         Some(AlertKind::HostFull)
     } else {
         (free_bytes < capacity_bytes / 100 * percent).then_some(AlertKind::HostSpaceLow)

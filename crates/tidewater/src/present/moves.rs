@@ -100,7 +100,10 @@ impl Row for Evacuation {
             match (&self.returns, &self.vm) {
                 (Some(_), _) => format!("back to {}", joined(&self.hosts)),
                 (None, Some(vm)) => format!("{vm} to {}", joined(&self.hosts)),
-                (None, None) => joined(&self.hosts),
+                (None, None) => match &self.drive {
+                    Some(drive) => format!("{drive} of {}", joined(&self.hosts)),
+                    None => joined(&self.hosts),
+                },
             }
         ]
     }

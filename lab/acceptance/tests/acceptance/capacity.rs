@@ -84,6 +84,7 @@ fn only_the_least_useful_stale_copy_gives_way_to_a_move_and_the_other_to_a_guest
         // A return may want what an evacuation has left, although that is the older copy.
         disk(cluster, "evacuated", "ash", 60)?;
         let evacuated = cluster.image("evacuated", "ash")?;
+        let _idle = Connection::open(&cluster.node("ash").copy_uri("evacuated"))?;
         cluster.cli().evacuate(&["--host", "ash", "--wait"])?;
         cluster.operate("host uncordon ash")?;
         let moved = stale_copy(cluster, "moved", 60, "birch")?;
