@@ -16,6 +16,9 @@ An evacuation put a database beside its own replica. A VM with an ISO passed the
 - **Attachments do not count.** Guests without libvirt may all attach through one gateway, and Tidewater cannot move them.
 - **A failover only prefers** hosts that keep the rules. Disks may always join their machine, because refusing would only add forwarding.
 
+The planner is greedy. A trial by hand had an evacuation refused, because one member took the only host with the label that the other required. VMs that require more labels now choose first, and so also leave first.
+It can still miss a layout that exists, when members require different labels. Moving one of them by hand gets past that.
+
 ## Two members that are placed at once
 
 | option | verdict |
@@ -55,3 +58,4 @@ A request that named no host built the planner's view of every host under the lo
 These are from the tests' build on a busy machine, with the fleet of the test in `placement/sample.rs`. The sample still shuffles a list of all hosts, which an index could save. A refusal still looks at every host, since it counts the reasons.
 
 In a round of planning, each placement also searched the fleet for an open host in its capped rack. That is now done once a round.
+The test of a rack of forty took 40 CPU-seconds before the rule and the ledger of space, 64 with them, and 55 after that change. Those are single runs of the tests' build on a busy machine. An optimized build was not timed.

@@ -14,7 +14,7 @@ export const number = (value) => value.toLocaleString("en");
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
-export const labels = (all) => Object.entries(all).map((label) => label.join("=")).join(", ") || null;
+export const labels = (all = {}) => Object.entries(all).map((label) => label.join("=")).join(", ") || null;
 
 export function duration(seconds) {
   if (seconds < 10) return `${Math.max(seconds, 0).toFixed(1)} s`;

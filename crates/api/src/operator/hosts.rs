@@ -17,14 +17,14 @@ pub struct Host {
     /// The rack that the host is in.
     pub rack: String,
     /// The labels that operators have given the host.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "super::Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: super::Labels,
     /// The release of the kernel that the host ran when it last reported to the present leader.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kernel: Option<String>,
     /// When that kernel booted, by the host's own clock.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub booted_at: Option<Timestamp>,
     /// Whether it has reported in the last 5 seconds.

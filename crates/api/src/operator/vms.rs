@@ -24,10 +24,10 @@ pub struct Vm {
     /// The sum of the disks' sizes.
     pub size_bytes: u64,
     /// The group whose other members the VM is kept away from.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub apart: Option<Apart>,
     /// The labels that its hosts must have.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub require: Labels,
     /// How it breaks one of those rules where it is now, and what mends that.

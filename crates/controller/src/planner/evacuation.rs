@@ -183,6 +183,8 @@ impl Round {
             (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
+        // A VM that may go anywhere must not take the place of one that has few hosts to choose from.
+        groups.sort_by_key(|group| Reverse(self.disks[group[0]].wants.needs.require.len()));
         groups.sort_by_key(|group| self.order(group).rank);
         let ranks = self
             .disks

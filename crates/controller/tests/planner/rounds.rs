@@ -224,3 +224,23 @@ fn a_silent_move_keeps_its_destination_if_its_source_does_not_serve() {
         assert_eq!(admitted(&planned)[0].to != before, is_served);
     }
 }
+
+#[test]
+fn a_member_that_may_go_anywhere_leaves_the_labelled_host_to_the_one_that_requires_it() {
+    let labels = tidewater_api::Labels::from([("zone".into(), "eu".into())]);
+    for labelled in ["a1", "a2"] {
+        let (mut sites, mut disks) = (sites(["s1", "a1", "a2"]), disks("s1", 0..2));
+        sites.hosts.get_mut(&host(labelled)).unwrap().traits.labels = labels.clone();
+        disks[1].wants.needs.require = labels.clone();
+        for disk in &mut disks {
+            disk.wants.needs.vm = Some(disk.id.to_string());
+            disk.wants.needs.apart = Some(tidewater_api::Apart {
+                group: "db".into(),
+                scope: Default::default(),
+            });
+        }
+        let planned = plan(sites, disks).disks;
+        let [free, bound] = [0, 1].map(|index| planned[index].job.clone().unwrap().to);
+        assert!(bound == host(labelled) && free != bound);
+    }
+}
