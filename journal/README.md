@@ -62,6 +62,10 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
+| [capacity](capacity.md) | one ledger for each drive, with margins in proportion from 74 MiB to 22 TB |
+| [stale-copies-give-way](stale-copies-give-way.md) | who may delete a stale copy for its space, and which goes first |
+| [thick-disks](thick-disks.md) | thickness is in the record; which imports are thick; NO_HOLE |
+| [emptying-a-drive](emptying-a-drive.md) | a copy changes drives inside its agent, and not by a handoff |
 | [calm](calm.md) | a share of each link for standbys, and restarts that raise no lag alerts |
 
 ## Standbys, failover and backups

@@ -5,7 +5,7 @@
 //! owners along, or of its unit's standbys, so that those stay together.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tidewater_api::agent::CopyReport;
 use tidewater_api::drives::DriveOrders;
@@ -93,14 +93,18 @@ pub(crate) fn emptying<'a>(
     Some(&intents.find(|it| drive_of(it) == Some(drive))?.value)
 }
 
-/// The way of each live copy on the drives of `host` that are being emptied, and on the drive `also`.
+/// The way of each live copy on the drives of `host` that are being emptied, or that `also` would empty.
 fn departures<'a>(
     cluster: &'a Cluster,
     host: &HostName,
-    also: Option<DriveId>,
+    also: Option<&Avoid>,
 ) -> Vec<Departure<'a>> {
     let intents = cluster.catalog.intents.avoiding(host);
-    let drives = BTreeSet::from_iter(intents.filter_map(|it| drive_of(it)).chain(also));
+    let avoids = intents
+        .filter(|it| it.is_active())
+        .filter_map(|it| it.avoid())
+        .chain(also);
+    let drives = BTreeMap::from_iter(avoids.filter_map(|it| Some((it.drive?, it))));
     if drives.is_empty() {
         return Vec::new();
     }
@@ -110,13 +114,15 @@ fn departures<'a>(
         let live = live_copy_on(record, host)
             .and_then(|(at, role)| Some((cluster.copy_report(at)?, role)));
         let Some((copy, role)) =
-            live.filter(|(it, _)| it.drive.is_some_and(|id| drives.contains(&id)))
+            live.filter(|(it, _)| it.drive.is_some_and(|id| drives.contains_key(&id)))
         else {
             continue;
         };
         let way = settled_way(cluster, host, record, role, copy);
-        // A drive that has failed cannot commit a relocation.
-        let way = way.or((!ledger.drives.contains_key(&copy.drive)).then_some(Way::OtherHost));
+        // A drive that has failed cannot commit a relocation, and an operator may have named other hosts.
+        let must_leave = !ledger.drives.contains_key(&copy.drive)
+            || copy.drive.is_some_and(|id| !drives[&id].to.is_empty());
+        let way = way.or(must_leave.then_some(Way::OtherHost));
         let list = if way.is_some() {
             &mut decided
         } else {
@@ -138,7 +144,7 @@ fn departures<'a>(
             .into_iter()
             .filter_map(|(drive, account)| {
                 Some((
-                    drive.filter(|id| !drives.contains(id))?,
+                    drive.filter(|id| !drives.contains_key(id))?,
                     account.room_bytes(ledger.fill_max),
                 ))
             }),
@@ -254,16 +260,16 @@ pub(crate) fn drive_orders(cluster: &Cluster, host: &HostName) -> DriveOrders {
     }
 }
 
-/// Whether emptying `drive` takes the copy of `record` at `location` off that drive's host.
+/// Whether emptying the drive of `avoid` takes the copy of `record` at `location` off that drive's host.
 pub(crate) fn must_leave_host(
     cluster: &Cluster,
-    drive: DriveId,
+    avoid: &Avoid,
     record: &DiskRecord,
     location: &CopyLocation,
 ) -> bool {
     let (host, role) = (&location.host, record.role(location.copy));
     let is_on_drive = |member: &DiskRecord| {
-        live_copy_on(member, host).and_then(|(at, _)| cluster.copy_report(at)?.drive) == Some(drive)
+        live_copy_on(member, host).and_then(|(at, _)| cluster.copy_report(at)?.drive) == avoid.drive
     };
     // A disk that was taken along goes on after the one that had to leave has arrived.
     let has_set_out = role == Some(Role::Owner) && is_leaving(cluster, record);
@@ -272,19 +278,19 @@ pub(crate) fn must_leave_host(
             .records(cluster.catalog)
             .any(|it| is_on_drive(it))
             && role.is_some_and(|role| {
-                is_taken_along(&departures(cluster, host, Some(drive)), record, role)
+                is_taken_along(&departures(cluster, host, Some(avoid)), record, role)
             }))
 }
 
-/// Whether emptying `drive` of `host` takes the disks of `group` away, so that their machine must follow.
+/// Whether that takes the disks of `group` off `host`, so that their machine must follow.
 pub(crate) fn machine_must_leave(
     cluster: &Cluster,
     host: &HostName,
-    drive: DriveId,
+    avoid: &Avoid,
     group: &Group,
 ) -> bool {
     (group.records(cluster.catalog))
-        .any(|it| it.owner.host == *host && must_leave_host(cluster, drive, it, &it.owner))
+        .any(|it| it.owner.host == *host && must_leave_host(cluster, avoid, it, &it.owner))
 }
 
 /// The copies that `avoid` has yet to get off its drive, and that are not known to leave their host.
@@ -294,7 +300,7 @@ pub(crate) fn local_departures<'a>(
 ) -> impl Iterator<Item = (&'a HostName, Departure<'a>)> {
     let hosts = avoid.hosts.iter().filter(|_| avoid.drive.is_some());
     hosts.flat_map(move |host| {
-        let all = departures(cluster, host, avoid.drive).into_iter();
+        let all = departures(cluster, host, Some(avoid)).into_iter();
         all.filter(|it| it.way != Way::OtherHost && it.copy.drive == avoid.drive)
             .map(move |it| (host, it))
     })

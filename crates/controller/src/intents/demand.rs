@@ -133,8 +133,7 @@ pub(super) fn covers(
     location: &CopyLocation,
 ) -> bool {
     avoid.hosts.contains(&location.host)
-        && (avoid.drive)
-            .is_none_or(|drive| capacity::must_leave_host(cluster, drive, record, location))
+        && (avoid.drive).is_none_or(|_| capacity::must_leave_host(cluster, avoid, record, location))
 }
 
 /// Where `intent` has yet to migrate the group's machine. If it holds its moves, the operator does that.
@@ -152,7 +151,7 @@ fn machine_target(cluster: &Cluster, intent: &Intent, group: &Group) -> Option<T
             avoid.hosts.contains(host)
                 && avoid
                     .drive
-                    .is_none_or(|drive| capacity::machine_must_leave(cluster, host, drive, group))
+                    .is_none_or(|_| capacity::machine_must_leave(cluster, host, avoid, group))
         });
         return is_covered.then_some(Target::Away);
     }

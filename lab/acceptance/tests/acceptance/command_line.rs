@@ -49,7 +49,12 @@ fn no_answer_is_exit_3() -> Result<()> {
 
 #[test]
 fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
-    with_cluster(|cluster| {
+    // The disk of 2 TiB must raise no alert, however small this machine's file system is.
+    let hosts = crate::harness::three_hosts()?.args(
+        tidewater_rig::Role::Controller,
+        &["--overcommit-max", "10000"],
+    );
+    crate::harness::run_scenario(hosts, |cluster| {
         let controllers = format!(
             "127.0.0.1:1,{}",
             cluster.node("controller-0").listen_address()

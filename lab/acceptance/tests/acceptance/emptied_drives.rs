@@ -120,6 +120,46 @@ fn a_disk_that_fits_on_no_other_drive_leaves_the_host_with_the_rest_of_its_vm() 
     })
 }
 
+#[test]
+fn a_drives_disk_and_standby_go_to_the_host_that_is_named_although_another_drive_has_room()
+-> Result<()> {
+    with_cluster(|cluster| {
+        let drive = cluster.sandbox().path("drive");
+        add_drive(cluster, "ash", &drive)?;
+        cluster.small_disk("far", "cedar")?;
+        let guest = on_drive(cluster, &drive, || {
+            cluster.operate("standby add far --to ash")?;
+            (cluster.cli()).wait_for_standby("far", StandbyState::Current)?;
+            cluster.small_disk("db", "ash")
+        })?;
+        cluster.operate(&format!("{} --to birch --wait", order(&drive)))?;
+        assert_eq!(
+            cluster.operate("disk show far")?["standby"]["host"],
+            "birch"
+        );
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_disk_whose_relocation_fails_loses_nothing_and_leaves_the_host() -> Result<()> {
+    on_two_file_systems("ash", |cluster, drive| {
+        let ash = cluster.node("ash");
+        let guest = on_drive(cluster, &drive, || cluster.small_disk("db", "ash"))?;
+        let copy = cluster.image("db", "ash")?.with_file_name("");
+        fs::write(
+            ash.data_dir()
+                .join("copies")
+                .join(copy.file_name().context("no name")?),
+            "in the way",
+        )?;
+        cluster.operate(&format!("{} --wait", order(&drive)))?;
+        let owner = cluster.cli().disk("db")?.owner;
+        ensure!(owner != "ash");
+        cluster.ensure_owner("db", &owner, &guest)
+    })
+}
+
 /// Orders `from` emptied, and returns once its one disk has reached `point`.
 fn relocate_until(cluster: &Cluster, from: &Path, point: &str) -> Result<(Guest, String)> {
     let ash = cluster.node("ash");
