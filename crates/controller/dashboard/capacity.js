@@ -11,7 +11,7 @@ const LOW_SHARE = 0.9;
 const FILLING_SHARE = 0.75;
 
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
-const space = (items, field) => sum(items.map((item) => item.space), field);
+const space = (items, field) => sum(items.flatMap((item) => item.space ?? []), field);
 /** Stale copies give way, so they do not count as used. */
 const usedShare = (items) => 1 - (sum(items, "free_bytes") + space(items, "reclaimable_bytes")) / sum(items, "capacity_bytes") || 0;
 

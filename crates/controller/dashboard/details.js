@@ -57,7 +57,7 @@ export async function refreshDisk() {
       "dl.facts",
       fact("VM", disk.vm && vmLink(disk.vm)),
       fact("Owner", hostLink(disk.owner), `, at epoch ${disk.epoch}`),
-      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated, ${disk.provisioning}`),
+      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated, ${disk.provisioning ?? "thin"}`),
       fact("Writing", rate(disk.write_bytes_per_second)),
       fact("Limits", limited.join(", ") || "none"),
       fact("Left to fill", filling && size(filling.bytes_remaining)),

@@ -72,8 +72,8 @@ pub struct Disk {
     pub waiting: Option<Waiting>,
     /// The space that the owner's sparse image takes up.
     pub allocated_bytes: u64,
-    /// `thin`, `thick` or `sparse`. Every copy of a thick disk takes the disk's whole size.
-    #[serde(default)]
+    /// `thick` or `sparse`, unless the disk is thin. Every copy of a thick disk takes the disk's whole size.
+    #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
     #[schema(value_type = String)]
     pub provisioning: Provisioning,
     /// How fast the guest writes.

@@ -55,7 +55,7 @@ pub struct Host {
     /// The free space there. A disk needs room on a single drive.
     pub free_bytes: u64,
     /// What that space is used for.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Space::is_unknown")]
     pub space: Space,
     /// The host's drives, as last reported. It is empty if the host has only its data directory.
     #[serde(default)]
@@ -91,6 +91,12 @@ pub struct Space {
     pub provisioned_bytes: u64,
 }
 
+impl Space {
+    fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A directory that an agent was started with, or a drive that it lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Drive {
@@ -103,7 +109,7 @@ pub struct Drive {
     /// Whether the host is known to have this drive, and has not found it.
     pub is_missing: bool,
     /// Nothing is placed on a cordoned drive.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cordoned: bool,
     /// How many copies are open on the drive.
     pub copies: u64,
@@ -112,7 +118,7 @@ pub struct Drive {
     /// The free space on that file system, or zero likewise.
     pub free_bytes: u64,
     /// What the drive's space is used for.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Space::is_unknown")]
     pub space: Space,
     /// Why the drive takes no new copies.
     pub problem: Option<String>,
