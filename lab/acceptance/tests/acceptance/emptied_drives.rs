@@ -90,6 +90,13 @@ fn owners_and_a_standby_change_drives_under_their_guests_and_nothing_crosses_the
         cluster.small_disk("new", "ash")?;
         assert_eq!(count_copies(&drive)?, 0);
         cluster.operate(&format!("host retire-drive ash {id}"))?;
+        ash.kill();
+        fs::remove_dir_all(&drive)?;
+        add_drive(cluster, "ash", &drive)?;
+        wait_until("the new drive to take copies", TIMEOUT, || {
+            let new = list_drives(cluster, "ash")?.remove(1);
+            Ok(new["id"] != id.as_str() && new["space"]["room_bytes"].as_u64() > Some(0))
+        })?;
         await_no_alerts(cluster)
     })
 }
