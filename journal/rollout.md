@@ -34,6 +34,28 @@ A host that has failed gives up its place. Otherwise `--max-out 1 --max-failures
 Clocks could show that only to within a round trip, and an idle agent reports once a second. Instead the turn's revision goes into the host's orders, the agent reports at once, and that report names the revision that it has seen.
 The same evidence is needed before a host is ready.
 
+## How long the steps take
+
+These are from the controller's log, for 40 turns of empty hosts with `--exec true`, in a debug build on 32 cores with a load of 135. Each step is one commit, and some need a report too.
+
+| step | median, ms | worst, ms |
+| --- | --- | --- |
+| from empty to having a place | 4 | 8 |
+| to ready, by a fresh report | 9 | 19 |
+| to taken, which starts a process | 18 | 30 |
+| to patched | 11 | 21 |
+| to done, by a fresh report | 9 | 24 |
+| until the next host drains | 8 | 17 |
+
+The lab's light agents do not report when they are asked to. With 2,000 of them and 30 places, a turn held its place for about 2 s, and 1,085 hosts were done in 100 s. The controller then used 1.7 cores,
+against 0.8 at rest, and `disk show` was no slower (a p99 of 62 ms against 105, which is the machine's noise).
+
+The first version rendered every host under the lock for each answer, and each worker's call got all of them. That is quadratic in the fleet, so those calls now get only the hosts that are out, and scans are made in slices.
+
+## A guest that stays
+
+A host is not handed out while any guest is connected to it, even through a plain `follow/` export. Waiting for a while and then rebooting it would let more rollouts end unaided, but would cut a running VM off its disk.
+
 ## Once for each host
 
 | option | the worker is killed | the worker is cut off |

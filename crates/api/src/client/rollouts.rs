@@ -9,6 +9,9 @@ use crate::operator::{
     FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, StartRollout, TakeHost,
 };
 
+/// A call that is made for each host must not answer with all of them.
+const BRIEF: &str = "?brief=true";
+
 /// Calls for operators.
 impl Client {
     /// All rollouts, oldest first.
@@ -51,7 +54,8 @@ impl Client {
         (self.send_without_body(Method::POST, &path(id, "/cancel")?)).await
     }
 
-    /// Makes the caller the one who patches a host that is ready.
+    /// Makes the caller the one who patches a host that is ready. The answer is as brief as that of
+    /// [`Client::rollout_after`].
     pub async fn take_host(
         &self,
         id: &str,
@@ -59,10 +63,10 @@ impl Client {
         request: &TakeHost,
     ) -> ClientResult<Rollout> {
         let path = path(id, &format!("/hosts/{host}/take"))?;
-        self.send(Method::POST, &path, request).await
+        self.send(Method::POST, &(path + BRIEF), request).await
     }
 
-    /// Says how the patch of a host has gone.
+    /// Says how the patch of a host has gone. The answer is brief too.
     pub async fn finish_host(
         &self,
         id: &str,
@@ -70,7 +74,7 @@ impl Client {
         request: &FinishHost,
     ) -> ClientResult<Rollout> {
         let path = path(id, &format!("/hosts/{host}/done"))?;
-        self.send(Method::POST, &path, request).await
+        self.send(Method::POST, &(path + BRIEF), request).await
     }
 
     /// Leaves a host out of a rollout.

@@ -87,7 +87,7 @@ pub(crate) struct Fleet {
     pub failovers: Failovers,
     pub control_plane: crate::hosts::ControlPlane,
     /// The outlook of each rollout that has not ended, by its id.
-    pub rollouts: HashMap<String, crate::rollout::Outlook>,
+    pub rollouts: HashMap<String, std::sync::Arc<crate::rollout::Outlook>>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.

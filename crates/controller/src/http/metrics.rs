@@ -105,7 +105,7 @@ fn rollouts(cluster: &Cluster, scrape: &mut Scrape) {
         .rollouts
         .all()
         .filter(|it| !it.entry.state.is_final());
-    let all = Vec::from_iter(unfinished.map(|it| crate::rollout::show(cluster, it, true)));
+    let all = Vec::from_iter(unfinished.map(|it| crate::rollout::summary(cluster, it)));
     let states = count([Running, Paused, Halted], all.iter().map(|it| it.state));
     scrape.family("rollouts", "Rollouts that have not ended", "state", states);
     let hosts = RolloutHostState::ALL.map(|state| {

@@ -1,6 +1,5 @@
 //! The calls that start, show and steer rollouts, and those with which hosts are taken and given back.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
@@ -18,7 +17,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::hosts;
-use crate::rollout::{self, Stage, Stored, facts};
+use crate::rollout::{self, Stage, Stored, facts, show};
 
 /// The worker that a host is when it patches itself.
 const OWN_SCRIPT: &str = "its own script";
@@ -79,16 +78,6 @@ async fn show_rollout(
     show(&controller, &id, query.brief).map(Json)
 }
 
-fn show(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
-    controller.read(|cluster| {
-        Ok(rollout::show(
-            cluster,
-            cluster.catalog.rollouts.get(id)?,
-            brief,
-        ))
-    })
-}
-
 async fn await_rollout(
     controller: &Controller,
     id: &str,
@@ -117,10 +106,8 @@ async fn start_rollout(
     controller.await_libvirt().await;
     let propose = |cluster: &Cluster| rollout::propose(cluster, &request, &caller.name);
     if request.dry_run {
-        let plan = rollout::plan(&controller, controller.read_current(propose).await?).await;
-        return Ok(Json(
-            controller.read(|cluster| rollout::dry_run(cluster, &plan)),
-        ));
+        let proposed = controller.read_current(propose).await?;
+        return rollout::dry_run(&controller, proposed).await.map(Json);
     }
     let decision = controller.decide(&caller, |cluster| {
         let (entry, roster) = propose(cluster)?;
@@ -179,22 +166,26 @@ async fn set_state(
         RolloutState::Cancelled => &[Stage::Draining, Stage::Clearing, Stage::Ready],
         _ => &[Stage::Ready],
     };
-    await_rollout(controller, id, |_, it| it.count(left) == 0).await;
+    await_rollout(controller, id, |cluster, it| {
+        it.count(left) == 0 && rollout::have_obeyed(cluster, it)
+    })
+    .await;
     show(controller, id, false).map(Json)
 }
 
 /// Makes the caller the one who patches a host that is ready. This is refused if another has taken the host, or if
 /// it may not go down any more. The host's timeout starts now.
 #[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/take", tag = "rollouts",
-    params(("id" = String, Path), ("host" = String, Path)), responses((status = OK, body = Rollout)))]
+    params(("id" = String, Path), ("host" = String, Path), RolloutQuery), responses((status = OK, body = Rollout)))]
 async fn take_host(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((id, host)): Path<(String, HostName)>,
+    Query(query): Query<RolloutQuery>,
     Json(request): Json<TakeHost>,
 ) -> Reply<Rollout> {
     take(&controller, &caller, &id, &host, &request).await?;
-    show(&controller, &id, false).map(Json)
+    show(&controller, &id, query.brief).map(Json)
 }
 
 async fn take(
@@ -218,11 +209,12 @@ async fn take(
 
 /// Says that a host has been patched, or that its patch has failed. A patched host is done once it reports again.
 #[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/done", tag = "rollouts",
-    params(("id" = String, Path), ("host" = String, Path)), responses((status = OK, body = Rollout)))]
+    params(("id" = String, Path), ("host" = String, Path), RolloutQuery), responses((status = OK, body = Rollout)))]
 async fn finish_host(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((id, host)): Path<(String, HostName)>,
+    Query(query): Query<RolloutQuery>,
     Json(request): Json<FinishHost>,
 ) -> Reply<Rollout> {
     finish(&controller, &caller, &id, &host, &request).await?;
@@ -230,7 +222,7 @@ async fn finish_host(
         it.turn(&host).stage != Stage::Patched || !cluster.is_up(&host)
     })
     .await;
-    show(&controller, &id, false).map(Json)
+    show(&controller, &id, query.brief).map(Json)
 }
 
 async fn finish(
@@ -271,7 +263,7 @@ async fn retry_host(
 }
 
 /// The turn that `host` is to take or to finish by itself, if it has one.
-fn own_turn(controller: &Arc<Controller>, host: &HostName) -> Option<OwnTurn> {
+fn own_turn(controller: &Controller, host: &HostName) -> Option<OwnTurn> {
     controller.read_briefly(|cluster| {
         let rollout = cluster
             .catalog

@@ -47,7 +47,11 @@ pub(crate) fn conclusion(cluster: &Cluster, intent: &Intent) -> Option<RegistryU
         error,
         ..ended(cluster, intent, state)
     };
-    Some(store(cluster, cluster.new_update(), &ended).note(format!("{intent} is {state}")))
+    let note = match intent.put().filter(|_| !intent.is_operators()) {
+        Some(put) => format!("the move of {} for {intent} is {state}", put.group),
+        None => format!("{intent} is {state}"),
+    };
+    Some(store(cluster, cluster.new_update(), &ended).note(note))
 }
 
 /// Why a put gives up. An evacuation must empty its hosts, and so tries for ever. But a put has one destination,

@@ -4,8 +4,8 @@ use tidewater_api::{AlertKind, Event, EventKind, RolloutState};
 
 use super::entries::Stage;
 use super::machine::UNTAKEN_MAX;
+use super::outlook::Hindrance;
 use super::stored::{RolloutChange, Stored};
-use super::view;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::events::event;
@@ -68,24 +68,24 @@ fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
             firing.about_host(AlertKind::RolloutStuck, Some(host), message);
         }
     }
-    let is_long = |since: &Seconds| cluster.now - since > STUCK_SECONDS;
-    let Some(outlook) = cluster
+    // A host that is not out holds the rollout up only when none is, because the others' turns may make room for it.
+    let matters = |host| rollout.turn(host).stage.is_out() || rollout.count(Stage::OUT) == 0;
+    let outlook = cluster
         .fleet
         .rollouts
         .get(id)
-        .filter(|it| it.stuck_since.values().any(is_long))
-    else {
-        return;
-    };
+        .filter(|_| rollout.entry.state == RolloutState::Running);
+    let mut hindered = outlook
+        .into_iter()
+        .flat_map(|it| it.hindered(cluster, rollout));
     // One cause, such as a full fleet, can block every host. So they share an alert.
-    let mut stuck = view::stuck_hosts(cluster, rollout, outlook).into_iter();
-    if let Some((host, why)) =
-        stuck.find(|(host, _)| outlook.stuck_since.get(host).is_some_and(is_long))
+    if let Some((host, Hindrance { why, .. })) =
+        hindered.find(|(host, it)| cluster.now - it.since > STUCK_SECONDS && matters(host))
     {
         let message = format!(
             "rollout {id} cannot get on with {host}: {why}. `tidewater rollout show {id}` lists all that is blocked"
         );
-        firing.about_host(AlertKind::RolloutStuck, Some(&host), message);
+        firing.about_host(AlertKind::RolloutStuck, Some(host), message);
     }
 }
 

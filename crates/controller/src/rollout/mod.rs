@@ -4,16 +4,19 @@
 //! - `machine` is the pure state machine of a rollout and its hosts' *turns*.
 //! - `facts` reads from the reports what that machine needs to know of a host, and `update` makes a transaction of
 //!   its result.
-//! - `steering` has the scheduler choose hosts and destinations, and stores those choices as intents.
+//! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
-//! - `task` runs all of that on the leader. `view` and `alerts` show it.
+//! - `task` runs all of that on the leader. `view` and `alerts` show it, with its `outlook`.
 //!
 //! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
 
 mod alerts;
 mod entries;
 mod facts;
+mod input;
 mod machine;
+mod outlook;
+mod puts;
 mod standbys;
 mod start;
 mod steering;
@@ -25,9 +28,11 @@ mod view;
 pub(crate) use alerts::{announce, check_rollouts};
 pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
 pub(crate) use facts::facts;
+pub(crate) use outlook::Outlook;
+pub(crate) use puts::have_obeyed;
 pub(crate) use start::{propose, store};
-pub(crate) use steering::{Outlook, plan};
+pub(crate) use steering::dry_run;
 pub(crate) use stored::{RolloutChange, Rollouts, Stored};
 pub(crate) use task::{Signals, change, run};
 pub(crate) use update::paused_by_restore;
-pub(crate) use view::{dry_run, show};
+pub(crate) use view::{show, summary};

@@ -6,7 +6,7 @@
 use jiff::Timestamp;
 use tidewater_ownership::{Change, DiskRecord};
 
-use super::entries::Stage;
+use super::entries::{Stage, Turn};
 use super::machine::Draft;
 use super::stored::Stored;
 use crate::cluster::Cluster;
@@ -42,6 +42,14 @@ pub(super) fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
     changed.collect()
 }
 
+/// Whether the standbys on the host of `turn` are to be excused.
+pub(super) fn are_due(rollout: Stored, turn: &Turn) -> bool {
+    let is_open = || Draft::new(rollout, Timestamp::now()).closure().is_none();
+    rollout.entry.options.keep_standbys
+        && turn.stage.has_place()
+        && (turn.stage != Stage::Clearing || is_open())
+}
+
 /// An excuse begins when the host is about to be handed out. It ends when the standby has caught up, or has had as
 /// long for that as a host has to come back.
 fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
@@ -51,17 +59,14 @@ fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
     let excuses = |rollout: Stored| {
         let (turn, options) = (rollout.turn(&standby.location.host), &rollout.entry.options);
         match turn.stage {
-            _ if !options.keep_standbys => false,
-            Stage::Clearing => Draft::new(rollout, Timestamp::now()).closure().is_none(),
-            Stage::Ready | Stage::Down | Stage::Patched => true,
-            Stage::Done => {
+            Stage::Done if options.keep_standbys => {
                 let is_recent = |at| clock::age(at).as_secs_f64() < options.host_timeout_seconds;
                 standby.is_excused
                     && turn.times.ended_at.is_some_and(is_recent)
                     && !cluster.is_known_down(&standby.location.host)
                     && !standbys::is_caught_up(cluster, record, &standby.location)
             }
-            Stage::Waiting | Stage::Draining | Stage::Failed | Stage::Skipped => false,
+            _ => are_due(rollout, turn),
         }
     };
     cluster.catalog.rollouts.all().any(excuses)

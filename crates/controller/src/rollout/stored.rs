@@ -10,7 +10,10 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Revision;
 
 use super::entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
+use crate::cluster::Cluster;
+use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
+use crate::reading::ITEMS_PER_HOLD;
 use crate::store::Group;
 use crate::store::{Entry, KeyChange, Versioned, decode_change as decode};
 
@@ -235,8 +238,11 @@ impl<'a> Stored<'a> {
     /// The mean time for which the hosts that are done were down.
     pub(crate) fn mean_seconds_down(self) -> Option<f64> {
         let times = self
-            .hosts_in(&[Stage::Done])
-            .map(|host| self.turn(host).times);
+            .parts
+            .turns
+            .values()
+            .filter(|it| it.stage == Stage::Done)
+            .map(|it| it.times);
         let downs = times.filter_map(|it| {
             Some(
                 it.ended_at?
@@ -255,11 +261,52 @@ impl<'a> Stored<'a> {
         now: Timestamp,
         work: SignedDuration,
     ) -> Result<Option<Timestamp>, BadWindow> {
-        let windows = self.entry.options.windows.iter().map(|text| text.parse());
-        Ok(window::after_open_for(
-            &windows.collect::<Result<Vec<Window>, _>>()?,
-            now,
-            work,
-        ))
+        Ok(window::after_open_for(&self.windows()?, now, work))
+    }
+
+    pub(crate) fn windows(self) -> Result<Vec<Window>, BadWindow> {
+        self.entry
+            .options
+            .windows
+            .iter()
+            .map(|it| it.parse())
+            .collect()
+    }
+}
+
+/// Where a rollout is found, by a reader that takes the lock more than once.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Source<'a> {
+    Id(&'a str),
+    /// The rollout of a dry run.
+    Proposed(Stored<'a>),
+}
+
+impl Source<'_> {
+    pub(super) fn read<T>(
+        self,
+        controller: &Controller,
+        look: impl FnOnce(&Cluster, Stored) -> T,
+    ) -> ApiResult<T> {
+        controller.read(|cluster| match self {
+            Self::Id(id) => Ok(look(cluster, cluster.catalog.rollouts.get(id)?)),
+            Self::Proposed(rollout) => Ok(look(cluster, rollout)),
+        })
+    }
+
+    /// Calls `look` for each of the rollout's hosts, as [`Controller::read_in_slices`] would.
+    pub(super) fn read_each_host(
+        self,
+        controller: &Controller,
+        mut look: impl FnMut(&Cluster, Stored, &HostName),
+    ) -> ApiResult<()> {
+        let roster = self.read(controller, |_, rollout| Arc::clone(&rollout.parts.roster))?;
+        Vec::from_iter(roster.iter())
+            .chunks(ITEMS_PER_HOLD)
+            .try_for_each(|hosts| {
+                self.read(controller, |cluster, rollout| {
+                    hosts.iter().for_each(|host| look(cluster, rollout, host))
+                })
+            })
     }
 }

@@ -1,122 +1,151 @@
 //! Rollouts as operators see them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
+use tidewater_api::window::after_open_for;
 use tidewater_api::{Rollout, RolloutHost, RolloutHostState, RolloutState, TurnTimes};
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::HostName;
 
 use super::entries::Stage;
-use super::facts;
 use super::machine::Draft;
-use super::steering::{self, Outlook, Plan};
-use super::stored::Stored;
+use super::outlook::Outlook;
+use super::stored::{Source, Stored};
+use super::{facts, puts};
 use crate::cluster::Cluster;
-use crate::hosts;
-
-/// A host that is held up for less than this is not shown as blocked. Hosts report at least this often.
-const MOMENT_SECONDS: f64 = 1.0;
+use crate::controller::Controller;
+use crate::failure::ApiResult;
 
 /// A stored rollout. The `brief` form has only the hosts that are out, have failed or are blocked.
-pub(crate) fn show(cluster: &Cluster, rollout: Stored, brief: bool) -> Rollout {
-    let outlook = cluster.fleet.rollouts.get(rollout.id());
-    render(
-        cluster,
-        rollout,
-        outlook.filter(|_| !rollout.entry.state.is_final()),
-        brief,
-    )
-}
-
-pub(crate) fn dry_run(
-    cluster: &Cluster,
-    Plan {
-        entry,
-        parts,
-        outlook,
-    }: &Plan,
-) -> Rollout {
-    Rollout {
-        dry_run: true,
-        ..render(cluster, Stored { entry, parts }, Some(outlook), false)
+pub(crate) fn show(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
+    let outlook = controller.read_briefly(|cluster| cluster.fleet.rollouts.get(id).cloned());
+    match brief {
+        true => Source::Id(id).read(controller, summary),
+        false => whole(controller, Source::Id(id), outlook.as_deref()),
     }
 }
 
-fn render(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>, brief: bool) -> Rollout {
-    let (entry, now) = (rollout.entry, Timestamp::now());
-    let draft = Draft::new(rollout, now);
-    let wait = draft.closure().or_else(|| draft.lack_of_place());
-    let forecast = outlook.and_then(|it| it.forecast.as_ref());
-    let timed = forecast.filter(|_| entry.state == RolloutState::Running);
-    let after = |seconds: f64| {
-        let work = SignedDuration::try_from_secs_f64(seconds.max(0.0)).ok()?;
-        Some(rollout.after_open_for(outlook?.at, work).ok()??.max(now))
-    };
-    let expected = timed.iter().flat_map(|it| &it.hosts).filter(|_| !brief);
+/// The brief form of a stored rollout.
+pub(crate) fn summary(cluster: &Cluster, rollout: Stored) -> Rollout {
+    brief(
+        cluster,
+        rollout,
+        cluster.fleet.rollouts.get(rollout.id()).map(|it| &**it),
+    )
+}
+
+/// All turns are read at one instant, so that the answer never seems to break a limit. The rest takes no lock.
+pub(super) fn whole(
+    controller: &Controller,
+    source: Source,
+    outlook: Option<&Outlook>,
+) -> ApiResult<Rollout> {
+    let (mut shown, roster, windows, turns) = source.read(controller, |cluster, rollout| {
+        let turns = rollout
+            .parts
+            .turns
+            .iter()
+            .map(|(host, it)| (host.clone(), (it.stage, it.times)));
+        (
+            brief(cluster, rollout, outlook),
+            rollout.parts.roster.clone(),
+            rollout.windows(),
+            Vec::from_iter(turns),
+        )
+    })?;
+    let (turns, now) = (BTreeMap::from_iter(turns), Timestamp::now());
+    let mut notable = BTreeMap::from_iter(
+        shown
+            .hosts
+            .into_iter()
+            .map(|host| (host.name.clone(), host)),
+    );
+    let forecast = outlook
+        .and_then(|it| it.forecast.as_ref())
+        .filter(|_| shown.seconds_left.is_some());
+    let expected = forecast.iter().flat_map(|it| &it.hosts);
     let expected =
         BTreeMap::from_iter(expected.map(|(host, out, down, back)| (host, [*out, *down, *back])));
-    let mut needs_help = false;
+    let host = |name: &HostName| {
+        let (stage, times) = turns.get(name).copied().unwrap_or_default();
+        let due = |past: Option<Timestamp>, index: usize| {
+            let seconds = expected
+                .get(name)
+                .filter(|_| past.or(times.ended_at).is_none())?[index];
+            Some(after_open_for(windows.as_ref().ok()?, outlook?.at, duration(seconds)?)?.max(now))
+        };
+        RolloutHost {
+            expected: TurnTimes {
+                out_at: due(times.out_at, 0),
+                down_at: due(times.down_at, 1),
+                ended_at: due(times.ended_at, 2),
+            },
+            ..notable
+                .remove(name)
+                .unwrap_or_else(|| plain_host(name, stage, times))
+        }
+    };
+    shown.hosts = roster.iter().map(host).collect();
+    Ok(shown)
+}
+
+fn duration(seconds: f64) -> Option<SignedDuration> {
+    SignedDuration::try_from_secs_f64(seconds.max(0.0)).ok()
+}
+
+fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollout {
+    let (entry, now) = (rollout.entry, Timestamp::now());
+    let (draft, outlook) = (
+        Draft::new(rollout, now),
+        outlook.filter(|_| !entry.state.is_final()),
+    );
+    let hindered = BTreeMap::from_iter(
+        outlook
+            .into_iter()
+            .flat_map(|it| it.hindered(cluster, rollout)),
+    );
+    let busy = rollout
+        .hosts_in(Stage::OUT)
+        .chain(rollout.hosts_in(&[Stage::Failed]));
     let host = |name: &HostName| {
         let turn = rollout.turn(name);
-        let planned = outlook
-            .and_then(|it| it.blocked.get(name))
-            .filter(|_| cluster.is_up(name));
-        let trouble =
-            || lasting_trouble(cluster, rollout, outlook, name).inspect(|_| needs_help = true);
-        let blocked_by = planned
-            .cloned()
-            .or_else(trouble)
-            .or_else(|| match turn.stage {
-                Stage::Draining if facts(cluster, rollout, name).is_empty => {
-                    Some(format!("it is empty, but {}", wait.as_ref()?))
-                }
-                Stage::Draining if entry.state != RolloutState::Running => draft.closure(),
-                Stage::Clearing => Some(format!("it is empty, but {}", draft.closure()?)),
-                Stage::Patched => facts(cluster, rollout, name).lack.map(str::to_owned),
-                _ => None,
-            });
-        let is_notable = blocked_by.is_some() || turn.stage.is_out() || turn.stage == Stage::Failed;
-        let [out_at, down_at, ended_at] = expected
-            .get(name)
-            .map(|it| it.map(after))
-            .unwrap_or_default();
-        (is_notable || !brief).then(|| RolloutHost {
-            name: name.clone(),
-            state: turn.stage.shown(),
-            blocked_by,
+        RolloutHost {
+            blocked_by: hindered
+                .get(name)
+                .map(|it| it.why.clone())
+                .or_else(|| usual_wait(cluster, &draft, name)),
             error: turn.error.clone(),
             worker: turn.worker.clone(),
-            patched: turn.stage == Stage::Patched,
-            times: turn.times,
-            expected: TurnTimes {
-                out_at: out_at.filter(|_| turn.times.out_at.is_none()),
-                down_at: down_at.filter(|_| turn.times.down_at.is_none()),
-                ended_at: ended_at.filter(|_| turn.times.ended_at.is_none()),
-            },
-        })
+            ..plain_host(name, turn.stage, turn.times)
+        }
     };
-    let hosts = Vec::from_iter(rollout.parts.roster.iter().filter_map(host));
-    let seconds_left = match entry.state {
-        RolloutState::Completed => Some(0.0),
-        _ if needs_help => None,
-        _ => timed
-            .and_then(|it| after(it.seconds))
-            .map(|end| end.duration_since(now).as_secs_f64().max(0.0)),
+    let forecast = outlook.and_then(|it| it.forecast.as_ref());
+    let end = || {
+        rollout
+            .after_open_for(outlook?.at, duration(forecast?.seconds)?)
+            .ok()?
     };
+    let is_running = entry.state == RolloutState::Running;
     Rollout {
         id: entry.id.clone(),
         state: entry.state,
         dry_run: false,
-        reason: entry.reason.clone().or_else(|| {
-            draft
-                .closure()
-                .filter(|_| entry.state == RolloutState::Running)
-        }),
-        hosts,
+        reason: entry
+            .reason
+            .clone()
+            .or_else(|| draft.closure().filter(|_| is_running)),
+        hosts: BTreeSet::from_iter(busy.chain(hindered.keys().copied()))
+            .into_iter()
+            .map(host)
+            .collect(),
         counts: counts(rollout),
-        bytes_sent: steering::bytes_sent(cluster, rollout),
+        bytes_sent: puts::bytes_sent(cluster, rollout),
         bytes_left: forecast.map(|it| it.bytes),
-        seconds_left,
+        seconds_left: match entry.state {
+            RolloutState::Completed => Some(0.0),
+            _ if !is_running || hindered.values().any(|it| it.is_unforeseen) => None,
+            _ => end().map(|end| end.duration_since(now).as_secs_f64().max(0.0)),
+        },
         patch_seconds: forecast.map(|it| it.reboot_seconds),
         options: entry.options.clone(),
         started_by: entry.started_by.clone(),
@@ -124,6 +153,32 @@ fn render(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>, brief: 
         ended_at: entry.ended_at,
         revision: entry.version.0,
     }
+}
+
+fn plain_host(name: &HostName, stage: Stage, times: TurnTimes) -> RolloutHost {
+    RolloutHost {
+        name: name.clone(),
+        state: stage.shown(),
+        blocked_by: None,
+        error: None,
+        worker: None,
+        patched: stage == Stage::Patched,
+        times,
+        expected: TurnTimes::default(),
+    }
+}
+
+/// What `host` waits for that is no cause for concern.
+fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<String> {
+    let facts = || facts(cluster, draft.stored, host);
+    let wait = match draft.turn(host).stage {
+        Stage::Draining if facts().is_empty => draft.closure().or_else(|| draft.lack_of_place()),
+        Stage::Clearing => draft.closure(),
+        Stage::Draining if draft.entry.state != RolloutState::Running => return draft.closure(),
+        Stage::Patched => return facts().lack.map(str::to_owned),
+        _ => None,
+    };
+    Some(format!("it is empty, but {}", wait?))
 }
 
 /// How many of the rollout's hosts are in each state.
@@ -136,74 +191,4 @@ fn counts(rollout: Stored) -> BTreeMap<RolloutHostState, u64> {
         *counts.entry(stage.shown()).or_default() += rollout.count(&[*stage]) as u64;
     }
     counts
-}
-
-/// What holds `host` up that the scheduler and its estimate know nothing of.
-fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String> {
-    let is_leaving = |record: &DiskRecord| {
-        let is_replaced = record
-            .standby
-            .as_ref()
-            .is_some_and(|it| it.location.host == *host && it.replacement.is_some());
-        is_replaced || (record.owner.host == *host && record.moving.is_some())
-    };
-    match rollout.turn(host).stage {
-        _ if rollout.entry.state.is_final() => None,
-        Stage::Waiting | Stage::Draining if cluster.is_known_down(host) => Some(format!(
-            "it does not report. Bring it back, or run `tidewater rollout skip {} --host {host}`",
-            rollout.id()
-        )),
-        Stage::Waiting if !rollout.entry.options.allow_controller_outage => {
-            hosts::indispensable(cluster, Some(rollout), host)
-        }
-        Stage::Draining | Stage::Clearing => {
-            let is_idle = !cluster
-                .catalog
-                .on_host(host)
-                .any(|record| is_leaving(record));
-            (is_idle && !facts(cluster, rollout, host).is_empty)
-                .then(|| hosts::unsafe_reasons(cluster, host).join("; "))
-        }
-        _ => None,
-    }
-}
-
-/// Likewise, but not in the moments between two moves, or after the last.
-fn lasting_trouble(
-    cluster: &Cluster,
-    rollout: Stored,
-    outlook: Option<&Outlook>,
-    host: &HostName,
-) -> Option<String> {
-    let since = outlook.and_then(|it| it.stuck_since.get(host));
-    let has_lasted = since.is_some_and(|since| cluster.now - since >= MOMENT_SECONDS);
-    (has_lasted || rollout.turn(host).stage == Stage::Waiting)
-        .then(|| trouble(cluster, rollout, host))?
-}
-
-/// The hosts that keep a running rollout from getting on, with the reasons. One that waits does so only when no
-/// host is out, because the others' turns may well make room for it.
-pub(super) fn stuck_hosts(
-    cluster: &Cluster,
-    rollout: Stored,
-    outlook: &Outlook,
-) -> BTreeMap<HostName, String> {
-    let hosts = match rollout.count(Stage::OUT) {
-        _ if rollout.entry.state != RolloutState::Running => Vec::new(),
-        0 if Draft::new(rollout, Timestamp::now()).closure().is_none() => {
-            rollout.parts.roster.iter().collect()
-        }
-        _ => rollout.hosts_in(Stage::OUT).collect(),
-    };
-    let why = |host| {
-        outlook
-            .blocked
-            .get(host)
-            .cloned()
-            .or_else(|| trouble(cluster, rollout, host))
-    };
-    hosts
-        .into_iter()
-        .filter_map(|host| Some((host.clone(), why(host)?)))
-        .collect()
 }

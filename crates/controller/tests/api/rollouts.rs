@@ -180,9 +180,14 @@ async fn an_evacuated_host_stays_cordoned_a_removed_one_is_skipped_and_a_restore
             cluster.client.start_move(&move_to("db", "ash")).await,
             "ash",
         );
-        let silent = host_in(&cluster, &id, RolloutHostState::Waiting).await;
-        assert!(silent.blocked_by.unwrap().contains("does not report"));
-        cluster.client.remove_host(&silent.name).await.unwrap();
+        let why = until(async || {
+            host_in(&cluster, &id, RolloutHostState::Waiting)
+                .await
+                .blocked_by
+        })
+        .await;
+        assert!(why.contains("does not report"), "{why}");
+        cluster.client.remove_host(&name("aspen")).await.unwrap();
         host_in(&cluster, &id, RolloutHostState::Skipped).await;
 
         let backup = cluster.backup().await;

@@ -128,28 +128,29 @@ impl RolloutCommand {
             Self::Cancel(Id { id }) => client.cancel_rollout(&id).await?,
             Self::Take(Turn { id, host }) => {
                 let worker = format!("`rollout take` {:08x}", fastrand::u32(..));
-                client
-                    .take_host(&id, &host, &TakeHost { worker, from: None })
-                    .await?
+                let request = TakeHost { worker, from: None };
+                whole(client, client.take_host(&id, &host, &request).await?).await
             }
-            Self::Done { turn, failed } => {
-                let failure = failed.then(|| "`rollout done --failed` was run for it".to_owned());
-                client
-                    .finish_host(
-                        &turn.id,
-                        &turn.host,
-                        &FinishHost {
-                            failure,
-                            worker: None,
-                        },
-                    )
-                    .await?
+            Self::Done {
+                turn: Turn { id, host },
+                failed,
+            } => {
+                let request = FinishHost {
+                    failure: failed.then(|| "`rollout done --failed` was run for it".to_owned()),
+                    worker: None,
+                };
+                whole(client, client.finish_host(&id, &host, &request).await?).await
             }
             Self::Skip(Turn { id, host }) => client.skip_host(&id, &host).await?,
             Self::Retry(Turn { id, host }) => client.retry_host(&id, &host).await?,
         };
         output.show(&rollout)
     }
+}
+
+/// The rollout with all of its hosts, or as it is in `brief` if no controller answers any more.
+async fn whole(client: &Client, brief: Rollout) -> Rollout {
+    client.rollout(&brief.id).await.unwrap_or(brief)
 }
 
 /// An empty command would call every host patched. It is what an unset variable gives.
@@ -191,7 +192,7 @@ async fn follow(
                 .finish(client, &rollout, patience.silence_timeout)
                 .await;
         }
-        rollout = client.rollout(&id).await.unwrap_or(rollout);
+        rollout = whole(client, rollout).await;
     }
     output.show(&rollout)?;
     waited?;

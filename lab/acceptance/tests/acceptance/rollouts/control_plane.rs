@@ -44,6 +44,7 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
             cluster.node("etcd-1").kill();
             until_safe(cluster, &["birch"])?;
             cluster.node("etcd-1").start()?;
+            until_safe(cluster, &["cedar"])?;
 
             let patches = Patches::new(cluster)?;
             let worker = patches.worker("start --all --max-out 3 --canary 0")?;
@@ -55,7 +56,9 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
                     .context("no such host")?;
                 cluster.node(member).kill();
                 patches.end(&host, 0)?;
-                until_blocked(cluster, "its member of etcd does not answer")?;
+                until(cluster, "the member to be missed", |it| {
+                    it.to_string().contains("does not answer") || it["state"] == "completed"
+                })?;
                 ensure!(
                     patches.begun()?.len() == number + 1,
                     "a second member was taken down"

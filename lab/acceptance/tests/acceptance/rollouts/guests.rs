@@ -113,7 +113,7 @@ fn a_kept_standby_is_released_ahead_and_its_absence_pages_nobody() -> Result<()>
     let eager = ["--replace-standby-after", "1s", "--failover-after", "10s"];
     run_scenario(fleet()?.args(Role::Controller, &eager), |cluster| {
         let (mut guests, patches) = (start_guests(cluster)?, Patches::new(cluster)?);
-        let worker = patches.worker("start --host cedar --max-out 1 --keep-standbys")?;
+        let worker = patches.worker("start --host cedar --max-out 1 --keep-standbys --return")?;
         patches.nth(0)?;
 
         // Without a controller, an owner that still waited for its standby could never stop waiting.

@@ -52,7 +52,7 @@ fn a_host_that_does_not_return_or_whose_command_hangs_halts_the_rollout() -> Res
             code == Some(1) && hosts_in(&halted, &["failed"]) == ["ash"],
             "{halted}"
         );
-        patches.end("ash", 0)?;
+        patches.end(&patches.nth(0)?, 0)?;
 
         let worker =
             patches.worker("start --host birch --host cedar --max-out 2 --host-timeout 3s")?;

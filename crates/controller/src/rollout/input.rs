@@ -1,0 +1,128 @@
+//! Tells the scheduler how far a rollout has got.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use jiff::Timestamp;
+use tidewater_api::EvacuationState;
+use tidewater_ownership::HostName;
+
+use super::entries::{JourneyEntry, Stage};
+use super::machine::Draft;
+use super::stored::{Source, Stored};
+use super::{facts, puts};
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::schedule::{self, Journey, Limits, Roll};
+use crate::store::Group;
+use crate::{clock, hosts};
+
+/// How many journeys are copied in one hold of the lock. It is a judgement.
+const JOURNEYS_PER_HOLD: usize = 2048;
+
+/// Reads in slices. A host may move on meanwhile, and that calls for another round.
+pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll> {
+    let (mut hosts, mut journeys) = (Vec::new(), journeys(controller, source)?);
+    source.read_each_host(controller, |cluster, rollout, host| {
+        hosts.push((host.clone(), stage(cluster, rollout, host)))
+    })?;
+    let hosts = BTreeMap::from_iter(hosts);
+    source.read(controller, |cluster, rollout| {
+        for (group, (intent, put)) in puts::of(cluster, rollout) {
+            if let Some(journey) = journeys.get_mut(group)
+                && intent.state != EvacuationState::Completed
+            {
+                (journey.owner_to, journey.standby_to) = (put.owner.clone(), put.standby.clone());
+            }
+        }
+        let options = &rollout.entry.options;
+        Roll {
+            hosts,
+            journeys,
+            limits: Limits {
+                max_out: options.max_out,
+                max_down: options.down_max(),
+                canary: options.canary,
+                keep_standbys: options.keep_standbys,
+                go_home: options.returns,
+            },
+            may_start: Draft::new(rollout, Timestamp::now()).closure().is_none(),
+            quorums: cluster.fleet.control_plane.quorums(),
+            reboot_seconds: patch_seconds(cluster, rollout),
+        }
+    })
+}
+
+fn journeys(controller: &Controller, source: Source) -> ApiResult<BTreeMap<Group, Journey>> {
+    let mut journeys = Vec::<(Group, Journey)>::new();
+    loop {
+        let before = journeys.len();
+        let after = journeys
+            .last()
+            .map_or(Unbounded, |(group, _)| Excluded(group.clone()));
+        source.read(controller, |_, rollout| {
+            let slice = rollout
+                .parts
+                .journeys
+                .range((after, Unbounded))
+                .take(JOURNEYS_PER_HOLD);
+            journeys.extend(slice.map(|(group, it)| (group.clone(), journey(it))));
+        })?;
+        if journeys.len() - before < JOURNEYS_PER_HOLD {
+            return Ok(BTreeMap::from_iter(journeys));
+        }
+    }
+}
+
+fn journey(entry: &JourneyEntry) -> Journey {
+    Journey {
+        home: entry.home.clone(),
+        standby_home: entry.standby_home.clone(),
+        handoffs: entry.handoffs,
+        owner_to: None,
+        standby_to: None,
+    }
+}
+
+fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage {
+    let turn = rollout.turn(host);
+    match turn.stage {
+        // Emptying a host that may not go down would only tie up its space.
+        Stage::Waiting if hosts::indispensable(cluster, Some(rollout), host).is_some() => {
+            schedule::Stage::Skipped
+        }
+        Stage::Waiting => schedule::Stage::Waiting,
+        Stage::Draining | Stage::Clearing if !facts(cluster, rollout, host).is_empty => {
+            schedule::Stage::Draining
+        }
+        Stage::Draining => schedule::Stage::Ready,
+        Stage::Clearing | Stage::Ready | Stage::Down | Stage::Patched => schedule::Stage::Down {
+            seconds: turn
+                .times
+                .down_at
+                .map_or(0.0, |at| clock::age(at).as_secs_f64()),
+        },
+        Stage::Done => schedule::Stage::Done,
+        Stage::Failed => schedule::Stage::Failed,
+        Stage::Skipped => schedule::Stage::Skipped,
+    }
+}
+
+/// How long each of the rollout's hosts is expected to be down, if there is anything to go by.
+fn patch_seconds(cluster: &Cluster, rollout: Stored) -> Option<f64> {
+    let earlier = || {
+        let measured = cluster
+            .catalog
+            .rollouts
+            .all()
+            .filter(|it| it.count(&[Stage::Done]) > 0);
+        measured
+            .max_by_key(|it| it.entry.started_at)?
+            .mean_seconds_down()
+    };
+    let known = rollout
+        .mean_seconds_down()
+        .or(rollout.entry.options.patch_seconds);
+    known.or_else(earlier)
+}

@@ -1,0 +1,142 @@
+//! What holds each host of a rollout up, and when the rollout should end. Only the leader knows this.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::RolloutState;
+use tidewater_ownership::{DiskRecord, HostName};
+
+use super::entries::Stage;
+use super::stored::{Source, Stored};
+use super::{facts, puts};
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::fleet::Seconds;
+use crate::schedule::{Forecast, Next};
+use crate::{clock, hosts};
+
+/// A host that is held up for less than this is between two moves, or has just made its last. Hosts report at least
+/// this often.
+const MOMENT_SECONDS: Seconds = 1.0;
+/// A worker that runs takes a host in far less time than this.
+const WORKER_TIMEOUT: SignedDuration = SignedDuration::from_secs(10);
+
+#[derive(Debug)]
+pub(crate) struct Outlook {
+    /// When the forecast's seconds begin.
+    pub at: Timestamp,
+    pub forecast: Option<Forecast>,
+    hindrances: BTreeMap<HostName, Hindrance>,
+}
+
+/// What keeps a host in one stage.
+#[derive(Debug)]
+pub(super) struct Hindrance {
+    pub why: String,
+    /// Since when this leader has seen the host held up there.
+    pub since: Seconds,
+    /// Whether the scheduler knows nothing of it, so that its forecast is void.
+    pub is_unforeseen: bool,
+    stage: Stage,
+}
+
+impl Outlook {
+    /// Adds what only the reports show to what the scheduler has found.
+    pub(super) fn new(controller: &Controller, source: Source, next: Next) -> ApiResult<Self> {
+        let (mut foreseen, mut hindrances) = (next.blocked, BTreeMap::new());
+        foreseen.extend(source.read(controller, puts::hindrances)?);
+        source.read_each_host(controller, |cluster, rollout, host| {
+            let stage = rollout.turn(host).stage;
+            let foreseen = foreseen
+                .remove(host)
+                .filter(|_| stage == Stage::Done || cluster.is_up(host));
+            let is_unforeseen = foreseen.is_none();
+            if let Some(why) = foreseen.or_else(|| trouble(cluster, rollout, host)) {
+                let earlier = cluster
+                    .fleet
+                    .rollouts
+                    .get(rollout.id())
+                    .and_then(|it| it.hindrances.get(host));
+                let since = earlier
+                    .filter(|it| it.stage == stage)
+                    .map_or(cluster.now, |it| it.since);
+                hindrances.insert(
+                    host.clone(),
+                    Hindrance {
+                        why,
+                        since,
+                        is_unforeseen,
+                        stage,
+                    },
+                );
+            }
+        })?;
+        Ok(Self {
+            at: Timestamp::now(),
+            forecast: next.forecast,
+            hindrances,
+        })
+    }
+
+    /// What holds `host` up, unless it has moved on since, or has waited only for a moment.
+    pub(super) fn hindrance(
+        &self,
+        cluster: &Cluster,
+        rollout: Stored,
+        host: &HostName,
+    ) -> Option<&Hindrance> {
+        self.hindrances.get(host).filter(|it| {
+            let is_brief =
+                it.is_unforeseen && it.stage.is_out() && cluster.now - it.since < MOMENT_SECONDS;
+            it.stage == rollout.turn(host).stage && !is_brief
+        })
+    }
+
+    /// Each host that has a [`hindrance`](Self::hindrance).
+    pub(super) fn hindered(
+        &self,
+        cluster: &Cluster,
+        rollout: Stored,
+    ) -> impl Iterator<Item = (&HostName, &Hindrance)> {
+        (self.hindrances.keys())
+            .filter_map(move |host| Some((host, self.hindrance(cluster, rollout, host)?)))
+    }
+}
+
+/// What holds `host` up that the scheduler knows nothing of.
+fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String> {
+    let (id, options, turn) = (rollout.id(), &rollout.entry.options, rollout.turn(host));
+    let is_leaving = |record: &DiskRecord| {
+        let is_replaced =
+            (record.standby.iter()).any(|it| it.location.host == *host && it.replacement.is_some());
+        is_replaced || (record.owner.host == *host && record.moving.is_some())
+    };
+    match turn.stage {
+        Stage::Waiting | Stage::Draining if cluster.is_known_down(host) => Some(format!(
+            "it does not report. Bring it back, or run `tidewater rollout skip {id} --host {host}`"
+        )),
+        Stage::Waiting if !options.allow_controller_outage => {
+            hosts::indispensable(cluster, Some(rollout), host)
+        }
+        Stage::Draining | Stage::Clearing if rollout.entry.state == RolloutState::Running => {
+            let is_idle = !cluster.catalog.on_host(host).any(|it| is_leaving(it));
+            let facts = is_idle.then(|| facts(cluster, rollout, host))?;
+            // A standby is excused only once its host has a place.
+            let is_clear =
+                facts.is_safe || (facts.is_empty && !super::standbys::are_due(rollout, turn));
+            (!is_clear).then(|| hosts::unsafe_reasons(cluster, host).join("; "))
+        }
+        Stage::Ready
+            if options.exec
+                && turn
+                    .ready_at
+                    .is_some_and(|at| clock::age(at) > WORKER_TIMEOUT) =>
+        {
+            Some(format!(
+                "no worker takes it. Run `tidewater rollout work {id} --exec CMD`"
+            ))
+        }
+        _ => None,
+    }
+}
