@@ -16,7 +16,7 @@ export async function refreshHost() {
   const host = await find("hosts", name);
   if (!host) return show("host", empty(`There is no host ${name}.`));
   const drives = host.drives.length ? host.drives : [{ ...host, path: "Data directory" }];
-  const drive = (drive) => el("tr", el("td", drive.path), spaceCells([drive]), el("td.text", drive.problem && el("span.bad", prose(drive.problem))));
+  const drive = (drive) => el("tr", el("td", drive.path), spaceCells([drive]), el("td.text", drive.cordoned && el("span.warn", "cordoned "), drive.problem && el("span.bad", prose(drive.problem))));
   show(
     "host",
     title(host.name, hostState(host), el("span.end", button("Evacuate…", "evacuate-host", host.name))),
@@ -57,7 +57,7 @@ export async function refreshDisk() {
       "dl.facts",
       fact("VM", disk.vm && vmLink(disk.vm)),
       fact("Owner", hostLink(disk.owner), `, at epoch ${disk.epoch}`),
-      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated, ${disk.provisioning}`),
+      fact("Size", `${size(disk.size_bytes)}, ${size(disk.allocated_bytes)} allocated, ${disk.provisioning ?? "thin"}`),
       fact("Writing", rate(disk.write_bytes_per_second)),
       fact("Limits", limited.join(", ") || "none"),
       fact("Left to fill", filling && size(filling.bytes_remaining)),

@@ -17,14 +17,14 @@ pub struct Host {
     /// The rack that the host is in.
     pub rack: String,
     /// The labels that operators have given the host.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "super::Labels::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub labels: super::Labels,
     /// The release of the kernel that the host ran when it last reported to the present leader.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kernel: Option<String>,
     /// When that kernel booted, by the host's own clock.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub booted_at: Option<Timestamp>,
     /// Whether it has reported in the last 5 seconds.
@@ -55,7 +55,7 @@ pub struct Host {
     /// The free space there. A disk needs room on a single drive.
     pub free_bytes: u64,
     /// What that space is used for.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Space::is_unknown")]
     pub space: Space,
     /// The host's drives, as last reported. It is empty if the host has only its data directory.
     #[serde(default)]
@@ -91,6 +91,12 @@ pub struct Space {
     pub provisioned_bytes: u64,
 }
 
+impl Space {
+    fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A directory that an agent was started with, or a drive that it lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Drive {
@@ -102,6 +108,9 @@ pub struct Drive {
     pub path: PathBuf,
     /// Whether the host is known to have this drive, and has not found it.
     pub is_missing: bool,
+    /// Nothing is placed on a cordoned drive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordoned: bool,
     /// How many copies are open on the drive.
     pub copies: u64,
     /// The size of the drive's file system, or zero if the drive takes no new copies.
@@ -109,10 +118,20 @@ pub struct Drive {
     /// The free space on that file system, or zero likewise.
     pub free_bytes: u64,
     /// What the drive's space is used for.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Space::is_unknown")]
     pub space: Space,
     /// Why the drive takes no new copies.
     pub problem: Option<String>,
+}
+
+/// A request to cordon or uncordon one drive.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CordonDrive {
+    /// A directory as `tidewater host drives` lists it, or a drive's id.
+    pub drive: String,
+    /// Whether nothing is to be placed there.
+    pub cordoned: bool,
 }
 
 /// The request of `tidewater host retire-drive`.
