@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 /// The longest time for which a thread polls (see `journal/serving.md`).
 const POLL_MAX: Duration = Duration::from_micros(150);
+/// The same for requests that also wait for a sync standby (see `journal/parallel-flush.md`).
+const REMOTE_POLL_MAX: Duration = Duration::from_micros(600);
 /// A short wait adds one to a thread's credit, up to this limit, and a long wait takes away
 /// [`LONG_WAIT_COST`]. A thread keeps polling while two thirds of its waits are short. Both values
 /// are judgements.
@@ -72,6 +74,11 @@ impl Polling {
             credit: [0; 2],
             experiment: Experiment::default(),
         }
+    }
+
+    /// Chooses between the default limit, and that for requests which wait for another host.
+    pub fn allow_for_round_trips(&mut self, is_remote: bool) {
+        self.poll_max = if is_remote { REMOTE_POLL_MAX } else { POLL_MAX };
     }
 
     /// Records that the server has taken a request.

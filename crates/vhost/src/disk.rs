@@ -76,8 +76,11 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, write_session: WriteSessionId) -> Self::Device;
 
     /// Lets the device submit its I/O and take what has finished, without blocking. A busy server calls
-    /// this, so that neither has to wait for a turn of the runtime.
-    fn poll_drive(&self) {}
+    /// this, so that neither has to wait for a turn of the runtime. Returns whether requests also wait for another
+    /// host, which makes it worth polling for longer.
+    fn poll_drive(&self) -> bool {
+        false
+    }
 
     /// Starts `work` on the runtime of another thread that may run the device's requests, if there is one.
     fn run_on_another_thread(&self, work: BoxFuture<'static, ()>);

@@ -134,7 +134,7 @@ impl<D: Disk> Requests<D> {
             }
             // The first look starts the new requests, which gives the drive something to do.
             let ended = self.next_finished().or_else(|| {
-                self.disk.poll_drive();
+                self.polling.allow_for_round_trips(self.disk.poll_drive());
                 self.next_finished()
             });
             if let Some(ended) = ended {

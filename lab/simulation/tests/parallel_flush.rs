@@ -147,8 +147,11 @@ fn restart(disk: &Disk, fault: Fault) -> Arc<Volume> {
 #[test]
 fn a_commit_waits_for_one_sync_and_adds_no_batch() {
     let mut pair = Pair::new(Limits::default(), Version::CURRENT);
-    pair.write(0, 1);
-    pair.execute(Request::Flush);
+    for _ in 0..2 {
+        pair.owner.trust_tails(EPOCH);
+        pair.write(0, 1);
+        pair.execute(Request::Flush);
+    }
     let stored = pair.standby.durable_position();
     let tracker = pair.owner.tracker().unwrap();
     assert_eq!(

@@ -272,9 +272,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         drop(threads::VHOST_HELPER.run(group, || work));
     }
 
-    fn poll_drive(&self) {
-        tidewater_mirror::poll_lines();
+    fn poll_drive(&self) -> bool {
+        let has_line = tidewater_mirror::poll_lines();
         tidewater_volume::storage::poll_ring();
+        has_line
     }
 
     fn guest_changed(&self, state: GuestState) {

@@ -47,14 +47,16 @@ thread_local! {
 }
 
 /// Runs this thread's attendants without its runtime's help. A thread that polls for its guests calls it often.
-pub fn poll_lines() {
+/// Returns whether it has any.
+pub fn poll_lines() -> bool {
     ATTENDANTS.with_borrow(|attendants| {
         for (attendant, waker) in attendants {
             if attendant.line.is_busy.load(SeqCst) || attendant.line.is_called.load(SeqCst) {
                 attendant.work(&mut Context::from_waker(waker));
             }
         }
-    });
+        !attendants.is_empty()
+    })
 }
 
 /// The parts of a stream that its own thread shares with an attendant.

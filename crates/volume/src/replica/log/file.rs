@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -40,6 +41,8 @@ pub(super) struct LogFile {
     salt: u64,
     /// The unfolded records that are also in memory, oldest first. A standby that keeps up reads no other.
     recent: Mutex<VecDeque<(ByteRange, Record)>>,
+    writes: Waiter,
+    syncs: Waiter,
 }
 
 /// Where a segment's next frame goes.
@@ -58,17 +61,31 @@ impl End {
     }
 }
 
-/// Like [`block_on`], but does not sleep for `time`.
-fn poll_then_block<T>(work: impl Future<Output = T>, time: Duration) -> T {
-    let (mut work, started) = (pin!(work), Instant::now());
-    block_on(poll_fn(|context| {
-        let polled = work.as_mut().poll(context);
-        if polled.is_pending() && started.elapsed() < time {
-            poll_ring();
-            context.waker().wake_by_ref();
-        }
-        polled
-    }))
+/// Waits for one kind of operation. It polls while a guest is waiting, if the last such operation was quick.
+#[derive(Debug, Default)]
+struct Waiter {
+    was_quick: AtomicBool,
+}
+
+impl Waiter {
+    /// Waking a thread takes up to a fifth of this (`journal/parallel-flush.md`).
+    const POLL_MAX: Duration = Duration::from_micros(250);
+
+    fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>) -> T {
+        let (mut work, started) = (pin!(work), Instant::now());
+        let polls = is_awaited && self.was_quick.load(Relaxed);
+        let result = block_on(poll_fn(|context| {
+            let polled = work.as_mut().poll(context);
+            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX {
+                poll_ring();
+                context.waker().wake_by_ref();
+            }
+            polled
+        }));
+        self.was_quick
+            .store(started.elapsed() < Self::POLL_MAX, Relaxed);
+        result
+    }
 }
 
 impl LogFile {
@@ -77,6 +94,8 @@ impl LogFile {
             file: Arc::clone(file),
             salt,
             recent: Mutex::default(),
+            writes: Waiter::default(),
+            syncs: Waiter::default(),
         }
     }
 
@@ -86,7 +105,7 @@ impl LogFile {
         end: &mut End,
         records: Vec<Record>,
         kept_end: u64,
-        polls_for: Duration,
+        is_awaited: bool,
     ) -> io::Result<()> {
         let mut writes = Vec::with_capacity(records.len());
         for mut record in records {
@@ -110,9 +129,16 @@ impl LogFile {
                 self.recent.lock().push_back((offset..end.offset, record));
             }
         }
-        poll_then_block(join_all(writes), polls_for)
+        self.writes
+            .wait(is_awaited, join_all(writes))
             .into_iter()
             .try_for_each(|result| result.map(drop))
+    }
+
+    pub(super) fn sync(&self, is_awaited: bool) -> io::Result<()> {
+        self.syncs
+            .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync))
+            .map(drop)
     }
 
     /// Keeps zeroes written ahead of `offset`. A sync that lengthens the file would also wait for the file

@@ -14,7 +14,6 @@ mod segment;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
@@ -41,8 +40,6 @@ const SEGMENTS_PER_DISK: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 /// A segment's file is reused, and its unfolded records stay in memory, up to this many times its usual size.
 const SLACK: u64 = 3;
-/// A fast drive takes a write in this time, and waking the thread would take as long again.
-const POLL_TIME: Duration = Duration::from_micros(100);
 
 /// The log's files, and what has been appended to them.
 #[derive(Debug)]
@@ -384,7 +381,7 @@ impl StandbyLog {
         }
         self.write_heard()?;
         let records = records_of(std::mem::take(&mut self.unwritten));
-        self.append(records, Duration::ZERO)
+        self.append(records, false)
     }
 
     fn write_heard(&mut self) -> io::Result<()> {
@@ -397,7 +394,7 @@ impl StandbyLog {
         last.header.note = postcard::to_stdvec(&seal).map_err(VolumeError::Encoding)?;
         // Only a standby that guests wait for has a tail.
         let is_awaited = seal.end() > seal.point.position;
-        self.append(records, POLL_TIME * u32::from(is_awaited))?;
+        self.append(records, is_awaited)?;
         self.tail
             .follow(seal, self.current.place(self.sealed_bytes));
         self.sealed_bytes = self.end.offset;
@@ -405,7 +402,7 @@ impl StandbyLog {
         Ok(())
     }
 
-    fn append(&mut self, records: Vec<Record>, polls_for: Duration) -> io::Result<()> {
+    fn append(&mut self, records: Vec<Record>, is_awaited: bool) -> io::Result<()> {
         // A catch-up may wait long for its end.
         let kept_end = match self.is_catching_up() {
             true => 0,
@@ -413,7 +410,7 @@ impl StandbyLog {
         };
         self.current
             .file
-            .append(&mut self.end, records, kept_end, polls_for)
+            .append(&mut self.end, records, kept_end, is_awaited)
     }
 
     /// Notes that the writes so far make the disk equal to `cut`.
@@ -472,7 +469,7 @@ impl StandbyLog {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
-        self.current.file.file.sync()?;
+        self.current.file.sync(self.tail.end().is_some())?;
         self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {
