@@ -10,7 +10,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::Error;
 use tidewater_ownership::{CopyId, Sequence, TailTrust};
 use tokio::sync::Notify;
@@ -73,8 +73,6 @@ pub struct SyncAckWaiter {
     state: Mutex<State>,
     confirmed: Notify,
     wanted: Notify,
-    /// Only the streams to awaited standbys have these.
-    lines: RwLock<Vec<(CopyId, Arc<dyn StandbyLine>)>>,
 }
 
 #[derive(Debug, Default)]
@@ -86,6 +84,8 @@ struct State {
     term: u64,
     wanted: StandbyProgress,
     tail_trust: TailTrust,
+    /// Only the streams to awaited standbys have these.
+    lines: Arc<Vec<(CopyId, Arc<dyn StandbyLine>)>>,
     /// Set once the copy refuses requests for good.
     abandoned: bool,
 }
@@ -141,14 +141,15 @@ impl SyncAckWaiter {
 
     /// Sets or removes the line to `standby`.
     pub fn set_line(&self, standby: CopyId, line: Option<Arc<dyn StandbyLine>>) {
-        let mut lines = self.lines.write();
+        let mut state = self.state.lock();
+        let lines = Arc::make_mut(&mut state.lines);
         lines.retain(|(copy, _)| *copy != standby);
         lines.extend(line.map(|line| (standby, line)));
     }
 
     /// Whether any stream is being driven by guests' threads.
     pub(crate) fn has_line(&self) -> bool {
-        !self.lines.read().is_empty()
+        !self.state.lock().lines.is_empty()
     }
 
     /// Stops waiting for one of several standbys, while `newest` is the newest batch.
@@ -222,7 +223,7 @@ impl SyncAckWaiter {
             return;
         }
         state.wanted = state.wanted.join(needed);
-        let lines = self.lines.read();
+        let lines = Arc::clone(&state.lines);
         let has_line = |(standby, _): &(CopyId, _)| lines.iter().any(|(copy, _)| copy == standby);
         let mut is_handled = asker == Asker::Guest && state.standbys.iter().all(has_line);
         drop(state);

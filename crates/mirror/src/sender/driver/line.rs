@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
@@ -35,6 +35,8 @@ use crate::sender::planner::{Outbound, SendAllowance};
 
 /// An attendant encrypts at most this much at a time, which takes about 100 µs. More goes to the stream's lanes.
 const BYTES_MAX: u64 = 256 << 10;
+/// So many requests are sent before the next are started, so that the two hosts work at the same time.
+const BURST_CALLS: u32 = 16;
 /// Another thread takes over once it has made this many calls in a row. The value is a judgement.
 const FOREIGN_CALLS_MAX: u32 = 64;
 
@@ -51,7 +53,7 @@ thread_local! {
 pub fn poll_lines() -> bool {
     ATTENDANTS.with_borrow(|attendants| {
         for (attendant, waker) in attendants {
-            if attendant.line.is_busy.load(SeqCst) || attendant.line.is_called.load(SeqCst) {
+            if attendant.line.is_busy.load(SeqCst) || attendant.line.calls.load(SeqCst) > 0 {
                 attendant.work(&mut Context::from_waker(waker));
             }
         }
@@ -66,8 +68,8 @@ pub(super) struct Line {
     wire: Mutex<Option<Wire>>,
     post: Mutex<Post>,
     stats: Arc<Mutex<MirrorStats>>,
-    /// Whether guests have wanted more since the attendant last looked.
-    is_called: AtomicBool,
+    /// How often guests have wanted more since the attendant last looked.
+    calls: AtomicU32,
     /// Whether a reply is due.
     is_busy: AtomicBool,
     /// Wakes the stream's loop for replies.
@@ -139,7 +141,7 @@ impl Line {
             wire: Some(wire).into(),
             post: Mutex::default(),
             stats: Arc::clone(stats),
-            is_called: false.into(),
+            calls: 0.into(),
             is_busy: false.into(),
             reader: AtomicWaker::new(),
             changed: Notify::new(),
@@ -325,11 +327,13 @@ impl StandbyLine for Line {
         let Some(attendant) = &post.attendant else {
             return false;
         };
-        self.is_called.store(true, SeqCst);
+        let calls = self.calls.fetch_add(1, SeqCst) + 1;
         attendant.waker.wake();
         drop(post);
         if let Some((runtime, shift)) = new {
             runtime.spawn(shift.run());
+        } else if is_here && calls >= BURST_CALLS {
+            poll_lines();
         }
         true
     }
@@ -363,13 +367,13 @@ impl Attendant {
     /// Returns `false` if there is something to do, but the stream's thread has the planner.
     fn try_exchange(&self, wire: &mut Wire, context: &mut Context<'_>) -> bool {
         let line = &*self.line;
-        if wire.unhandled.is_empty() && !line.is_called.load(SeqCst) {
+        if wire.unhandled.is_empty() && line.calls.load(SeqCst) == 0 {
             return true;
         }
         let Some(mut outbound) = line.outbound.try_lock() else {
             return false;
         };
-        line.is_called.store(false, SeqCst);
+        line.calls.store(0, SeqCst);
         let outbound = outbound.as_mut().expect("the wire is dropped first");
         if let Err(error) = line.exchange(outbound, wire, context) {
             wire.unhandled.push_front(Err(error));
