@@ -16,7 +16,7 @@ mod start;
 mod task;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -55,6 +55,9 @@ use crate::write_op::WriteOp;
 /// They are awaited, and never from inside a stage's blocking call.
 #[derive(Debug)]
 pub struct Tracker {
+    this: Weak<Self>,
+    /// The device whose threads the task shares, if any.
+    drive: Option<(u32, u32)>,
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
@@ -242,7 +245,7 @@ impl Tracker {
         let must_wake = pipeline.must_wake_task();
         drop(pipeline);
         if must_wake {
-            self.due.notify_one();
+            self.wake_task();
         }
         result
     }

@@ -14,7 +14,7 @@ use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
-use crate::state::{Cache, StateFile};
+use crate::state::{Cache, STATE_FILE, StateFile};
 use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
 use crate::tracking::backlog::{AppliedBatch, Backlog};
 use crate::tracking::backpressure::Backpressure;
@@ -150,7 +150,12 @@ impl Tracker {
             Instant::now(),
         );
         let synced = pipeline.synced();
-        Ok(Arc::new(Self {
+        // An image on a file system of its own could hang alone, so it shares no thread.
+        let drive =
+            (directory.metadata(Path::new(STATE_FILE))).filter(|_| !image.has_sync_counter());
+        Ok(Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            drive: drive.map(|metadata| metadata.device),
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),

@@ -1,19 +1,21 @@
 //! The task that starts each of a tracker's stages when the pipeline says that it is due.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tidewater_ownership::Sequence;
 
 use super::Tracker;
 use super::pipeline::{Pipeline, Stage};
-use crate::state::STATE_FILE;
 use crate::storage::{Worker, unblock};
+
+/// A task that has had nothing to do for this long *parks*: it gives up its thread until the next write.
+/// The value is a judgement.
+const IDLE_TIME: Duration = Duration::from_secs(4);
 
 /// The stages that are running for one tracker.
 ///
@@ -24,27 +26,38 @@ use crate::storage::{Worker, unblock};
 pub struct TrackerTask {
     tracker: Arc<Tracker>,
     running: FuturesUnordered<BoxFuture<'static, (Stage, io::Result<()>)>>,
+    has_parked: bool,
 }
 
 impl Tracker {
     /// Starts the tracker's task on one of the threads of its drive, unless it has been started.
     pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
-        let Some(task) = self.task() else {
+        if !self.pipeline.lock().attach_task() {
             return Ok(());
-        };
-        // An image on a file system of its own could hang alone, so it shares no thread.
-        let drive = (self.directory.metadata(Path::new(STATE_FILE)))
-            .filter(|_| !self.image.has_sync_counter())
-            .map(|metadata| metadata.device);
-        Worker::spawn(drive, task.run())
+        }
+        (self.spawn_task()).inspect_err(|_| self.advance(Pipeline::detach_task))
+    }
+
+    fn spawn_task(&self) -> io::Result<()> {
+        let tracker = self.this.upgrade().expect("the caller has the tracker");
+        Worker::spawn(self.drive, async { TrackerTask::new(tracker).run().await })
+    }
+
+    /// Has the task look at the pipeline, and gives it a thread again if it is parked.
+    pub(super) fn wake_task(&self) {
+        if !self.pipeline.lock().unpark_task() {
+            self.due.notify_one();
+        } else if let Err(error) = self.spawn_task() {
+            tracing::warn!(%error, "cannot start a thread, so guests must apply their own writes");
+            self.pipeline.lock().park_task();
+            self.progress.notify_waiters();
+        }
     }
 
     /// Returns a task for this tracker, unless it has one.
     pub fn task(self: &Arc<Self>) -> Option<TrackerTask> {
-        self.pipeline.lock().attach_task().then(|| TrackerTask {
-            tracker: Arc::clone(self),
-            running: FuturesUnordered::new(),
-        })
+        let is_first = self.pipeline.lock().attach_task();
+        is_first.then(|| TrackerTask::new(Arc::clone(self)))
     }
 
     async fn run_stage(self: &Arc<Self>, stage: Stage, sequence: Sequence) -> io::Result<()> {
@@ -67,6 +80,14 @@ impl Tracker {
 }
 
 impl TrackerTask {
+    fn new(tracker: Arc<Tracker>) -> Self {
+        Self {
+            tracker,
+            running: FuturesUnordered::new(),
+            has_parked: false,
+        }
+    }
+
     /// Starts every stage that is due by `now`. Returns when the next will be, if nothing else happens.
     pub fn start_due(&mut self, now: Instant) -> Option<Instant> {
         let mut pipeline = self.tracker.pipeline.lock();
@@ -101,14 +122,17 @@ impl TrackerTask {
 
     async fn run(mut self) {
         let tracker = Arc::clone(&self.tracker);
-        while !self.running.is_empty() || tracker.check_running().is_ok() {
+        while !self.has_parked && (!self.running.is_empty() || tracker.check_running().is_ok()) {
             let deadline = self.start_due(Instant::now());
-            let sleep = deadline.map(|deadline| tokio::time::sleep_until(deadline.into()));
+            let sleep =
+                tokio::time::sleep_until(deadline.unwrap_or(Instant::now() + IDLE_TIME).into());
             tokio::select! {
                 biased;
                 true = self.finish_one(Instant::now) => {}
                 () = tracker.due.notified() => {}
-                Some(()) = OptionFuture::from(sleep) => {}
+                () = sleep => {
+                    self.has_parked = self.running.is_empty() && tracker.pipeline.lock().park_idle_task();
+                }
             }
         }
     }
@@ -116,6 +140,8 @@ impl TrackerTask {
 
 impl Drop for TrackerTask {
     fn drop(&mut self) {
-        self.tracker.advance(Pipeline::detach_task);
+        if !self.has_parked {
+            self.tracker.advance(Pipeline::detach_task);
+        }
     }
 }

@@ -91,6 +91,7 @@ struct Schedule {
     not_before: [Due; 3],
     /// When the task will next look at the pipeline without being woken.
     wakes: Due,
+    is_parked: bool,
 }
 
 /// The batches that are not in the image yet, and the sequence number that each stage has reached.
@@ -251,7 +252,7 @@ impl Pipeline {
 
     /// Whether a task will start the stages that are due.
     pub(super) fn has_task(&self) -> bool {
-        self.schedule.is_some() && !self.is_halted
+        self.schedule.as_ref().is_some_and(|it| !it.is_parked) && !self.is_halted
     }
 
     /// Returns why new writes must be refused, if they must.
@@ -533,12 +534,34 @@ impl Pipeline {
         self.schedule.get_or_insert(Schedule {
             not_before: [Due::Now; 3],
             wakes: Due::Now,
+            is_parked: false,
         });
         is_first
     }
 
     pub(super) fn detach_task(&mut self) {
         self.schedule = None;
+    }
+
+    /// Records that the task has no thread, and needs one as soon as any stage is due.
+    pub(super) fn park_task(&mut self) {
+        if let Some(schedule) = &mut self.schedule {
+            (schedule.is_parked, schedule.wakes) = (true, Due::Never);
+        }
+    }
+
+    /// Parks the task unless a stage is going to be due, and returns whether it has.
+    pub(super) fn park_idle_task(&mut self) -> bool {
+        let is_idle = self.next_due() == Due::Never;
+        if is_idle {
+            self.park_task();
+        }
+        is_idle
+    }
+
+    /// Returns whether the task was parked, in which case the caller must give it a thread.
+    pub(super) fn unpark_task(&mut self) -> bool {
+        (self.schedule.as_mut()).is_some_and(|it| std::mem::take(&mut it.is_parked))
     }
 
     /// Returns a stage that the task must start now, with the batch that it is to reach.

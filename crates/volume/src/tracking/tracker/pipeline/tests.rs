@@ -113,3 +113,17 @@ fn an_image_that_was_never_synced_is_synced_at_once() {
     assert_eq!(fresh.start_stage(now), Some((Stage::Sync, Sequence::ZERO)));
     assert_eq!(with_task(now).start_stage(now), None);
 }
+
+#[test]
+fn only_an_idle_task_parks_and_the_next_write_asks_once_for_its_thread() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    assert!(!pipeline.park_idle_task());
+    pipeline.start_stage(now + SYNC_INTERVAL).unwrap();
+    pipeline.end_stage(Stage::Sync, true, now);
+    assert!(pipeline.park_idle_task() && !pipeline.has_task());
+
+    write(&mut pipeline, 1, now);
+    assert!(pipeline.must_wake_task() && pipeline.unpark_task());
+    assert!(pipeline.has_task() && !pipeline.unpark_task());
+}
