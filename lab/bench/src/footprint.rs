@@ -173,7 +173,7 @@ impl Peak {
             .find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))
             .context("the agent's status has no RssAnon")?;
         let anonymous_bytes = kib.trim().parse::<u64>()? << 10;
-        let cached_bytes = cached_bytes_under(&drive.directory())?;
+        let cached_bytes = cached_bytes_under(&drive.directory())? + shared_bytes_of(process)?;
         self.memory_bytes = self.memory_bytes.max(anonymous_bytes + cached_bytes);
         self.anonymous_bytes = self.anonymous_bytes.max(anonymous_bytes);
         self.cached_bytes = self.cached_bytes.max(cached_bytes);
@@ -183,6 +183,16 @@ impl Peak {
         }
         Ok(())
     }
+}
+
+/// Returns the memory of the files that an agent has open in `/dev/shm`, such as its write buffers.
+fn shared_bytes_of(process: impl std::fmt::Display) -> io::Result<u64> {
+    let open = fs::read_dir(format!("/proc/{process}/fd"))?.flatten();
+    let is_shared = |path: &PathBuf| {
+        fs::read_link(path).is_ok_and(|file| file.to_string_lossy().starts_with("/dev/shm/tidewater-"))
+    };
+    let files = open.map(|entry| entry.path()).filter(is_shared).flat_map(fs::metadata);
+    Ok(files.map(|file| file.blocks() * 512).sum())
 }
 
 /// Returns the page cache that the files under `path` take. Those that go meanwhile take none.
