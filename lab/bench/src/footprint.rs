@@ -4,8 +4,8 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    os::fd::AsRawFd,
-    path::Path,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
@@ -189,9 +189,13 @@ impl Peak {
 fn shared_bytes_of(process: impl std::fmt::Display) -> io::Result<u64> {
     let open = fs::read_dir(format!("/proc/{process}/fd"))?.flatten();
     let is_shared = |path: &PathBuf| {
-        fs::read_link(path).is_ok_and(|file| file.to_string_lossy().starts_with("/dev/shm/tidewater-"))
+        fs::read_link(path)
+            .is_ok_and(|file| file.to_string_lossy().starts_with("/dev/shm/tidewater-"))
     };
-    let files = open.map(|entry| entry.path()).filter(is_shared).flat_map(fs::metadata);
+    let files = open
+        .map(|entry| entry.path())
+        .filter(is_shared)
+        .flat_map(fs::metadata);
     Ok(files.map(|file| file.blocks() * 512).sum())
 }
 
