@@ -241,6 +241,18 @@ fn damage_to_any_byte_or_any_page_of_a_staged_write_is_admitted_after_a_kill() {
     assert!(reopen(&disk, Fault::Kill).unwrap().lost_writes());
 }
 
+#[test]
+fn damage_to_the_write_buffer_undoes_no_flushed_write() {
+    let mut offsets = with_commits().0.used_memory();
+    offsets.dedup_by_key(|offset| *offset / BLOCK_BYTES);
+    for offset in offsets {
+        let (disk, written) = with_commits();
+        disk.damage_memory(offset, true);
+        let found = contents(&reopen(&disk, Fault::Kill).unwrap());
+        assert!(found == written, "flushed writes survive");
+    }
+}
+
 /// The host has not rebooted, so its memory has a write that followed the snapshot.
 #[test]
 fn the_write_buffer_hides_no_rollback_of_the_device() {
