@@ -69,7 +69,7 @@ pub struct Growth {
 
 impl Log {
     /// Starts the file `name` over, with a length of at least `bytes`. The log's records will follow
-    /// `after`, and count once the caller has stored `salt`. It blocks.
+    /// `after`, and count once the caller has synced the directory and stored `salt`. It blocks.
     pub fn create(
         directory: &dyn Directory,
         name: &Path,
@@ -82,11 +82,10 @@ impl Log {
             Self::start_over(file, salt, after, bytes.next_multiple_of(BLOCK_BYTES))
                 .inspect_err(|error| set_log_aside_if_bad(directory, name, error))
         };
-        let log = match create() {
+        match create() {
             Err(error) if is_media_error(&error) => create(),
             created => created,
-        }?;
-        directory.sync().map(|()| log)
+        }
     }
 
     fn start_over(file: Arc<dyn File>, salt: u64, after: Sequence, bytes: u64) -> io::Result<Self> {

@@ -25,7 +25,7 @@ use super::peer_tracker::PeerTracker;
 use super::samples::{Sample, Sampler};
 use crate::crash;
 use crate::error::VolumeError;
-use crate::state::StateFile;
+use crate::state::{State, StateFile};
 use crate::storage::{Directory, File, Writer, reuse_or_create, set_log_aside_if_bad};
 use crate::units::{BlockRange, PackedBlocks, Runs};
 use crate::write_op::WriteOp;
@@ -250,6 +250,14 @@ impl ChangeIndex {
         self.switch_to_successor().map(drop)
     }
 
+    /// Writes the index of a copy that starts to track its writes. One sync of the directory and one of the state
+    /// file serve it and the log that has `log_salt`, because a handoff may be waiting.
+    pub(crate) fn create(&mut self, log_salt: u64) -> io::Result<()> {
+        self.begin_successor(&[], false)?;
+        self.switch_with(|state| state.commits = Some(log_salt))
+            .map(drop)
+    }
+
     /// Whether the tail is so long that a successor should be begun, or one has been.
     pub(crate) fn needs_compaction(&self) -> bool {
         let limits = self.directory.limits();
@@ -333,6 +341,10 @@ impl ChangeIndex {
 
     /// Writes whatever the successor still lacks, and makes it the current index.
     pub(crate) fn switch_to_successor(&mut self) -> io::Result<Predecessor> {
+        self.switch_with(|_| ())
+    }
+
+    fn switch_with(&mut self, change: impl FnOnce(&mut State)) -> io::Result<Predecessor> {
         let successor = self
             .successor
             .take()
@@ -346,7 +358,10 @@ impl ChangeIndex {
             _writer: self.current.take(),
         };
         let salt = successor.salt;
-        self.state.update(|state| state.intents = Some(salt))?;
+        self.state.update(|state| {
+            state.intents = Some(salt);
+            change(state);
+        })?;
         self.snapshot_bytes = draft.snapshot_bytes;
         self.current = draft.writer;
         // On a full file system the old index stays, so that the next one can have its blocks.

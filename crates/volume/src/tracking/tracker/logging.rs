@@ -249,6 +249,7 @@ impl Tracker {
             let contents = block_on(self.append(&mut new, batch))?;
             Ok((salt, new, contents.expect("a new log has room")))
         })?;
+        directory.sync()?;
         self.state.update(|state| state.commits = Some(salt))?;
         self.note_logged(log.insert(new), batch, contents);
         Ok(())

@@ -139,9 +139,12 @@ impl Tracker {
                 file.rewrite(&peer_trackers, true)?;
             }
             Some(result) => result?,
-            None => file.rewrite(&peer_trackers, false)?,
+            None => file.create(salt)?,
         }
-        state.update(|state| state.commits = Some(salt))?;
+        if is_synced {
+            directory.sync()?;
+            state.update(|state| state.commits = Some(salt))?;
+        }
         let pipeline = Pipeline::new(
             sequence,
             cost_bytes,
