@@ -90,6 +90,13 @@ fn owners_and_a_standby_change_drives_under_their_guests_and_nothing_crosses_the
         cluster.small_disk("new", "ash")?;
         assert_eq!(count_copies(&drive)?, 0);
         cluster.operate(&format!("host retire-drive ash {id}"))?;
+        ash.kill();
+        fs::remove_dir_all(&drive)?;
+        add_drive(cluster, "ash", &drive)?;
+        wait_until("the new drive to take copies", TIMEOUT, || {
+            let new = list_drives(cluster, "ash")?.remove(1);
+            Ok(new["id"] != id.as_str() && new["space"]["room_bytes"].as_u64() > Some(0))
+        })?;
         await_no_alerts(cluster)
     })
 }
@@ -117,6 +124,46 @@ fn a_disk_that_fits_on_no_other_drive_leaves_the_host_with_the_rest_of_its_vm() 
         cluster.ensure_owner("db", "birch", &db)?;
         cluster.ensure_owner("root", "birch", &root)?;
         cluster.ensure_owner("other", "ash", &other)
+    })
+}
+
+#[test]
+fn a_drives_disk_and_standby_go_to_the_host_that_is_named_although_another_drive_has_room()
+-> Result<()> {
+    with_cluster(|cluster| {
+        let drive = cluster.sandbox().path("drive");
+        add_drive(cluster, "ash", &drive)?;
+        cluster.small_disk("far", "cedar")?;
+        let guest = on_drive(cluster, &drive, || {
+            cluster.operate("standby add far --to ash")?;
+            (cluster.cli()).wait_for_standby("far", StandbyState::Current)?;
+            cluster.small_disk("db", "ash")
+        })?;
+        cluster.operate(&format!("{} --to birch --wait", order(&drive)))?;
+        assert_eq!(
+            cluster.operate("disk show far")?["standby"]["host"],
+            "birch"
+        );
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_disk_whose_relocation_fails_loses_nothing_and_leaves_the_host() -> Result<()> {
+    on_two_file_systems("ash", |cluster, drive| {
+        let ash = cluster.node("ash");
+        let guest = on_drive(cluster, &drive, || cluster.small_disk("db", "ash"))?;
+        let copy = cluster.image("db", "ash")?.with_file_name("");
+        fs::write(
+            ash.data_dir()
+                .join("copies")
+                .join(copy.file_name().context("no name")?),
+            "in the way",
+        )?;
+        cluster.operate(&format!("{} --wait", order(&drive)))?;
+        let owner = cluster.cli().disk("db")?.owner;
+        ensure!(owner != "ash");
+        cluster.ensure_owner("db", &owner, &guest)
     })
 }
 
