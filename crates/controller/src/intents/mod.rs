@@ -22,6 +22,8 @@ mod figures;
 mod forecast;
 mod goal;
 mod homes;
+#[cfg(test)]
+mod pairs;
 mod preparation;
 mod progress;
 mod returns;

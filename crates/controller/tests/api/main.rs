@@ -36,6 +36,7 @@ mod failover;
 mod figures;
 mod handovers;
 mod hostile;
+mod intents;
 mod lost_owners;
 mod monitoring;
 mod moves;

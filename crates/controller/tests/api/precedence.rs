@@ -16,18 +16,18 @@ on_both_registries! {
 }
 
 /// Empties `host`, and returns the evacuation's id.
-async fn empty(cluster: &Cluster, host: &str) -> String {
+pub(crate) async fn empty(cluster: &Cluster, host: &str) -> String {
     let id = cluster.client.evacuate(&of(host)).await.unwrap().id;
     until_completed(cluster, &id).await;
     id
 }
 
-async fn until_completed(cluster: &Cluster, id: &str) {
+pub(crate) async fn until_completed(cluster: &Cluster, id: &str) {
     let ended = evacuation_until(cluster, id, |it| it.state.is_final()).await;
     assert_eq!(ended.state, EvacuationState::Completed, "{ended:?}");
 }
 
-async fn bring_back(cluster: &Cluster, id: &str, hold: bool) -> Evacuation {
+pub(crate) async fn bring_back(cluster: &Cluster, id: &str, hold: bool) -> Evacuation {
     let request = ReturnEvacuation { hold };
     (cluster.client.return_evacuation(id, &request).await).unwrap()
 }

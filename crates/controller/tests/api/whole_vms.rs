@@ -46,7 +46,7 @@ async fn until_completed(cluster: &Cluster, ordered: Result<Evacuation, ClientEr
     (evacuation_until(cluster, &ordered.unwrap().id, is_completed).await).id
 }
 
-async fn mend_at_once(cluster: &mut Cluster) {
+pub(crate) async fn mend_at_once(cluster: &mut Cluster) {
     cluster.flags.push("--replace-standby-after=1s".to_owned());
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
