@@ -108,7 +108,10 @@ async fn order(
     let mut blocked = None;
     if let Some(entry) = &new {
         let forecast = forecast(controller, entry).await?;
-        blocked = Some(controller.read(|cluster| intents::unplaced(cluster, entry, &forecast)));
+        blocked = Some(
+            controller
+                .read(|cluster| intents::unplaced(cluster, entry, &forecast, !entry.is_preparing)),
+        );
     }
     let decision = controller.decide(caller, |cluster| {
         let entry = propose(cluster, request)?;

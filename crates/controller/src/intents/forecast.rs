@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_ownership::DiskId;
+
 use crate::planner::{self, Disk, MachineWait, Plan, Sites, StandbyPlacer, Wait};
 use crate::reconciler::PlannerInput;
 
@@ -10,6 +12,8 @@ pub(crate) struct Forecast {
     /// The sites as they were before the round.
     pub sites: Sites,
     pub plan: Plan,
+    /// The disks that would be handed to their standbys, and whose next standbys no host could take.
+    pub homeless_successors: Vec<(DiskId, Wait)>,
     /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
     pub homeless_machines: Vec<(String, MachineWait)>,
 }
@@ -58,7 +62,7 @@ impl Forecast {
                 .err()?;
             Some((disk.id, Wait::NoStandbyHost(why.to_string())))
         });
-        waiting.extend(homeless_successors);
+        let homeless_successors = homeless_successors.collect();
         plan.waiting = Vec::from_iter(waiting);
         let departures = planner::plan_migrations(
             &mut plan.sites,
@@ -76,6 +80,7 @@ impl Forecast {
         Self {
             sites,
             plan,
+            homeless_successors,
             homeless_machines,
         }
     }

@@ -162,12 +162,14 @@ impl World {
         let standby = format!("{id}-standby");
         self.add_host(id, condition == Barred);
         self.add_host(&standby, condition == Barred);
+        // An aborted move holds back only the owner, so such an intent wants nothing only if it names no standby.
+        let standbys_home = (condition != Aborted).then(|| host(&standby));
         let wish = match kind {
             Evacuation | Drain | Preparation => Wish::Avoid(avoid(&["ash", "birch"])),
             VmMove | Scheduled | Following | Rebalance => Wish::Put(Put {
                 group: web(),
                 owner: Some(host(id)),
-                standby: matches!(kind, Scheduled | Rebalance).then(|| host(&standby)),
+                standby: standbys_home.filter(|_| matches!(kind, Scheduled | Rebalance)),
                 leaves_machine: kind == Following,
                 rank: 0,
             }),
@@ -177,8 +179,7 @@ impl World {
                     (it.state, it.ended_at) = (EvacuationState::Completed, Some(it.started_at));
                     it.returned_by = Some(id.to_owned());
                 });
-                let disks =
-                    json!({ self.record.id.to_string(): { "owner": id, "standby": standby } });
+                let disks = json!({ self.record.id.to_string(): { "owner": id, "standby": standbys_home } });
                 let homes = json!({ "disks": disks, "machines": { "web": id } });
                 self.put(&format!("homes/{of}/{id}"), &homes);
                 Wish::Return { of }
@@ -330,8 +331,7 @@ fn no_intent_takes_the_disk_from_a_failover_or_from_an_operators_own_move() {
     }
 }
 
-/// An aborted move leaves only the owner where it is. A standby that is being evacuated waits neither for a host that
-/// is barred nor for its return.
+/// A standby that is being evacuated waits neither for a host that is barred nor for its return.
 #[test]
 fn once_the_owner_has_arrived_its_standby_goes_where_the_higher_intent_wants_it() {
     let is_avoiding = |it: Case| matches!(it.kind, Evacuation | Drain | Preparation);
@@ -349,6 +349,7 @@ fn once_the_owner_has_arrived_its_standby_goes_where_the_higher_intent_wants_it(
             |it| {
                 let wants = match (it.kind, it.condition) {
                     (VmMove | Following, _) | (_, Paused | Cancelled | Withdrawn) => false,
+                    (_, Aborted) => is_avoiding(it),
                     (Return, _) if is_emptied => false,
                     (_, Barred) => {
                         is_avoiding(it) || matches!(other.condition, Paused | Cancelled | Withdrawn)

@@ -150,7 +150,7 @@ fn unsafe_hosts(cluster: &Cluster, entry: &Intent) -> Vec<UnsafeHost> {
 /// Shows what the planner would do first for an evacuation that has not been started. Nothing is
 /// changed.
 pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> Evacuation {
-    let mut blocked = unplaced(cluster, entry, &forecast);
+    let mut blocked = unplaced(cluster, entry, &forecast, true);
     blocked.extend(stranded(cluster, entry, &forecast));
     let Forecast {
         sites, mut plan, ..
@@ -207,10 +207,17 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> 
 }
 
 /// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
-/// none. What other evacuations are waiting for does not block `entry`.
-pub(crate) fn unplaced(cluster: &Cluster, entry: &Intent, forecast: &Forecast) -> Vec<Blocked> {
+/// none. What other evacuations are waiting for does not block `entry`. The standbys that follow promotions count only
+/// if it `hands_over`.
+pub(crate) fn unplaced(
+    cluster: &Cluster,
+    entry: &Intent,
+    forecast: &Forecast,
+    hands_over: bool,
+) -> Vec<Blocked> {
     let remaining = remaining_work(cluster, entry);
-    let disks = forecast.plan.waiting.iter().filter_map(|(disk, wait)| {
+    let successors = forecast.homeless_successors.iter().filter(|_| hands_over);
+    let disks = (forecast.plan.waiting.iter().chain(successors)).filter_map(|(disk, wait)| {
         let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
         matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
             disk: record.name.clone(),

@@ -14,7 +14,7 @@ use tidewater_ownership::{DiskId, HostName, Refusal};
 use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
-use super::placement::{Purpose, is_allowed, place_together};
+use super::placement::{Purpose, is_allowed, place_together, sample_size};
 use crate::placement::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
@@ -39,6 +39,8 @@ pub(super) struct Round {
     pub sites: Sites,
     pub disks: Vec<Disk>,
     pub links: AllLinks,
+    /// How many hosts each placement compares.
+    pub sample_size: usize,
     /// The steps decided so far, for each of `disks`.
     steps: Vec<Vec<Step>>,
     pub waiting: BTreeMap<DiskId, Wait>,
@@ -62,7 +64,11 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
         }
     }
     let steps = vec![Vec::new(); disks.len()];
+    let unplaced = disks
+        .iter()
+        .filter(|it| it.job.is_none() && it.replacement.is_none());
     let mut round = Round {
+        sample_size: sample_size(unplaced.count()),
         sites,
         disks,
         links,
@@ -445,7 +451,13 @@ impl Round {
             .iter()
             .for_each(|index| self.sites.release(&self.disks[*index]));
         let disks: Vec<_> = group.iter().map(|index| &self.disks[*index]).collect();
-        let choice = place_together(&self.sites, &disks, Purpose::Move, &self.links);
+        let choice = place_together(
+            &self.sites,
+            &disks,
+            Purpose::Move,
+            &self.links,
+            self.sample_size,
+        );
         group
             .iter()
             .for_each(|index| self.sites.promise(&self.disks[*index]));

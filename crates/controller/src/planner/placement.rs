@@ -14,6 +14,14 @@ use crate::placement::{Candidate, Seat, Unfit};
 /// The search ends once this many faultless hosts have been compared, so that its cost does not
 /// grow with the fleet. The number is a judgement.
 const CANDIDATES_MAX: usize = 64;
+/// How often a search draws its starting point, until that is an open host. The number is only a bound.
+const STARTING_POINTS_MAX: usize = 8;
+
+/// How many faultless hosts each of this many `placements` in one round compares. Thousands of choices spread about
+/// as evenly with the best of eight (`journal/reconciler.md`).
+pub(super) fn sample_size(placements: usize) -> usize {
+    if placements < 1000 { CANDIDATES_MAX } else { 8 }
+}
 
 /// What a new copy is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +91,7 @@ impl Traffic for Quiet {
 
 /// Chooses a host for an operator's own move or standby.
 pub fn place(sites: &Sites, disk: &Disk, purpose: Purpose) -> Result<HostName, NoPlace> {
-    place_together(sites, &[disk], purpose, &Quiet)
+    place_together(sites, &[disk], purpose, &Quiet, CANDIDATES_MAX)
 }
 
 /// Chooses the host for a new disk that will have `data_bytes` from the start.
@@ -113,12 +121,12 @@ pub fn place_new(sites: &Sites, wants: &Wants, data_bytes: u64) -> Result<HostNa
 
 /// Chooses a host for an operator's move of all of `disks`, and of the machine that goes with them.
 pub fn place_vm(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
-    place_together(sites, disks, Purpose::Move, &Quiet)
+    place_together(sites, disks, Purpose::Move, &Quiet, CANDIDATES_MAX)
 }
 
 /// Chooses one host for the standbys of all of a VM's `disks`.
 pub fn place_standbys(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
-    place_together(sites, disks, Purpose::Standby, &Quiet)
+    place_together(sites, disks, Purpose::Standby, &Quiet, CANDIDATES_MAX)
 }
 
 /// Checks that `host` can take the standbys of all `disks`.
@@ -141,6 +149,7 @@ pub(super) fn place_together(
     disks: &[&Disk],
     purpose: Purpose,
     traffic: &impl Traffic,
+    sample_size: usize,
 ) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
@@ -168,7 +177,7 @@ pub(super) fn place_together(
     let anywhere =
         (home.is_none() && listed.is_none()).then(|| candidates(sites, disks, capped_rack));
     for (number, (host, site)) in (0..).zip(fixed.chain(anywhere.into_iter().flatten())) {
-        if faultless == CANDIDATES_MAX {
+        if faultless == sample_size {
             break;
         }
         if disks.iter().any(|disk| disk.owner == *host) {
@@ -215,12 +224,23 @@ fn candidates<'a>(
         .filter_map(|host| sites.hosts.get_key_value(host))
         .collect();
     let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
-    let start = fastrand::Rng::with_seed(seed).usize(..=sites.hosts.len());
-    let all = sites
-        .hosts
-        .iter()
-        .skip(start)
-        .chain(sites.hosts.iter().take(start));
+    let mut random = fastrand::Rng::with_seed(seed);
+    // Hosts that are emptied together have adjacent names. Every search that began among them would choose among
+    // the same few that follow.
+    let mut draws = 0;
+    let (start, rest) = loop {
+        draws += 1;
+        let start = random.usize(..=sites.hosts.len());
+        let mut rest = sites.hosts.iter().skip(start).peekable();
+        if rest
+            .peek()
+            .is_some_and(|(_, site)| site.is_open() && site.preparation.is_none())
+            || draws == STARTING_POINTS_MAX
+        {
+            break (start, rest);
+        }
+    };
+    let all = rest.chain(sites.hosts.iter().take(start));
     let is_near = move |(_, site): &(_, &Site)| capped_rack == Some(&site.rack);
     let near = capped_rack.map(|_| all.clone().filter(is_near));
     let all = (near.into_iter().flatten()).chain(all.filter(move |it| !is_near(it)));

@@ -249,7 +249,13 @@ impl Round {
         if let Some(host) = (usable.iter().copied().find(is_sound)).or(beside.filter(suits)) {
             return Ok(host.clone());
         }
-        let choice = place_together(&self.sites, &disks, Purpose::Standby, &self.links);
+        let choice = place_together(
+            &self.sites,
+            &disks,
+            Purpose::Standby,
+            &self.links,
+            self.sample_size,
+        );
         // Replacements that are failing stay, unless there is a host that has not failed them too.
         let has_failed = |host: &HostName| disks.iter().any(|it| it.abandoned.contains(host));
         match usable.first() {

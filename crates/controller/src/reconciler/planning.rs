@@ -1,14 +1,14 @@
 //! The leader's loop that has the planner allot hosts and links to the goals that need them, and commits the result.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
 
 use tidewater_ownership::DiskId;
+use tokio::sync::MutexGuard;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::round::{Basis, PlannerInput, Steering, carry_out, contenders};
-use super::stepping::{commit, rest_after, take_steps};
+use super::stepping::{commit, rest, take_steps};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
@@ -42,28 +42,28 @@ pub(crate) async fn run(controller: &Controller) {
     let mut changes = controller.reconciled.subscribe();
     loop {
         let began = Instant::now();
-        match plan_once(controller).await {
+        let planned = plan_once(controller, &controller.planning.lock().await).await;
+        match planned {
             Ok(true) => changes.mark_changed(),
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot plan"),
         }
-        rest_after(began.elapsed().saturating_sub(COMMIT_TIME)).await;
+        rest(began).await;
         changes.changed().await.ok();
     }
 }
 
-/// About how long a small round waits for the registry, which is no reason to rest. The value is a judgement.
-const COMMIT_TIME: Duration = Duration::from_millis(10);
-
 /// Acts on what a request has just stored, so that its response shows the effect.
 pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
+    // Otherwise the loop would begin the same round, and the request would wait for both.
+    let turn = controller.planning.lock().await;
     for _ in 0..TRIES_PER_REQUEST {
         if !take_steps(controller).await? {
             break;
         }
     }
     for _ in 0..TRIES_PER_REQUEST {
-        if !plan_once(controller).await? {
+        if !plan_once(controller, &turn).await? {
             break;
         }
     }
@@ -71,17 +71,15 @@ pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
 }
 
 /// Runs one round, and returns whether any of its decisions must be made again.
-async fn plan_once(controller: &Controller) -> ApiResult<bool> {
-    let _guard = controller.planning.lock().await;
+async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiResult<bool> {
     controller.notice_pause();
-    let (is_due, unprotected) = controller.read(|cluster| {
-        let unprotected = mending::due(cluster);
-        let has_work = cluster.catalog.intents.active().next().is_some() || !unprotected.is_empty();
-        (has_work && knows_hosts(cluster), unprotected)
+    let (is_due, mut basis, unprotected) = controller.read(|cluster| {
+        let (basis, unprotected) = (Basis::new(cluster), mending::due(cluster));
+        let has_work = basis.has_ready_intent(cluster) || !unprotected.is_empty();
+        (has_work && knows_hosts(cluster), basis, unprotected)
     });
-    let (mut outcome, mut is_outdated) = (Outcome::default(), false);
+    let mut outcome = Outcome::default();
     if is_due {
-        let mut basis = controller.read(Basis::new);
         let input = gather(controller, None, !unprotected.is_empty());
         let PlannerInput {
             sites,
@@ -95,11 +93,10 @@ async fn plan_once(controller: &Controller) -> ApiResult<bool> {
         outcome.migrate_machines(controller, &mut basis, &mut plan, machines);
         outcome.move_disks(controller, &mut basis, &plan, &steering);
         outcome.mend(controller, plan, &unprotected);
-        is_outdated = basis.is_outdated;
     }
     let updates = std::mem::take(&mut outcome.updates);
     outcome.publish(controller);
-    Ok(commit(controller, updates).await? || is_outdated)
+    Ok(commit(controller, updates).await? || basis.is_outdated)
 }
 
 /// Whether it is late enough to plan. A new leader would take the hosts that have yet to report for dead ones.

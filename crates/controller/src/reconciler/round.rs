@@ -169,6 +169,11 @@ impl Basis {
         }
     }
 
+    /// Whether any intent may move anything.
+    pub(super) fn has_ready_intent(&self, cluster: &Cluster) -> bool {
+        (cluster.catalog.intents.active()).any(|it| !self.unready.contains(&it.id))
+    }
+
     pub(super) fn unchanged<'a, T>(
         &mut self,
         entry: Option<&'a Versioned<T>>,

@@ -14,6 +14,8 @@ use crate::fleet::{Fleet, Seconds, Unprotected};
 use crate::reading::ITEMS_PER_HOLD;
 use crate::store::{Group, RegistryUpdate};
 
+/// About how long a small pass waits for the registry, which is no reason to rest. The value is a judgement.
+const COMMIT_TIME: Duration = Duration::from_millis(10);
 /// Bounds the rest after work that was long only because the process was paused.
 const REST_MAX: Duration = Duration::from_millis(100);
 
@@ -39,13 +41,14 @@ struct Pass {
 pub(crate) async fn run(controller: &Controller) {
     let mut sweep = Sweep::new();
     loop {
-        let sweeps = sweep.is_due();
+        let (began, sweeps) = (Instant::now(), sweep.is_due());
         if let Err(error) = take_steps(controller).await {
             tracing::warn!(%error, "cannot reconcile");
         }
         if sweeps {
             sweep.advance(controller).await;
         }
+        rest(began).await;
         controller.agenda.until_due().await;
     }
 }
@@ -61,11 +64,9 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
             agenda.wake(everything(cluster));
         }
     });
-    let began = Instant::now();
     let Some(pass) = decide(controller) else {
         return Ok(false);
     };
-    let rest = rest_after(began.elapsed());
     if !pass.notes.is_empty() {
         take_notes(&mut controller.state.write().fleet, pass.notes);
     }
@@ -74,8 +75,6 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     if commit(controller, pass.updates).await? {
         agenda.wake(pass.changing);
     }
-    drop(term);
-    rest.await;
     Ok(has_steps)
 }
 
@@ -96,11 +95,12 @@ pub(super) async fn commit(
     }
 }
 
-/// Ends once as much time has passed as some `work` under the state's lock took, so that reports get at least half of
-/// that lock. Work that is too short for the timer needs no rest.
-pub(super) fn rest_after(work: Duration) -> impl Future<Output = Option<()>> {
-    let is_long = work >= Duration::from_millis(1);
-    futures_util::future::OptionFuture::from(is_long.then(|| sleep(work.min(REST_MAX))))
+/// Rests for as long as the work has taken that `began` then, so that a large fleet's reports get half of the state's
+/// lock, and its changes are handled in batches. A small fleet's next step follows at once.
+pub(super) async fn rest(began: Instant) {
+    if let Some(work) = began.elapsed().checked_sub(COMMIT_TIME) {
+        sleep(work.min(REST_MAX)).await;
+    }
 }
 
 /// Takes the due subjects off the agenda, and puts back those that are not at rest. Nothing is awaited in between,

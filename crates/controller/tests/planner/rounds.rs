@@ -244,3 +244,16 @@ fn a_member_that_may_go_anywhere_leaves_the_labelled_host_to_the_one_that_requir
         assert!(bound == host(labelled) && free != bound);
     }
 }
+
+#[test]
+fn thousands_of_disks_spread_evenly_although_their_hosts_have_adjacent_names() {
+    let named = |rack: char, count| (0..count).map(move |number| format!("{rack}{number:03}"));
+    let sites = sites(named('s', 100).chain(named('t', 500)));
+    let disks = (0..).zip(named('s', 100));
+    let disks = disks.flat_map(|(index, owner)| crate::disks(&owner, index * 20..(index + 1) * 20));
+    let mut counts = std::collections::BTreeMap::<_, usize>::new();
+    for disk in plan(sites, disks.collect()).disks {
+        *counts.entry(disk.job.unwrap().to).or_default() += 1;
+    }
+    assert!(counts.values().all(|count| *count <= 8), "{counts:?}");
+}
