@@ -58,6 +58,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
+| [reconciler](reconciler.md) | intents, one goal for each group, and an agenda in place of scans |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |

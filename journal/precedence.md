@@ -1,6 +1,6 @@
 # Only the order that made a move steers it
 
-Date: 2027-01-08. Status: in force.
+Date: 2027-01-08. Status: in force. The rule is now applied by [one function for each group](reconciler.md).
 
 ## The problem
 

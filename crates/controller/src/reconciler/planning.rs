@@ -96,7 +96,7 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
     }
     let updates = std::mem::take(&mut outcome.updates);
     outcome.publish(controller);
-    Ok(commit(controller, updates).await? || basis.is_outdated)
+    Ok(commit(controller, basis.revision, updates).await? || basis.is_outdated)
 }
 
 /// Whether it is late enough to plan. A new leader would take the hosts that have yet to report for dead ones.

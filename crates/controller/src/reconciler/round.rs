@@ -151,7 +151,7 @@ impl PlannerInput {
 /// Tells whether a plan is still good for an entry. Whatever it is not good for is left to the next round.
 pub(super) struct Basis {
     /// The revision at which the round began to read.
-    revision: Revision,
+    pub revision: Revision,
     /// The evacuations that had yet to note their homes.
     unready: BTreeSet<String>,
     /// Set once anything has been left to the next round.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep};
 
 use super::agenda::Subject;
@@ -58,11 +59,12 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     let agenda = &controller.agenda;
     let mut term = agenda.pass.lock().await;
     controller.notice_pause();
-    controller.read(|cluster| {
+    let as_of = controller.read(|cluster| {
         let now = Term::of(cluster.fleet);
         if term.replace(now) != Some(now) {
             agenda.wake(everything(cluster));
         }
+        cluster.catalog.revision
     });
     let Some(pass) = decide(controller) else {
         return Ok(false);
@@ -72,15 +74,17 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     }
     controller.reconciled.send_replace(());
     let has_steps = !pass.updates.is_empty();
-    if commit(controller, pass.updates).await? {
+    if commit(controller, as_of, pass.updates).await? {
         agenda.wake(pass.changing);
     }
     Ok(has_steps)
 }
 
-/// Commits `updates`, and returns whether any has conflicted. The catalog then has what it conflicted with.
+/// Commits `updates`, which were decided from the revision `as_of`. Returns whether any has conflicted with a later
+/// change, which the catalog then has.
 pub(super) async fn commit(
     controller: &Controller,
+    as_of: Revision,
     updates: Vec<RegistryUpdate>,
 ) -> ApiResult<bool> {
     if updates.is_empty() {
@@ -91,7 +95,10 @@ pub(super) async fn commit(
     let stored = controller.store.commit_all(updates, "controller").await?;
     match stored.conflicts {
         0 => controller.reach(stored.latest).await.map(|()| false),
-        _ => controller.catch_up().await.map(|()| true),
+        _ => controller
+            .catch_up()
+            .await
+            .map(|()| *controller.cached_revision.borrow() > Some(as_of)),
     }
 }
 

@@ -1,6 +1,8 @@
 //! Rounds of planning for evacuations that are prepared, and then started.
 
-use tidewater_controller::planner::{Disk, Job, MoveStage, Order, Sites, Step, plan};
+use tidewater_controller::planner::{
+    Disk, Job, MoveStage, Order, Purpose, Sites, Step, place, plan,
+};
 
 use crate::{LINK, TERABYTE, disks, host, sites};
 
@@ -164,4 +166,15 @@ fn the_disks_of_a_vm_that_two_evacuations_place_in_one_round_go_to_one_host() {
         let hosts = Vec::from_iter(jobs(&all).map(|job| &job.to));
         assert_eq!(hosts[0], hosts[1]);
     }
+}
+
+#[test]
+fn a_new_standby_avoids_the_owners_rack_while_a_move_is_only_prepared() {
+    let mut disks = disks("a1", 0..1);
+    disks[0].order.as_mut().unwrap().is_preparing = true;
+    let disk = plan(sites(["a1", "b1"]), disks).disks.remove(0);
+    assert!(disk.job.as_ref().unwrap().background);
+    let mut sites = sites(["a1", "a2", "b1", "b2", "c1"]);
+    sites.hosts.get_mut(&host("c1")).unwrap().copies = 100;
+    assert_eq!(place(&sites, &disk, Purpose::Standby), Ok(host("c1")));
 }
