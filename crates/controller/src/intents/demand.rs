@@ -156,8 +156,9 @@ fn machine_target(cluster: &Cluster, intent: &Intent, group: &Group) -> Option<T
         return is_covered.then_some(Target::Away);
     }
     let home = machine_home(cluster, intent, vm)?;
-    // A machine that has arrived once is its operator's to move again.
-    let has_arrived = entry.host == *home || entry.moved_by.as_ref() == Some(&intent.id);
+    // A machine that has arrived once is its operator's to move again. A producer may have named another host since.
+    let has_arrived = entry.host == *home
+        || (intent.is_operators() && entry.moved_by.as_ref() == Some(&intent.id));
     let is_wanted = may_be_filled(cluster, intent, home)
         && !(group.records(cluster.catalog)).any(|it| is_overtaken(cluster, intent, it.id));
     (is_wanted && !has_arrived).then(|| Target::On(home.clone()))

@@ -225,6 +225,7 @@ impl Round {
 
     /// Redirects a group if its destination is gone, is being evacuated or no longer suits
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
+    /// It also follows an intent that now names another host.
     fn redirect_if_lost(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
             let Some(job) = disk
@@ -248,6 +249,7 @@ impl Round {
             };
             let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
+                || disk.home.as_ref().is_some_and(|home| *home != job.to)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
                 || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)

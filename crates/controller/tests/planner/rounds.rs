@@ -257,3 +257,15 @@ fn thousands_of_disks_spread_evenly_although_their_hosts_have_adjacent_names() {
     }
     assert!(counts.values().all(|count| *count <= 8), "{counts:?}");
 }
+
+#[test]
+fn a_move_under_way_follows_its_intent_to_another_host() {
+    let sites = sites(["s1", "t1", "t2"]);
+    let mut disks = disks("s1", 0..1);
+    for to in ["t1", "t2"] {
+        disks[0].home = Some(host(to));
+        disks = plan(sites.clone(), disks).disks;
+        let job = disks[0].job.as_ref().unwrap();
+        assert_eq!((&job.to, job.is_copying()), (&host(to), true));
+    }
+}
