@@ -165,6 +165,9 @@ impl World {
         // An aborted move holds back only the owner, so such an intent wants nothing only if it names no standby.
         let standbys_home = (condition != Aborted).then(|| host(&standby));
         let wish = match kind {
+            Evacuation | Drain | Preparation if condition == Aborted => {
+                Wish::Avoid(avoid(&["ash"]))
+            }
             Evacuation | Drain | Preparation => Wish::Avoid(avoid(&["ash", "birch"])),
             VmMove | Scheduled | Following | Rebalance => Wish::Put(Put {
                 group: web(),
@@ -338,8 +341,8 @@ fn once_the_owner_has_arrived_its_standby_goes_where_the_higher_intent_wants_it(
     for (one, other, mut world) in pairs().filter(|it| is_avoiding(it.1)) {
         world.record.owner.host = host("one");
         world.change(&Change::RehomeStandby(None));
-        let is_emptied =
-            other.kind != Preparation && !matches!(other.condition, Cancelled | Withdrawn);
+        let is_emptied = other.kind != Preparation
+            && !matches!(other.condition, Aborted | Cancelled | Withdrawn);
         let cluster = world.state.at(0.0);
         let goal = goal(&cluster, &web(), None);
         assert_won(
@@ -348,11 +351,13 @@ fn once_the_owner_has_arrived_its_standby_goes_where_the_higher_intent_wants_it(
             [one, other],
             |it| {
                 let wants = match (it.kind, it.condition) {
-                    (VmMove | Following, _) | (_, Paused | Cancelled | Withdrawn) => false,
-                    (_, Aborted) => is_avoiding(it),
+                    (VmMove | Following, _) | (_, Paused | Aborted | Cancelled | Withdrawn) => {
+                        false
+                    }
                     (Return, _) if is_emptied => false,
                     (_, Barred) => {
-                        is_avoiding(it) || matches!(other.condition, Paused | Cancelled | Withdrawn)
+                        is_avoiding(it)
+                            || matches!(other.condition, Paused | Aborted | Cancelled | Withdrawn)
                     }
                     _ => true,
                 };
@@ -371,11 +376,7 @@ fn a_lost_standby_is_mended_under_every_pair_unless_it_is_kept_through_a_patch()
         let is_mended =
             |world: &World| goal(&world.state.at(UP_SECONDS), &web(), None).disks[0].needs_mending;
         assert!(is_mended(&world), "{one:?} {other:?}");
-        let keeping = Avoid {
-            keep_standbys: true,
-            ..avoid(&["birch"])
-        };
-        world.add_intent("patch", Wish::Avoid(keeping), |_| {});
+        world.change(&Change::ExcuseStandby(true));
         assert!(!is_mended(&world), "{one:?} {other:?}");
     }
 }
