@@ -151,7 +151,7 @@ impl PlannerInput {
 /// Tells whether a plan is still good for an entry. Whatever it is not good for is left to the next round.
 pub(super) struct Basis {
     /// The revision at which the round began to read.
-    revision: Revision,
+    pub revision: Revision,
     /// The evacuations that had yet to note their homes.
     unready: BTreeSet<String>,
     /// Set once anything has been left to the next round.
@@ -167,6 +167,11 @@ impl Basis {
             unready: unready.map(|it| it.id.clone()).collect(),
             is_outdated: false,
         }
+    }
+
+    /// Whether any intent may move anything.
+    pub(super) fn has_ready_intent(&self, cluster: &Cluster) -> bool {
+        (cluster.catalog.intents.active()).any(|it| !self.unready.contains(&it.id))
     }
 
     pub(super) fn unchanged<'a, T>(
