@@ -21,8 +21,13 @@ A member in a VM or behind a proxy is not found.
 
 - *Safe if the others are healthy now.* This is the defect: both are safe until one has gone.
 - *The first by name.* A host that was called safe loses that when one with an earlier name is emptied, while its operator is already powering it off.
-- **A line.** A host is safe only if a majority remains without it and all before it. Those with a place in a rollout come first, then those that a rollout drains, then cordoned ones, and each kind in the order in which they became both empty and of that kind. Ordering by emptiness alone failed the first test: an idle host that was cordoned later overtook the one that had been called safe.
-  Cordoned hosts were first in an earlier draft. But a controller's host is often cordoned for good, and would then have blocked every rollout.
+- **A line.** A host is safe only if a majority remains without it and all before it. First come those with a place in a rollout, then those that somebody has asked about, those that a rollout drains,
+  cordoned ones, and the rest. Within each kind they keep the order in which they became both empty and of that kind.
+
+Two drafts of the line were wrong. When it was ordered by emptiness alone, an idle host that was cordoned later overtook the one that had been called safe. And while a question counted for nothing, a host that
+stayed cordoned and empty kept `host wait` from ever ending for the others.
+
+The questions are not stored, so a new leader may call a second host safe while the first still runs. Places in a rollout are stored.
 
 The members are probed after a host has got its place, and again after its patch. An agent is back seconds before its member of etcd, so the next host would otherwise go down too soon.
 

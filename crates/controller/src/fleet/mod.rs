@@ -86,6 +86,7 @@ pub(crate) struct Fleet {
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
     pub control_plane: crate::hosts::ControlPlane,
+    pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::Question>,
     /// The outlook of each rollout that has not ended, by its id.
     pub rollouts: HashMap<String, std::sync::Arc<crate::rollout::Outlook>>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
@@ -228,6 +229,7 @@ impl Fleet {
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
             control_plane: Default::default(),
+            power_off_questions: HashMap::new(),
             rollouts: HashMap::new(),
             progress,
             lags: HashMap::new(),

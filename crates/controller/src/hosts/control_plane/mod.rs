@@ -186,22 +186,19 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
         Some(other) if cluster.catalog.rollouts.is_patching(other) => {
             format!("{other} is being patched")
         }
+        Some(other) if seat.is_working && is_asked_about(cluster, other) => format!(
+            "{other} was called safe first (that holds for ten minutes, or until it is rebooted or uncordoned)"
+        ),
         Some(other) if seat.is_working => format!("{other} may be powered off first"),
         _ => format!("the one at {} does not answer", seat.address),
     });
     let causes = Vec::from_iter(causes).join(" and ");
-    let advice = match rank(cluster, host).0 {
-        Claim::None if !before.is_empty() => {
-            " (a host that is cordoned goes before one that is not)"
-        }
-        _ => "",
-    };
     Some(match service {
-        Service::Etcd => format!("etcd needs its member for a majority, since {causes}{advice}"),
+        Service::Etcd => format!("etcd needs its member for a majority, since {causes}"),
         Service::Controller if causes.is_empty() => {
             "it runs the last controller. Start another".to_owned()
         }
-        Service::Controller => format!("it runs the last controller, since {causes}{advice}"),
+        Service::Controller => format!("it runs the last controller, since {causes}"),
     })
 }
 
@@ -230,7 +227,9 @@ fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> 
 enum Claim {
     /// A rollout has given it a place, which cannot be taken back.
     Place,
-    /// A host that stays cordoned for good must not hold a rollout up.
+    /// Somebody has asked whether it is safe, and may be acting on the answer.
+    Question,
+    /// A host that stays cordoned for good must not hold the others up.
     Draining,
     Cordon,
     None,
@@ -240,6 +239,7 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
     let claim = match cluster.catalog.rollouts.turn_of(host) {
         Some(turn) if turn.stage.has_place() => Claim::Place,
         Some(_) => Claim::Draining,
+        None if is_asked_about(cluster, host) => Claim::Question,
         None if cluster
             .catalog
             .hosts
@@ -257,6 +257,45 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
         .iter()
         .position(|(it, _)| it == host);
     (claim, place.unwrap_or(usize::MAX), host)
+}
+
+/// That somebody has asked whether one host is safe to power off.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Question {
+    at: Seconds,
+    incarnation: u64,
+    is_cordoned: bool,
+}
+
+impl Question {
+    /// How long the asker has to power the host off. It is a judgement of how long a patch takes to install.
+    const SECONDS: Seconds = 600.0;
+
+    /// The question that is asked about `host` now, if that host has a seat.
+    pub(crate) fn about(cluster: &Cluster, host: &HostName) -> Option<Self> {
+        cluster.fleet.control_plane.has_seat(host).then_some(Self {
+            at: cluster.now,
+            incarnation: cluster.host_status(host)?.incarnation,
+            is_cordoned: cluster.catalog.hosts.get(host)?.cordoned,
+        })
+    }
+}
+
+/// Whether the last question about `host` still counts. None does if rebooting the host is a rollout's job.
+fn is_asked_about(cluster: &Cluster, host: &HostName) -> bool {
+    let is_due = |it: Stored| {
+        it.parts.roster.contains(host)
+            && matches!(it.turn(host).stage, Stage::Waiting | Stage::Done)
+    };
+    let asked = cluster.fleet.power_off_questions.get(host);
+    asked
+        .zip(Question::about(cluster, host))
+        .is_some_and(|(then, now)| {
+            now.at - then.at < Question::SECONDS
+                && now.incarnation == then.incarnation
+                && (now.is_cordoned || !then.is_cordoned)
+                && !cluster.catalog.rollouts.active().any(is_due)
+        })
 }
 
 fn could_go(cluster: &Cluster, host: &HostName) -> bool {

@@ -69,6 +69,12 @@ async fn list_hosts(
     responses((status = OK, body = Host)))]
 async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
     controller.await_hosts().await;
+    if let Some(question) =
+        controller.read_briefly(|it| hosts::control_plane::Question::about(it, &host))
+    {
+        let fleet = &mut controller.state.write().fleet;
+        fleet.power_off_questions.insert(host.clone(), question);
+    }
     let asked_at = controller.read(|cluster| cluster.now);
     let is_unsafe = |cluster: &Cluster| hosts::power_off_obstacles(cluster, &host).next().is_some();
     let has_reported = |cluster: &Cluster| {

@@ -36,10 +36,17 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
             MACHINES
                 .iter()
                 .try_for_each(|(host, member)| share_machine(cluster, host, member))?;
-            cluster.operate("host cordon cedar")?;
-            until_safe(cluster, &["cedar"])?;
+            // A host that is only cordoned gives way to one that is asked about, and that one to no other.
+            cluster.operate("host cordon birch")?;
+            until_safe(cluster, &["birch"])?;
             cluster.operate("host wait cedar --safe")?;
-            cluster.operate("host cordon ash")?;
+            let ash = tidewater_rig::http(
+                cluster.node("controller-0").listen_address(),
+                "GET /v1/hosts/ash",
+                "",
+                TIMEOUT,
+            )?;
+            ensure!(ash.contains("cedar was called safe first"), ash);
             until_safe(cluster, &["cedar"])?;
             cluster.node("etcd-1").kill();
             until_safe(cluster, &["birch"])?;
