@@ -19,6 +19,9 @@ const FORWARDING_GRANT_DIVISOR: u64 = 1000;
 /// time for a new grant to help before the lag raises an alert.
 const LATE_SECONDS: f64 = 1.0;
 
+/// A standby that is behind asks for enough to catch up in this fraction of a second, which is about one report.
+const CATCH_UPS_PER_SECOND: u64 = 4;
+
 /// The demand of a stream that is running at `rate`. It is half as much again, plus 64 KiB a
 /// second, so that the stream can speed up even from idle.
 fn steady(rate: u64) -> u64 {
@@ -182,34 +185,32 @@ fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
     }
 }
 
-/// A standby that is being seeded copies in bulk, so its demand counts as that of a move. One that
-/// has a recovery point and is behind asks for all that it can get. One that keeps up asks for what its
-/// guest writes, since the rate of its stream cannot rise above the grant that it has.
+/// A standby that is being seeded copies in bulk, so its demand counts as that of a move. Any other asks for what its
+/// guest writes, since the rate of its stream cannot rise above the grant that it has. One that is behind also asks
+/// for what it lacks. Asking for a whole link instead would starve the rack's moves whenever a standby's host reboots.
 fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
-    match standbys::standby_report(cluster, record, standby) {
-        _ if !cluster.is_up(&standby.host) => Demand {
-            standbys: steady(0),
-            moves: 0,
-            background: 0,
-        },
-        Some(report) if report.caught_up && report.lag_seconds <= Some(LATE_SECONDS) => {
+    let (standbys, moves) = match standbys::standby_report(cluster, record, standby) {
+        _ if !cluster.is_up(&standby.host) => (steady(0), 0),
+        Some(report) if report.caught_up || report.seeded == Some(true) => {
             let owner = cluster.copy_report(&record.owner);
             let written = owner.map_or(0, |copy| copy.write_bytes_per_second);
-            Demand {
-                standbys: steady(report.bytes_per_second.max(written)),
-                moves: 0,
-                background: 0,
-            }
+            let is_behind = !report.caught_up || report.lag_seconds > Some(LATE_SECONDS);
+            let arrears = report
+                .bytes_remaining
+                .saturating_add(written)
+                .saturating_mul(CATCH_UPS_PER_SECOND * u64::from(is_behind));
+            (
+                steady(report.bytes_per_second.max(written)).saturating_add(arrears),
+                0,
+            )
         }
-        Some(report) if report.seeded == Some(true) => Demand {
-            standbys: u64::MAX,
-            moves: 0,
-            background: 0,
-        },
-        _ => Demand {
-            standbys: 0,
-            moves: u64::MAX,
-            background: 0,
-        },
+        // A new owner cannot tell until it has reached the standby.
+        _ if standbys::is_seeded(cluster, record, standby) => (steady(0), 0),
+        _ => (0, u64::MAX),
+    };
+    Demand {
+        standbys,
+        moves,
+        background: 0,
     }
 }
