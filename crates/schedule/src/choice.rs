@@ -10,7 +10,7 @@ const CANDIDATES_MIN: usize = 48;
 /// The price of a handoff that a later one must follow, as a share of the time that a copy would take.
 const HANDOFF_WEIGHT: f64 = 0.05;
 /// Likewise, the price of a host that is next to go out over one that is last.
-const NEARNESS_WEIGHT: f64 = 0.2;
+const NEARNESS_WEIGHT: f64 = 0.5;
 /// Likewise, the worth of the bytes that a handover or a stale copy saves, beside their time.
 const THRIFT_WEIGHT: f64 = 1.0;
 /// The price of what [`Effort`] allows only as a last resort. It outweighs all else.
@@ -273,6 +273,10 @@ impl Planner<'_> {
             Way::Changes | Way::Handover => -whole * THRIFT_WEIGHT,
         };
         let mut price = seconds;
+        if way == Way::Copy {
+            // The others on a shared link lose as much as this copy does.
+            price += seconds - place.data_bytes / layout.rate(layout.sender(slot), to, true);
+        }
         if host.stage.is_out() {
             let queue = if way == Way::Copy {
                 outlook.deferred + whole
@@ -284,7 +288,7 @@ impl Planner<'_> {
             price += whole / 2.0;
         }
         if host.stage == Stage::Waiting {
-            let nearness = 1.0 - self.ranks[to] as f64 / self.ranks.len() as f64;
+            let nearness = 1.0 / (1.0 + self.ranks[to] as f64 / self.terms.limits.max_out as f64);
             price += whole * HANDOFF_WEIGHT;
             if way != Way::Handover {
                 price += whole * NEARNESS_WEIGHT * nearness

@@ -80,12 +80,7 @@ impl<'a> Planner<'a> {
         let count = fleet.hosts.len();
         let mut racks = vec![Vec::new(); fleet.uplinks.len()];
         (0..count).for_each(|host| racks[fleet.hosts[host].rack].push(host));
-        let mut ranks = vec![0; count];
-        strategy
-            .order
-            .iter()
-            .enumerate()
-            .for_each(|(rank, host)| ranks[*host] = rank);
+
         let turns = fleet
             .hosts
             .iter()
@@ -100,7 +95,7 @@ impl<'a> Planner<'a> {
             strategy,
             round: Round::default(),
             racks,
-            ranks,
+            ranks: vec![0; count],
             roomiest: (0..count).collect(),
             back_in: vec![0.0; count],
             reboot_factor: 1.0,
@@ -149,6 +144,14 @@ impl<'a> Planner<'a> {
                 .retain(|host, why| why.is_lasting() || hosts[*host].stage != Stage::Waiting);
         }
         self.round.is_settled = is_balanced && self.is_still();
+        // A move that has little to send should not wait behind one that has much.
+        let is_copy = |it: &Move| {
+            self.layout
+                .place(it.slot)
+                .transfer
+                .is_some_and(|it| it.way == Way::Copy)
+        };
+        self.round.moves.sort_by_key(is_copy);
         self.layout.settle();
         std::mem::take(&mut self.round)
     }
@@ -161,6 +164,12 @@ impl<'a> Planner<'a> {
         let ready = self.count(|stage| stage == Stage::Ready);
         self.reboot_factor = 1.0 + (ready / limits.max_down.max(1)) as f64;
         let Layout { fleet, books, .. } = &self.layout;
+        (self.strategy.order).retain(|host| fleet.hosts[*host].stage == Stage::Waiting);
+        self.strategy
+            .order
+            .iter()
+            .enumerate()
+            .for_each(|(rank, host)| self.ranks[*host] = rank);
         for (host, back_in) in fleet.hosts.iter().zip(&mut self.back_in) {
             *back_in = match host.stage {
                 Stage::Draining => f64::INFINITY,

@@ -152,6 +152,7 @@ impl Scheduler {
         round.moves.extend(staying);
         let moves = wishes(&survey, &fleet, &round.moves);
         let drain = Vec::from_iter(round.drain.iter().map(|host| survey.name(*host)));
+        tracing::trace!(?drain, ?moves, ?round.blocked, ?fleet.hosts, "decided");
         self.last = Some(Last {
             blocked: survey.reasons(&round.blocked),
             is_settled: round.is_settled && outline.2.is_empty(),

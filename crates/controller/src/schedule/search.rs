@@ -12,7 +12,7 @@ use super::Forecast;
 use super::survey::Survey;
 
 /// How long a search goes on. For 18 hosts that is about a hundred tries, and ten times as many gain 3%.
-const SEARCH_TIME: Duration = Duration::from_millis(150);
+const SEARCH_TIME: Duration = Duration::from_millis(250);
 /// It goes on for up to this long while it has made fewer than [`TRIES_MIN`], or has found no way to the end.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 /// The first tries change the settings that matter most.
@@ -20,7 +20,7 @@ const TRIES_MIN: usize = 4;
 /// A few hosts have few strategies, so a search also ends after this many tries for each host that waits.
 const TRIES_PER_HOST: usize = 20;
 /// The next search begins after this many times as long as the last one took.
-const REST_PER_WORK: f64 = 2.0;
+const REST_PER_WORK: f64 = 0.5;
 /// It also waits for this share of the time that the rollout has left, up to [`REST_SECONDS_MAX`].
 const REST_SHARE: f64 = 0.002;
 const REST_SECONDS_MAX: f64 = 30.0;
@@ -53,6 +53,7 @@ pub(super) fn begin(
                 false => tries < tries_max && began.elapsed() < SEARCH_TIME,
             }
         });
+        tracing::debug!(tries, forecast.seconds, forecast.bytes, work = ?began.elapsed(), ?strategy, "searched");
         Found {
             survey,
             strategy,
