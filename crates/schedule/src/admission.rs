@@ -75,10 +75,17 @@ impl Planner<'_> {
         } else if !self.has_quorum_without(host, |_| false) {
             return Some(Obstacle::Quorum);
         }
-        let pinned = self
-            .unordered(host)
-            .find(|slot| self.layout.group(*slot).is_pinned);
-        pinned.map(|slot| Obstacle::Pinned(slot.group))
+        self.pinned_on(host)
+    }
+
+    /// A group that must leave `host` or is on its way there, and that the rollout cannot steer.
+    pub(crate) fn pinned_on(&self, host: usize) -> Option<Obstacle> {
+        let mut slots = self
+            .leaving(host)
+            .chain(self.layout.books[host].arriving.iter().copied());
+        slots
+            .find(|slot| self.layout.group(*slot).is_pinned)
+            .map(|slot| Obstacle::Pinned(slot.group))
     }
 
     /// Whether each quorum of `host` can do without it, and without its members that are `away`.

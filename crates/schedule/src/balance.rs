@@ -207,6 +207,57 @@ impl Layout {
         best.1
     }
 
+    /// The copies that have left `home`, and are not on their way back, the largest first.
+    fn absent_from(&self, home: usize) -> Vec<Slot> {
+        let is_absent = |slot: &Slot| {
+            let place = self.place(*slot);
+            place.target().unwrap_or(place.host) != home
+        };
+        let mut absent = Vec::from_iter(self.books[home].natives.iter().copied().filter(is_absent));
+        absent.sort_by_key(|slot| -self.place(*slot).space_bytes);
+        absent
+    }
+
+    /// Fills the hosts that are back with their own disks, which need only their changes.
+    fn bring_some_home(&mut self, rules: &dyn Rules) -> Vec<Move> {
+        let mut moves = Vec::new();
+        let mean = self.mean_fill();
+        for home in 0..self.books.len() {
+            if self.fleet.hosts[home].stage != Stage::Done || self.books[home].owed_bytes == 0 {
+                continue;
+            }
+            for slot in self.absent_from(home) {
+                let host = self.place(slot).host;
+                let is_lasting = |host: usize| self.fleet.hosts[host].stage.is_lasting();
+                let is_uneven = self.books[home].fill_with(0) < mean
+                    || self.books[host].fill_with(0) > mean + TOLERANCE;
+                if is_uneven
+                    && self.way(slot, home) == Way::Changes
+                    && is_lasting(host)
+                    && self.slope(slot, home) > 0.0
+                    && self.may_go_now(rules, slot, home, Effort::Prompt)
+                {
+                    self.begin(Move { slot, to: home });
+                    moves.push(Move { slot, to: home });
+                }
+            }
+        }
+        moves
+    }
+
+    /// The moves that will even the fleet out once the hosts that are out are back, and have taken their own disks.
+    fn foresee_evening_out(&self, rules: &dyn Rules) -> Vec<(Move, Reason)> {
+        let mut later = self.clone();
+        let out = later
+            .fleet
+            .hosts
+            .iter_mut()
+            .filter(|host| host.stage.is_out());
+        out.for_each(|host| host.stage = Stage::Done);
+        later.bring_some_home(rules);
+        later.even_out(rules, &later.rollout_bands())
+    }
+
     /// The fills that a rollout may leave: near the mean, or no further from it than each host began.
     fn rollout_bands(&self) -> Vec<RangeInclusive<f64>> {
         let mean = self.mean_fill();
@@ -238,68 +289,31 @@ impl Planner<'_> {
             return self.bring_all_home();
         }
         if self.is_returning {
-            self.bring_some_home();
-        }
-        if self.count(|stage| stage == Stage::Waiting || stage.is_out()) == 0 {
-            let moves = self
-                .layout
-                .even_out(self.rules, &self.layout.rollout_bands());
             self.round
                 .moves
-                .extend(moves.into_iter().map(|(order, _)| order));
+                .extend(self.layout.bring_some_home(self.rules));
         }
-        true
-    }
-
-    /// The copies that have left `home`, and are not on their way back, the largest first.
-    fn absent_from(&self, home: usize) -> Vec<Slot> {
-        let is_absent = |slot: &Slot| {
-            let place = self.layout.place(*slot);
-            place.target().unwrap_or(place.host) != home
-        };
-        let mut absent = Vec::from_iter(
-            self.layout.books[home]
-                .natives
-                .iter()
-                .copied()
-                .filter(is_absent),
-        );
-        absent.sort_by_key(|slot| -self.layout.place(*slot).space_bytes);
-        absent
-    }
-
-    /// Fills the hosts that are back with their own disks, which need only their changes.
-    fn bring_some_home(&mut self) {
-        let mean = self.layout.mean_fill();
-        for home in 0..self.layout.books.len() {
-            if self.layout.fleet.hosts[home].stage != Stage::Done
-                || self.layout.books[home].owed_bytes == 0
-            {
-                continue;
-            }
-            for slot in self.absent_from(home) {
-                let layout = &self.layout;
-                let host = layout.place(slot).host;
-                let is_lasting = |host: usize| layout.fleet.hosts[host].stage.is_lasting();
-                let is_uneven = layout.books[home].fill_with(0) < mean
-                    || layout.books[host].fill_with(0) > mean + TOLERANCE;
-                if is_uneven
-                    && layout.way(slot, home) == Way::Changes
-                    && is_lasting(host)
-                    && layout.slope(slot, home) > 0.0
-                    && layout.may_go_now(self.rules, slot, home, Effort::Prompt)
+        // Those that need none of the last hosts begin during their reboots.
+        if self.count(|stage| matches!(stage, Stage::Waiting | Stage::Draining)) == 0
+            && self.layout.uneven_bytes() > 0.0
+        {
+            for (order, _) in self.layout.foresee_evening_out(self.rules) {
+                if self
+                    .layout
+                    .may_go_now(self.rules, order.slot, order.to, Effort::Prompt)
                 {
-                    self.order(Move { slot, to: home });
+                    self.order(order);
                 }
             }
         }
+        true
     }
 
     /// Sends every copy home that can go. Returns whether all are there or on their way.
     fn bring_all_home(&mut self) -> bool {
         let homes = (0..self.layout.books.len())
             .filter(|it| self.layout.fleet.hosts[*it].stage.is_lasting());
-        let mut absent = Vec::from_iter(homes.flat_map(|home| self.absent_from(home)));
+        let mut absent = Vec::from_iter(homes.flat_map(|home| self.layout.absent_from(home)));
         for effort in [Effort::MoreHandoffs, Effort::SharedRack] {
             absent.retain(|&slot| {
                 let to = self.layout.place(slot).home;

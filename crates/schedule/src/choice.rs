@@ -13,6 +13,9 @@ const HANDOFF_WEIGHT: f64 = 0.05;
 const NEARNESS_WEIGHT: f64 = 0.5;
 /// Likewise, the worth of the bytes that a handover or a stale copy saves, beside their time.
 const THRIFT_WEIGHT: f64 = 1.0;
+/// Likewise, the price of leaving a host so full that its guests have little room to grow, and that it raises an alert.
+const CROWDING_WEIGHT: f64 = 0.3;
+const CROWDED_FILL: f64 = 0.9;
 /// The price of what [`Effort`] allows only as a last resort. It outweighs all else.
 const LAST_RESORT_SECONDS: f64 = 1e9;
 
@@ -297,6 +300,7 @@ impl Planner<'_> {
         }
         if way == Way::Copy {
             let fill = book.fill_with(need + book.owed_bytes * i64::from(self.is_returning));
+            price += whole * CROWDING_WEIGHT * f64::from(fill > CROWDED_FILL);
             price += whole * (strategy.evenness * fill - strategy.evenness.min(0.0));
         }
         if self.is_returning

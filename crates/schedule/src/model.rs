@@ -29,6 +29,8 @@ const WRITE_SHARE_MAX: f64 = 0.9;
 const EXACT_GROUPS_MAX: usize = 2000;
 /// A host's turn then has about this many steps, and is about one step too long.
 const STEPS_PER_TURN: f64 = 100.0;
+/// The model gives up after this many rounds for each group and host, in case returns keep displacing each other.
+const ROUNDS_PER_ITEM_MAX: usize = 20;
 /// Less than this of a transfer, or of a second, is nothing.
 const NOTHING: f64 = 1e-9;
 
@@ -90,7 +92,7 @@ pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Stra
     for host in &mut model.planner.layout.fleet.hosts {
         host.room_bytes += std::mem::take(&mut host.freeing_bytes);
     }
-    loop {
+    for _ in 0..ROUNDS_PER_ITEM_MAX * (1 + fleet.groups.len() + fleet.hosts.len()) {
         model.decide();
         let began = model.forecast.seconds;
         let mut has_news = false;
@@ -107,6 +109,7 @@ pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Stra
             }
         }
     }
+    model.conclude()
 }
 
 struct Model<'a> {

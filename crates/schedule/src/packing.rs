@@ -122,13 +122,13 @@ impl Planner<'_> {
             true => &layout.books[host].residents[..],
             false => &[],
         };
-        let handoffs = 1 + u8::from(self.terms.limits.go_home);
+        let handoffs_max = match effort >= Effort::MoreHandoffs {
+            true => 2 * HANDOFFS_MAX,
+            false => HANDOFFS_MAX - 1 - u8::from(self.terms.limits.go_home),
+        };
         residents.iter().copied().filter(move |slot| {
-            let has_handoffs =
-                !slot.is_owner() || layout.group(*slot).handoffs <= HANDOFFS_MAX - handoffs;
-            layout.is_at_rest(*slot)
-                && is_lasting(layout.sender(*slot))
-                && (has_handoffs || effort >= Effort::MoreHandoffs)
+            let has_handoffs = !slot.is_owner() || layout.group(*slot).handoffs <= handoffs_max;
+            layout.is_at_rest(*slot) && is_lasting(layout.sender(*slot)) && has_handoffs
         })
     }
 

@@ -219,18 +219,21 @@ impl<'a> Planner<'a> {
                 } else if effort > Effort::Patient {
                     self.give_last_turn(host);
                 }
-                let packed = self.pack(&mut lacks_berth(self, host), effort);
-                if packed.is_ok() {
+                let is_packed = self.pinned_on(host).is_none()
+                    && self.pack(&mut lacks_berth(self, host), effort).is_ok();
+                if is_packed {
                     self.back_in[host] = self.expected_back_in(host);
                     self.order_evictions();
                 } else {
                     self.drop_berths_on(host);
                 }
-                packed.is_err()
+                !is_packed
             });
         }
         // What can leave such a host does so meanwhile.
         for host in stuck {
+            let pinned = self.pinned_on(host);
+            self.round.blocked.extend(pinned.map(|it| (host, it)));
             for slot in lacks_berth(self, host) {
                 if !self.berth(slot, Aim::Berth, Effort::Patient) {
                     let obstacle = self.obstacle(slot);

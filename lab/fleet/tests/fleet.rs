@@ -45,3 +45,16 @@ fn restarting_everything_in_the_middle_of_an_evacuation_loses_nothing() {
 fn after_a_power_failure_only_hosts_that_stay_down_need_an_operator() {
     put_through("power,power-and-dead-hosts", "12", "8Mbit");
 }
+
+#[test]
+fn one_order_patches_a_fleet_within_its_rules_and_with_every_byte_right() {
+    if !tidewater_rig::have_root() {
+        return;
+    }
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads/tiny-fleet.json");
+    for options in [&[][..], &["--move-standbys", "--return"]] {
+        let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
+        let status = fleet.args(["rollout", "run", file]).args(options).status();
+        assert!(status.unwrap().success(), "with {options:?}");
+    }
+}

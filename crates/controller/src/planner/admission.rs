@@ -81,6 +81,8 @@ pub(super) struct Links {
     /// The same for each drive of the sources that have several.
     drives: BTreeMap<(HostName, DriveId), Load>,
     racks: BTreeMap<String, Load>,
+    /// For each capped rack, the hosts that copy out of it.
+    rack_senders: BTreeMap<String, BTreeSet<HostName>>,
     /// For each destination, the hosts that send to it.
     senders: BTreeMap<HostName, BTreeSet<HostName>>,
     /// For each host, the owners that seed replacements for their standbys there.
@@ -235,6 +237,8 @@ impl Links {
                 .entry(rack.to_owned())
                 .or_default()
                 .add(disk, job, link);
+            let senders = self.rack_senders.entry(rack.to_owned()).or_default();
+            senders.extend(job.is_copying().then(|| disk.owner.clone()));
         }
         if !is_silent && job.is_copying() {
             self.senders
@@ -287,7 +291,11 @@ impl Links {
         let sources_to_fill =
             usize::try_from(sources_to_fill.min(u32::MAX.into())).unwrap_or(usize::MAX);
         let load = self.racks.get(rack).copied().unwrap_or_default();
-        let wants_more = load.wants_more(Some(cap), sources_to_fill + 1, sources_to_fill);
+        // However many moves a source has, they use only its one link.
+        let senders = self.rack_senders.get(rack).into_iter().flatten();
+        let lacks_sources = senders.filter(|sender| *sender != from).count() < sources_to_fill;
+        let wants_more = (lacks_sources && self.moves_from(from) < MOVES_PER_SOURCE)
+            || load.wants_more(Some(cap), sources_to_fill + 1, sources_to_fill);
         wants_more
             .then_some(())
             .ok_or_else(|| Wait::RackUplink(rack.to_owned()))

@@ -35,6 +35,8 @@ pub(crate) struct GroupFacts {
     pub(super) pin: Option<String>,
     /// Whether the rollout's move of it is not advancing, for a reason that another destination might not have.
     pub(super) is_hindered: bool,
+    /// Whether the intent for that move has given up.
+    pub(super) has_failed: bool,
     pub(super) measured_bytes_per_second: f64,
 }
 
@@ -138,6 +140,11 @@ impl Context<'_> {
                 .iter()
                 .flatten()
                 .any(|to| records.iter().any(|it| is_hindered(cluster, it, to))),
+            has_failed: is_ours
+                && catalog
+                    .intents
+                    .putting(key)
+                    .any(|it| it.error.is_some() && matches!(it.producer, Producer::Rollout(_))),
             measured_bytes_per_second: records
                 .iter()
                 .map(|it| moves::measured_bytes_per_second(cluster, it))

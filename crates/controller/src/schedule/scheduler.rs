@@ -59,7 +59,7 @@ struct Last {
     outline: Outline,
     blocked: BTreeMap<HostName, String>,
     is_settled: bool,
-    /// Whether it had nothing to order.
+    /// Whether it had nothing to order, or the rollout may not have been free to obey.
     was_quiet: bool,
     ended: Instant,
     work: Duration,
@@ -140,6 +140,15 @@ impl Scheduler {
             ));
         }
 
+        // A host that has failed to take a group is still better than none.
+        for obstacle in round.blocked.values() {
+            if let pure::Obstacle::NoPlace { slot, .. } | pure::Obstacle::NoReturn { slot, .. } =
+                obstacle
+            {
+                self.shunned
+                    .retain(|(group, _), _| *group != survey.groups[slot.group].key);
+            }
+        }
         // A move that only served the balance is called off, by an order to stay.
         let staying = given_up.iter().filter_map(|&slot| {
             let place = &fleet.groups[slot.group].places[slot.place];
@@ -156,7 +165,7 @@ impl Scheduler {
         self.last = Some(Last {
             blocked: survey.reasons(&round.blocked),
             is_settled: round.is_settled && outline.2.is_empty(),
-            was_quiet: moves.is_empty() && drain.is_empty(),
+            was_quiet: !roll.may_start || (moves.is_empty() && drain.is_empty()),
             ended: Instant::now(),
             work: work + began.elapsed(),
             survey,
@@ -237,8 +246,8 @@ impl Scheduler {
             .iter_mut()
             .zip(&survey.groups)
             .enumerate();
-        for (index, (group, facts)) in
-            groups.filter(|(_, (it, facts))| facts.is_hindered && !it.is_pinned)
+        for (index, (group, facts)) in groups
+            .filter(|(_, (it, facts))| (facts.is_hindered || facts.has_failed) && !it.is_pinned)
         {
             let since = former.get(&facts.key).copied().unwrap_or_else(Instant::now);
             self.hindered.insert(facts.key.clone(), since);
@@ -246,9 +255,9 @@ impl Scheduler {
             for (place, copies) in group.places.iter_mut().enumerate() {
                 let is_overdue = |it: &mut pure::Transfer| {
                     let spent = copies.data_bytes * (1.0 - it.share_left) / link;
+                    let patience = spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX);
                     it.to != copies.host
-                        && since.elapsed().as_secs_f64()
-                            >= spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX)
+                        && (facts.has_failed || since.elapsed().as_secs_f64() >= patience)
                 };
                 if let Some(transfer) = copies.transfer.take_if(is_overdue) {
                     let slot = Slot {
@@ -298,13 +307,12 @@ impl Scheduler {
             .fastest
             .filter(|(_, since)| since.elapsed() >= WATCHING);
         let guess = (REBOOT_SHARE * seconds / hosts.len() as f64).clamp(1.0, REBOOT_SECONDS_MAX);
-        for host in hosts {
+        for (host, facts) in hosts.iter_mut().zip(&survey.hosts) {
             host.reboot_seconds = roll.reboot_seconds.unwrap_or(guess);
-            host.bytes_per_second = fastest
-                .iter()
-                .fold(host.bytes_per_second, |link, (rate, _)| {
-                    link.min(1.1 * rate)
-                });
+            let seen = fastest
+                .map(|(rate, _)| 1.1 * rate)
+                .filter(|it| *it < host.bytes_per_second || !facts.has_uplink);
+            host.bytes_per_second = seen.unwrap_or(host.bytes_per_second);
         }
     }
 }

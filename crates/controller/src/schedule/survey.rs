@@ -30,6 +30,8 @@ pub(crate) struct Survey {
 pub(crate) struct HostFacts {
     pub name: HostName,
     pub(super) rack: String,
+    /// Whether its agent has been told the rate of its link.
+    pub(super) has_uplink: bool,
     pub(super) traits: Traits,
     /// What it would have for machines, if those of the groups were gone.
     pub(super) compute: Option<Compute>,
@@ -141,6 +143,7 @@ impl Survey {
         self.hosts.push(HostFacts {
             name: name.clone(),
             rack,
+            has_uplink: uplink.is_some(),
             traits: placement::traits(cluster, name),
             compute: placement::compute(cluster, name),
             drives: None,
