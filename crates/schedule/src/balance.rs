@@ -245,22 +245,11 @@ impl Layout {
         moves
     }
 
-    /// The moves that will even the fleet out once the hosts that are out are back, and have taken their own disks.
-    fn foresee_evening_out(&self, rules: &dyn Rules) -> Vec<(Move, Reason)> {
-        let mut later = self.clone();
-        let out = later
-            .fleet
-            .hosts
-            .iter_mut()
-            .filter(|host| host.stage.is_out());
-        out.for_each(|host| host.stage = Stage::Done);
-        later.bring_some_home(rules);
-        later.even_out(rules, &later.rollout_bands())
-    }
-
     /// The fills that a rollout may leave: near the mean, or no further from it than each host began.
     fn rollout_bands(&self) -> Vec<RangeInclusive<f64>> {
         let mean = self.mean_fill();
+        // In a full fleet, each host keeps at least half of its share of the room.
+        let fullest = mean + ROLLOUT_TOLERANCE.min((1.0 - mean).abs() / 2.0);
         let bands = self.books.iter().map(|book| {
             let bytes: i64 = book
                 .natives
@@ -268,7 +257,7 @@ impl Layout {
                 .map(|it| self.place(*it).space_bytes)
                 .sum();
             let began = bytes as f64 / book.limit_bytes.max(1) as f64;
-            began.min(mean - ROLLOUT_TOLERANCE)..=began.max(mean + ROLLOUT_TOLERANCE)
+            began.min(mean - ROLLOUT_TOLERANCE)..=began.max(fullest)
         });
         bands.collect()
     }
@@ -293,18 +282,13 @@ impl Planner<'_> {
                 .moves
                 .extend(self.layout.bring_some_home(self.rules));
         }
-        // Those that need none of the last hosts begin during their reboots.
-        if self.count(|stage| matches!(stage, Stage::Waiting | Stage::Draining)) == 0
-            && self.layout.uneven_bytes() > 0.0
-        {
-            for (order, _) in self.layout.foresee_evening_out(self.rules) {
-                if self
-                    .layout
-                    .may_go_now(self.rules, order.slot, order.to, Effort::Prompt)
-                {
-                    self.order(order);
-                }
-            }
+        if self.count(|stage| stage == Stage::Waiting || stage.is_out()) == 0 {
+            let moves = self
+                .layout
+                .even_out(self.rules, &self.layout.rollout_bands());
+            self.round
+                .moves
+                .extend(moves.into_iter().map(|(order, _)| order));
         }
         true
     }
