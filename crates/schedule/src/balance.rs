@@ -248,8 +248,8 @@ impl Layout {
     /// The fills that a rollout may leave: near the mean, or no further from it than each host began.
     fn rollout_bands(&self) -> Vec<RangeInclusive<f64>> {
         let mean = self.mean_fill();
-        // In a full fleet, each host keeps at least half of its share of the room.
-        let fullest = mean + ROLLOUT_TOLERANCE.min((1.0 - mean).abs() / 2.0);
+        // Even in a full fleet, each host keeps some room for its guests to grow into.
+        let fullest = (mean + ROLLOUT_TOLERANCE).min(mean.midpoint(1.0).max(1.0 - TOLERANCE));
         let bands = self.books.iter().map(|book| {
             let bytes: i64 = book
                 .natives

@@ -30,7 +30,8 @@ pub(crate) enum Holder {
 
 impl CommonPoints {
     /// Takes the cuts that are due. Each of `units` has the mirrors from all of a VM's disks to one host.
-    pub(crate) fn cut(&self, units: Vec<Vec<Arc<Mirror>>>, now: Instant) {
+    /// With `only_first`, a VM that has a common point is left alone.
+    pub(crate) fn cut(&self, units: Vec<Vec<Arc<Mirror>>>, now: Instant, only_first: bool) {
         let mut cutters = self.cutters.lock();
         let mut old = std::mem::take(&mut *cutters);
         for mirrors in units {
@@ -39,7 +40,9 @@ impl CommonPoints {
                 |cutter: &mut Cutter| cutter.mirrors().iter().map(Arc::as_ptr).eq(pointers());
             let kept = old.extract_if(.., is_same).next();
             let mut cutter = kept.unwrap_or_else(|| Cutter::new(mirrors));
-            cutter.cut_if_due(now);
+            if !only_first || cutter.as_of(now).is_none() {
+                cutter.cut_if_due(now);
+            }
             cutters.push(cutter);
         }
     }

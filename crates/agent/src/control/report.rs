@@ -35,7 +35,8 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while a move or a standby is making progress.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval while a failover to this host is held. The leader releases a VM's promotions only while
-/// all of their hosts have reported within 0.2 s.
+/// all of their hosts have reported within 0.2 s. It also holds for a moment after a protected VM was handed
+/// to its standbys, since this host may not reboot until it has reported their new common point.
 const FAILOVER_INTERVAL: Duration = Duration::from_millis(50);
 /// One report in this many lists every copy, because the leader ignores a copy that is reported
 /// before it has the disk's record. The number is a judgement.
@@ -76,11 +77,17 @@ pub(crate) async fn keep_reporting(
     let addresses = addresses();
     let mut positions = Positions::default();
     let mut is_failing = false;
+    let (mut lacked, mut hurry_until) = (0, Instant::now());
     let mut wants_fewer_reports = false;
     loop {
         positions.raise(&reporter.host).await;
         let mut report = reporter.measure();
-        let interval = match has_held_failover(&reporter.host) {
+        let lacking = lacking_common_points(&reporter.host, &report);
+        if std::mem::replace(&mut lacked, lacking) < lacking {
+            hurry_until = Instant::now() + INTERVAL;
+        }
+        let awaits_point = lacking > 0 && Instant::now() < hurry_until;
+        let interval = match awaits_point || has_held_failover(&reporter.host) {
             true => FAILOVER_INTERVAL,
             false => interval(&report, wants_fewer_reports),
         };
@@ -178,6 +185,24 @@ fn addresses() -> Vec<IpAddr> {
     let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
     let reachable = all.filter(|it| !it.is_loopback() && !it.is_link_local());
     reachable.map(|it| it.ip()).take(ADDRESSES_MAX).collect()
+}
+
+/// Counts the standbys in `report` that need a point in common with others, and have none.
+fn lacking_common_points(host: &Host, report: &Report) -> usize {
+    let needs_one = |copy: &&CopyReport| {
+        let record = host
+            .disk(copy.disk)
+            .and_then(|disk| disk.record_cache.record());
+        record.is_some_and(|it| {
+            it.needs_common_point() && it.standby_locations().any(|at| at.copy == copy.copy)
+        })
+    };
+    report
+        .copies
+        .iter()
+        .filter(|copy| copy.common_point_taken_at.is_none())
+        .filter(needs_one)
+        .count()
 }
 
 fn has_held_failover(host: &Host) -> bool {

@@ -14,9 +14,14 @@ use super::Host;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const OPENING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How often a VM's first cut is tried after new orders, which may have brought it here. Until that cut, it can be
+/// recovered only from this host.
+const FIRST_CUT_INTERVAL: Duration = Duration::from_millis(25);
+
 /// Takes cuts for as long as the agent runs. A host with no part in any protected VM only waits for orders.
 pub(crate) async fn keep_cutting(host: Arc<Host>) {
     let mut orders = host.has_orders.subscribe();
+    let (mut due_at, mut ordered_at) = (Instant::now(), Instant::now());
     loop {
         orders.mark_unchanged();
         let records = host.records().map(|(_, record)| record);
@@ -31,19 +36,23 @@ pub(crate) async fn keep_cutting(host: Arc<Host>) {
                 .filter(|at| !first.is_background(at));
             hosts.filter_map(|standby| mirrors_of_unit(&host, first, &standby.host))
         });
+        let now = Instant::now();
         host.context
             .common_points
-            .cut(units.collect(), Instant::now());
+            .cut(units.collect(), now, now < due_at);
+        if now >= due_at {
+            due_at = Instant::now() + CUT_INTERVAL;
+        }
         for record in &records {
             release_outdated_pins(&host, record);
         }
-        if records.is_empty() {
-            orders
-                .changed()
-                .await
-                .expect("the host keeps the sender alive");
-        } else {
-            tokio::time::sleep(CUT_INTERVAL).await;
+        let mut pause = due_at.saturating_duration_since(Instant::now());
+        if ordered_at.elapsed() < CUT_INTERVAL {
+            pause = pause.min(FIRST_CUT_INTERVAL);
+        }
+        tokio::select! {
+            _ = orders.changed() => ordered_at = Instant::now(),
+            () = tokio::time::sleep(pause), if !records.is_empty() => {}
         }
     }
 }

@@ -29,7 +29,8 @@ const SHUNNING: Duration = Duration::from_secs(30);
 /// With nothing to go by, a host is taken to be down for this share of the time that it takes to empty one. A fixed
 /// guess would dwarf the moves of a small fleet, and the first hosts would be chosen as if those were free.
 const REBOOT_SHARE: f64 = 0.5;
-/// The guess is at most a server's usual patch and reboot.
+/// The guess lies between the restart of an agent, and a server's usual patch and reboot.
+const REBOOT_SECONDS_MIN: f64 = 2.0;
 const REBOOT_SECONDS_MAX: f64 = 900.0;
 /// Once moves have been watched for this long, no link is counted on for much more than the best that was seen.
 const WATCHING: Duration = Duration::from_secs(10);
@@ -306,7 +307,8 @@ impl Scheduler {
         let fastest = self
             .fastest
             .filter(|(_, since)| since.elapsed() >= WATCHING);
-        let guess = (REBOOT_SHARE * seconds / hosts.len() as f64).clamp(1.0, REBOOT_SECONDS_MAX);
+        let guess = (REBOOT_SHARE * seconds / hosts.len() as f64)
+            .clamp(REBOOT_SECONDS_MIN, REBOOT_SECONDS_MAX);
         for (host, facts) in hosts.iter_mut().zip(&survey.hosts) {
             host.reboot_seconds = roll.reboot_seconds.unwrap_or(guess);
             let seen = fastest
