@@ -48,6 +48,7 @@ fn update_grants(controller: &Controller, granted_at: &mut Instant) {
         if !differs_by(if is_due { 10 } else { 3 }) {
             return;
         }
+        tracing::trace!(?grants, "the racks are shared anew");
         let former = std::mem::replace(current, grants);
         let hosts = former.keys().chain(current.keys());
         hosts
