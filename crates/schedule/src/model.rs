@@ -14,10 +14,10 @@ use crate::strategy::{Strategy, turn_seconds};
 // These five are from runs with real agents (`journal/rollout-schedule.md`).
 /// The time from the decision for a move to its first byte.
 pub(crate) const START_SECONDS: f64 = 0.08;
-/// The time from its last byte until the scheduler hears that it has ended.
-pub(crate) const FINISH_SECONDS: f64 = 0.12;
+/// The time from its last byte until its source may go down.
+pub(crate) const FINISH_SECONDS: f64 = 0.2;
 /// The share of a link that carries data.
-const GOODPUT: f64 = 0.96;
+const GOODPUT: f64 = 0.93;
 /// How fast a host compares copies, unless its link is faster still.
 pub(crate) const COMPARE_BYTES_PER_SECOND: f64 = 4e9;
 /// The share of a disk that has changed when it comes back to a stale copy.
@@ -29,6 +29,8 @@ const WRITE_SHARE_MAX: f64 = 0.9;
 const EXACT_GROUPS_MAX: usize = 2000;
 /// A host's turn then has about this many steps, and is about one step too long.
 const STEPS_PER_TURN: f64 = 100.0;
+/// The model gives up after this many rounds for each group and host, in case returns keep displacing each other.
+const ROUNDS_PER_ITEM_MAX: usize = 20;
 /// Less than this of a transfer, or of a second, is nothing.
 const NOTHING: f64 = 1e-9;
 
@@ -90,7 +92,7 @@ pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Stra
     for host in &mut model.planner.layout.fleet.hosts {
         host.room_bytes += std::mem::take(&mut host.freeing_bytes);
     }
-    loop {
+    for _ in 0..ROUNDS_PER_ITEM_MAX * (1 + fleet.groups.len() + fleet.hosts.len()) {
         model.decide();
         let began = model.forecast.seconds;
         let mut has_news = false;
@@ -107,6 +109,7 @@ pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Stra
             }
         }
     }
+    model.conclude()
 }
 
 struct Model<'a> {

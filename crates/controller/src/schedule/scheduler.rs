@@ -29,7 +29,8 @@ const SHUNNING: Duration = Duration::from_secs(30);
 /// With nothing to go by, a host is taken to be down for this share of the time that it takes to empty one. A fixed
 /// guess would dwarf the moves of a small fleet, and the first hosts would be chosen as if those were free.
 const REBOOT_SHARE: f64 = 0.5;
-/// The guess is at most a server's usual patch and reboot.
+/// The guess lies between the restart of an agent, and a server's usual patch and reboot.
+const REBOOT_SECONDS_MIN: f64 = 2.0;
 const REBOOT_SECONDS_MAX: f64 = 900.0;
 /// Once moves have been watched for this long, no link is counted on for much more than the best that was seen.
 const WATCHING: Duration = Duration::from_secs(10);
@@ -59,7 +60,7 @@ struct Last {
     outline: Outline,
     blocked: BTreeMap<HostName, String>,
     is_settled: bool,
-    /// Whether it had nothing to order.
+    /// Whether it had nothing to order, or the rollout may not have been free to obey.
     was_quiet: bool,
     ended: Instant,
     work: Duration,
@@ -140,6 +141,15 @@ impl Scheduler {
             ));
         }
 
+        // A host that has failed to take a group is still better than none.
+        for obstacle in round.blocked.values() {
+            if let pure::Obstacle::NoPlace { slot, .. } | pure::Obstacle::NoReturn { slot, .. } =
+                obstacle
+            {
+                self.shunned
+                    .retain(|(group, _), _| *group != survey.groups[slot.group].key);
+            }
+        }
         // A move that only served the balance is called off, by an order to stay.
         let staying = given_up.iter().filter_map(|&slot| {
             let place = &fleet.groups[slot.group].places[slot.place];
@@ -152,10 +162,11 @@ impl Scheduler {
         round.moves.extend(staying);
         let moves = wishes(&survey, &fleet, &round.moves);
         let drain = Vec::from_iter(round.drain.iter().map(|host| survey.name(*host)));
+        tracing::trace!(?drain, ?moves, ?round.blocked, ?fleet.hosts, "decided");
         self.last = Some(Last {
             blocked: survey.reasons(&round.blocked),
             is_settled: round.is_settled && outline.2.is_empty(),
-            was_quiet: moves.is_empty() && drain.is_empty(),
+            was_quiet: !roll.may_start || (moves.is_empty() && drain.is_empty()),
             ended: Instant::now(),
             work: work + began.elapsed(),
             survey,
@@ -236,8 +247,8 @@ impl Scheduler {
             .iter_mut()
             .zip(&survey.groups)
             .enumerate();
-        for (index, (group, facts)) in
-            groups.filter(|(_, (it, facts))| facts.is_hindered && !it.is_pinned)
+        for (index, (group, facts)) in groups
+            .filter(|(_, (it, facts))| (facts.is_hindered || facts.has_failed) && !it.is_pinned)
         {
             let since = former.get(&facts.key).copied().unwrap_or_else(Instant::now);
             self.hindered.insert(facts.key.clone(), since);
@@ -245,9 +256,9 @@ impl Scheduler {
             for (place, copies) in group.places.iter_mut().enumerate() {
                 let is_overdue = |it: &mut pure::Transfer| {
                     let spent = copies.data_bytes * (1.0 - it.share_left) / link;
+                    let patience = spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX);
                     it.to != copies.host
-                        && since.elapsed().as_secs_f64()
-                            >= spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX)
+                        && (facts.has_failed || since.elapsed().as_secs_f64() >= patience)
                 };
                 if let Some(transfer) = copies.transfer.take_if(is_overdue) {
                     let slot = Slot {
@@ -296,14 +307,14 @@ impl Scheduler {
         let fastest = self
             .fastest
             .filter(|(_, since)| since.elapsed() >= WATCHING);
-        let guess = (REBOOT_SHARE * seconds / hosts.len() as f64).clamp(1.0, REBOOT_SECONDS_MAX);
-        for host in hosts {
+        let guess = (REBOOT_SHARE * seconds / hosts.len() as f64)
+            .clamp(REBOOT_SECONDS_MIN, REBOOT_SECONDS_MAX);
+        for (host, facts) in hosts.iter_mut().zip(&survey.hosts) {
             host.reboot_seconds = roll.reboot_seconds.unwrap_or(guess);
-            host.bytes_per_second = fastest
-                .iter()
-                .fold(host.bytes_per_second, |link, (rate, _)| {
-                    link.min(1.1 * rate)
-                });
+            let seen = fastest
+                .map(|(rate, _)| 1.1 * rate)
+                .filter(|it| *it < host.bytes_per_second || !facts.has_uplink);
+            host.bytes_per_second = seen.unwrap_or(host.bytes_per_second);
         }
     }
 }
