@@ -51,8 +51,8 @@ pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader, StandbyChanges,
-    StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
+    StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};

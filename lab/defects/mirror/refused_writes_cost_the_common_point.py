@@ -5,7 +5,7 @@ as a standby must save an old block for that point. The standby gives the point 
     run       the drive recovers, except for a run of sectors where that block was put, and the standby must then go on
     reads     the drive takes writes, but for a few seconds it cannot read a block of the standby's journal
     control   the drive refuses nothing"""
-from bad_sectors import Drive, make_unreadable
+from bad_sectors import Drive, make_unreadable, spoil
 from common import *
 import drive as guests
 is_owner, is_faulty = 'owner' in sys.argv, 'control' not in sys.argv
@@ -30,11 +30,11 @@ if is_owner:
     agents['cedar']['p'].send_signal(signal.SIGSTOP); refuse_new_data(); agents['cedar']['p'].send_signal(signal.SIGCONT)
     threading.Thread(target=write, args=[1000], daemon=True).start()
 else:
-    assert until(lambda: any(b'\7' * 2048 in open(path, 'rb').read() for path in glob.glob(f'{directory}/journal*')), 30, 0.5)
+    assert until(lambda: any(b'\7' * 2048 in open(path, 'rb').read() for path in glob.glob(f'{directory}/standby.*')), 30, 0.5)
     time.sleep(2); kill('cedar')
     if 'reads' in sys.argv:
-        places = {path: open(path, 'rb').read().find(b'\7' * 2048) for path in glob.glob(f'{directory}/journal*')}
-        path = max(places, key=places.get); make_unreadable(drive, path, places[path] // 4096 * 4096)
+        places = {path: open(path, 'rb').read().find(b'\7' * 2048) for path in glob.glob(f'{directory}/standby.*')}
+        path = max(places, key=places.get); at = places[path] // 4096 * 4096; spoil(path, at + 4096); make_unreadable(drive, path, at)
     else: refuse_new_data()
     agent('cedar')
 if 'reads' in sys.argv: assert until(lambda: 'Input/output' in log('cedar') or 'cannot read' in log('cedar'), 60), 'no read has failed'

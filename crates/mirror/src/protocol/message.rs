@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position, Sequence};
 use tidewater_volume::{
-    ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
+    ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
 use crate::protocol::error::ProtocolError;
@@ -122,15 +122,6 @@ pub enum Message {
     },
     /// Asks a standby to sync the writes of its recovery points, and only then to acknowledge this frame.
     Sync,
-}
-
-/// What an owner of version 9 says about the writes beyond a recovery point's position.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EarlyWrites {
-    /// The newest batch of which the point may hold writes.
-    pub through: Sequence,
-    /// Their blocks, which a standby now finds in its log.
-    pub blocks: Runs,
 }
 
 impl Message {

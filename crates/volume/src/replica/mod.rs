@@ -34,5 +34,5 @@ pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};
 pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
-pub use standby::{Replica, is_unreadable};
+pub use standby::{EarlyWrites, Replica, is_unreadable};
 pub use tail::Tail;

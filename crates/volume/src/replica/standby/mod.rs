@@ -11,6 +11,7 @@ mod reload;
 mod replaced;
 mod room;
 
+pub use old_journal::EarlyWrites;
 pub use replaced::is_unreadable;
 
 use std::io;

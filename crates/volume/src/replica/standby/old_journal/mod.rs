@@ -1,107 +1,22 @@
 //! Empties the journal in which a standby of format 3 or 4 staged its writes. Nothing writes one any more.
 
+mod segment;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::Deserialize;
-use tidewater_ownership::Sequence;
-
+pub use self::segment::EarlyWrites;
+use self::segment::JournalFile;
 use super::{Folder, Replica, StagingArea, expect_room};
 use crate::error::Corruption;
-use crate::replica::log::{Progress, Records, Segment, StandbyLog};
+use crate::replica::log::{Segment, StandbyLog};
 use crate::replica::tail::Tail;
 use crate::state::{JournalOffset, RecoveryPoint};
-use crate::storage::{File, Reader, is_out_of_space, sync_and_evict};
-use crate::units::{ByteRange, Runs};
-use crate::write_op::WriteOp;
+use crate::storage::is_out_of_space;
+use crate::units::ByteRange;
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
-
-/// The newest batch of a point, and the blocks of the writes beyond its position since the point before.
-type EarlyWrites = (Sequence, Runs);
-
-#[derive(Debug, Deserialize)]
-enum Entry {
-    /// The record's payload is the data, or is empty for zeroes.
-    Write(ByteRange),
-    Point(RecoveryPoint),
-    /// Several writes, each with whether it has data.
-    Writes(Vec<(ByteRange, bool)>),
-    EarlyPoint(RecoveryPoint, EarlyWrites),
-}
-
-#[derive(Debug)]
-struct JournalFile {
-    file: Arc<dyn File>,
-    salt: u64,
-}
-
-fn writes_of(entry: Entry, mut payload: Bytes) -> Option<Vec<WriteOp>> {
-    let spans = match entry {
-        Entry::Write(bytes) => vec![(bytes, !payload.is_empty())],
-        Entry::Writes(spans) => spans,
-        Entry::Point(_) | Entry::EarlyPoint(..) => Vec::new(),
-    };
-    let writes = spans.into_iter().map(|(bytes, has_data)| {
-        let length = bytes.end.checked_sub(bytes.start)? * u64::from(has_data);
-        let length = usize::try_from(length)
-            .ok()
-            .filter(|it| *it <= payload.len())?;
-        WriteOp::from_record(bytes, payload.split_to(length))
-    });
-    Option::from_iter(writes).filter(|_| payload.is_empty())
-}
-
-impl JournalFile {
-    fn reader_at(&self, offset: u64) -> Reader {
-        Reader::new(Arc::clone(&self.file), self.salt).skip_to(offset)
-    }
-
-    /// Finds the last recovery point, and lets `early` follow the points. The records must reach `saved_bytes`.
-    fn recover(&self, saved_bytes: u64, early: &mut Vec<EarlyWrites>) -> io::Result<Progress> {
-        sync_and_evict(&*self.file)?;
-        let mut reader = self.reader_at(0);
-        let mut progress = Progress::default();
-        while let Some((entry, _)) = reader.read()? {
-            let point = match entry {
-                Entry::Write(_) | Entry::Writes(_) => continue,
-                Entry::Point(point) => {
-                    early.clear();
-                    point
-                }
-                Entry::EarlyPoint(point, writes) => {
-                    early.push(writes);
-                    early.retain(|(through, _)| *through > point.position.sequence);
-                    point
-                }
-            };
-            (progress.point, progress.durable_bytes) = (Some(point), reader.offset());
-        }
-        let offset = reader.offset();
-        reader.finish()?;
-        match offset < saved_bytes {
-            true => Err(Corruption::DamagedLog { offset }.into()),
-            false => Ok(progress),
-        }
-    }
-}
-
-impl Records for JournalFile {
-    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>> {
-        let mut reader = self.reader_at(records.start);
-        let mut writes = Vec::new();
-        while reader.offset() < records.end.min(records.start + bytes_max) {
-            let offset = reader.offset();
-            let (entry, payload) = reader.read()?.ok_or(Corruption::DamagedLog { offset })?;
-            writes.extend(writes_of(entry, payload).ok_or(Corruption::ImpossibleJournalWrite)?);
-        }
-        self.file.evict(records.start..reader.offset());
-        records.start = reader.offset();
-        Ok(writes)
-    }
-}
 
 impl Replica {
     /// Like [`Replica::empty_log`], for [`crate::state::Staging::Journal`].
@@ -149,7 +64,7 @@ impl Replica {
             let mut tail = Tail::default();
             early
                 .into_iter()
-                .flat_map(|(_, runs)| runs)
+                .flat_map(|it| it.blocks)
                 .for_each(|run| tail.blocks.insert(run));
             self.store_tail(tail)?;
         }
