@@ -45,7 +45,17 @@ impl<Config: Args> Daemon<Config> {
         ) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
+        grow_descriptor_table();
         self.config
+    }
+}
+
+/// Makes the kernel's table of descriptors large enough for a busy host now. Whenever a process with threads
+/// outgrows that table, all of them that open anything wait for tens of milliseconds (`journal/lanes.md`).
+fn grow_descriptor_table() {
+    let can_open = |number| rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), number).is_ok();
+    if ![8191, 1023].into_iter().any(can_open) {
+        tracing::debug!("cannot grow the table of descriptors");
     }
 }
 

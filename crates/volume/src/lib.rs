@@ -41,7 +41,7 @@ mod volume;
 mod write_op;
 
 pub use differences::DifferencesFile;
-pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
+pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest, LaneQueue};
 pub use error::{Corruption, VolumeError};
 pub use extents::extents;
 pub use gate::Gate;

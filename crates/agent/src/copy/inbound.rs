@@ -142,12 +142,13 @@ pub(crate) async fn take_lane(
     };
     send_response(&mut connection, &PeerResponse::Mirror).await?;
     let revoked = copy.context.security.revoked(connection.peer());
+    let is_tls = connection.peer().is_some();
     threads::RECEIVE_LANE
         .serve(copy.thread_group, connection, async move |connection| {
             tokio::select! {
                 biased;
                 () = revoked => Ok(()),
-                result = lane.run(LowWaterReader::new(connection)) => result,
+                result = lane.run(LowWaterReader::new(connection), is_tls) => result,
             }
         })
         .await?

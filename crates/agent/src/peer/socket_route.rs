@@ -34,7 +34,7 @@ pub(crate) struct SocketRoute {
     /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
     /// from its counters.
     socket: Option<Arc<OwnedFd>>,
-    /// Duplicates of the sockets of the lanes that are open, for the same purpose.
+    /// Duplicates of the sockets of the lanes that are open, whose counters also show a queue on a known link.
     lane_sockets: Mutex<Vec<Weak<OwnedFd>>>,
 }
 
@@ -44,11 +44,8 @@ pub(crate) fn overhead(connection: &Connection) -> f64 {
     1.0 + SLACK + HEADER_BYTES / f64::from(segment)
 }
 
-/// Duplicates the socket of `connection`, unless the link's rate is configured.
-fn socket_to_sample(connection: &Connection, context: &Context) -> Option<Arc<OwnedFd>> {
-    let is_estimated = context.config.uplink.is_none();
-    let socket = is_estimated.then(|| connection.as_fd().try_clone_to_owned().ok());
-    socket.flatten().map(Arc::new)
+fn duplicate(connection: &Connection) -> Option<Arc<OwnedFd>> {
+    connection.as_fd().try_clone_to_owned().ok().map(Arc::new)
 }
 
 impl SocketRoute {
@@ -69,7 +66,7 @@ impl SocketRoute {
             epoch,
             thread_group,
             overhead: overhead(connection),
-            socket: socket_to_sample(connection, context),
+            socket: duplicate(connection).filter(|_| context.config.uplink.is_none()),
             lane_sockets: Mutex::default(),
         }
     }
@@ -98,14 +95,15 @@ impl Route for SocketRoute {
         let mut lane_sockets = self.lane_sockets.lock();
         lane_sockets.retain(|socket| socket.strong_count() > 0);
         let lane_sockets = lane_sockets.iter().filter_map(Weak::upgrade);
-        let mut total = SocketCounters::default();
-        for socket in lane_sockets.chain([self.socket.clone()?]) {
+        let mut total = None::<SocketCounters>;
+        for socket in lane_sockets.chain(self.socket.clone()) {
+            let total = total.get_or_insert_default();
             let counters = TcpSendCounters::of(socket.as_fd()).ok()?;
             total.delivered_bytes += counters.delivered_bytes;
             total.waiting_bytes += counters.waiting_bytes;
             total.held_by_peer += counters.held_by_peer;
         }
-        Some(total)
+        total
     }
 }
 
@@ -114,15 +112,16 @@ impl LaneDialer for SocketRoute {
         let connection = self.dial_lane(id).await.inspect_err(|error| {
             tracing::info!(%error, "cannot add a connection to the stream; will try again");
         })?;
-        let socket = socket_to_sample(&connection, &self.context);
+        let socket = duplicate(&connection);
         (self.lane_sockets.lock()).extend(socket.as_ref().map(Arc::downgrade));
         let revoked = self.context.security.revoked(connection.peer());
+        let is_tls = connection.peer().is_some();
         threads::SEND_LANE
             .serve(self.thread_group, connection, async move |connection| {
                 tokio::select! {
                     biased;
                     () = revoked => Err(io::Error::other("the peer has been revoked")),
-                    result = lane.run(connection) => result,
+                    result = lane.run(connection, is_tls) => result,
                 }
             })
             .await?

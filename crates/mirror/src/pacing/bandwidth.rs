@@ -30,6 +30,7 @@ const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// On a fast link some frames are always on their way into the sockets. So a queue must also hold what is
 /// delivered in this time.
 const QUEUE_DELAY: Duration = Duration::from_millis(2);
+const BACKED_UP_DELAY: Duration = Duration::from_micros(700);
 /// Only a queue in this last part of a period counts. An earlier one has already drained.
 const QUEUE_NOTICED_FOR: Duration = Duration::from_millis(25);
 /// Reading a socket's counters waits for the thread that is sending on it, so it is done only this often.
@@ -53,6 +54,8 @@ pub(crate) struct DeliverySample {
     pub delivered_bytes: u64,
     /// Whether the socket has a standing queue that is moving, which means that the link is full.
     pub is_queued: bool,
+    /// Whether it has even a short queue that is moving, at this moment.
+    pub is_backed_up: bool,
 }
 
 /// Turns the running totals of one socket into samples.
@@ -97,12 +100,14 @@ impl SocketSampler {
             .delivered_bytes
             .saturating_sub(last.delivered_bytes);
         let elapsed = now.saturating_duration_since(self.sampled_at.replace(now).unwrap_or(now));
-        let is_long = u128::from(counters.waiting_bytes) * elapsed.as_micros()
-            >= u128::from(delivered_bytes) * QUEUE_DELAY.as_micros();
-        let is_waiting = is_long
-            && counters.waiting_bytes >= QUEUE_BYTES
-            && counters.held_by_peer == last.held_by_peer;
-        self.queued_since = is_waiting.then(|| self.queued_since.unwrap_or(now));
+        let waits_for = |delay: Duration| {
+            let is_long = u128::from(counters.waiting_bytes) * elapsed.as_micros()
+                >= u128::from(delivered_bytes) * delay.as_micros();
+            is_long
+                && counters.waiting_bytes >= QUEUE_BYTES
+                && counters.held_by_peer == last.held_by_peer
+        };
+        self.queued_since = waits_for(QUEUE_DELAY).then(|| self.queued_since.unwrap_or(now));
         // A peer that is cut off has a queue too, but it doesn't move.
         let is_standing = self
             .queued_since
@@ -110,6 +115,7 @@ impl SocketSampler {
         DeliverySample {
             delivered_bytes,
             is_queued: is_standing && delivered_bytes > 0,
+            is_backed_up: waits_for(BACKED_UP_DELAY) && delivered_bytes > 0,
         }
     }
 }
@@ -195,6 +201,7 @@ mod tests {
             let other = DeliverySample {
                 delivered_bytes: 0,
                 is_queued: another_is_queued,
+                is_backed_up: another_is_queued,
             };
             estimator.observe(other, 1.0, now);
             let millis = |bytes: u64| bytes as f64 / rate as f64 * 1e3;

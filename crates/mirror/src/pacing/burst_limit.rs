@@ -17,11 +17,16 @@ const AHEAD_MAX: Duration = Duration::from_micros(1500);
 const BOOKED_MAX: Duration = Duration::from_millis(12);
 /// Everything counts as this much larger, so that a queue which forms anyway soon drains.
 const COST_FACTOR: f64 = 1.02;
+/// The same while a queue has just been seen. TCP sends up to 2% twice on a link with a queue, which would
+/// keep that queue there for good (`journal/lanes.md`).
+const DRAINING_COST_FACTOR: f64 = 1.05;
+const DRAINS_FOR: Duration = Duration::from_millis(10);
 
 /// Follows how long one link needs for what has been sent to it.
 #[derive(Debug, Default)]
 pub(crate) struct BurstLimit {
     applies_until: Option<Instant>,
+    drains_until: Option<Instant>,
     /// When the link will have carried everything that has been sent or booked.
     busy_until: Option<Instant>,
 }
@@ -31,9 +36,19 @@ impl BurstLimit {
         self.applies_until = Some(now + APPLIES_FOR);
     }
 
+    pub(crate) fn note_queue(&mut self, now: Instant) {
+        self.drains_until = Some(now + DRAINS_FOR);
+    }
+
     /// Returns the factor by which the link is slower than its rate for those who obey this limit.
     pub(crate) fn cost_factor(&self, now: Instant) -> f64 {
-        if self.applies(now) { COST_FACTOR } else { 1.0 }
+        if self.drains_until.is_some_and(|until| now < until) {
+            DRAINING_COST_FACTOR
+        } else if self.applies(now) {
+            COST_FACTOR
+        } else {
+            1.0
+        }
     }
 
     /// Records that data which takes `time` on the link is being sent.

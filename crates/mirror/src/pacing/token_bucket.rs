@@ -153,13 +153,15 @@ impl PriorityTokenBucket {
         Some(self.rate()? / self.waiting_guests.count().max(1))
     }
 
-    /// Updates the estimate of the rate, unless the rate was configured.
+    /// Updates the estimate of the rate, or if the rate was configured, lets any queue drain.
     pub(crate) fn observe(&self, sample: DeliverySample, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
         bucket.refill(now);
         if let Some(estimator) = &mut bucket.estimator {
             estimator.observe(sample, overhead, now);
             bucket.bytes_per_second = estimator.rate().map(|rate| saturating_u64(rate).max(1));
+        } else if sample.is_backed_up {
+            bucket.burst_limit.note_queue(now);
         }
     }
 

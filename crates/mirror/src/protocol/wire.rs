@@ -6,6 +6,8 @@
 //!
 //! The header's checksum covers the frame's number too, so a frame that is lost, repeated or out of
 //! order is detected. The lengths are checked before anything is allocated for them.
+//!
+//! On a lane under TLS the body's checksum covers only the value, because TLS authenticates the payload.
 
 use std::io::{self, IoSlice};
 
@@ -60,6 +62,7 @@ pub struct FrameWriter<W> {
     number: u64,
     /// Frames that will go out with the next write.
     held: Vec<u8>,
+    checks_payloads: bool,
 }
 
 /// Reads the frames of a [`FrameWriter`]. It never returns a frame that is damaged or out of order.
@@ -69,6 +72,7 @@ pub struct FrameReader<R> {
     number: u64,
     bytes_max: usize,
     bytes_read: u64,
+    checks_payloads: bool,
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
@@ -78,7 +82,14 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
             stream,
             number: 0,
             held: Vec::new(),
+            checks_payloads: true,
         }
+    }
+
+    /// Leaves payloads out of the checksums if the connection `is_tls`. The reader must do the same.
+    pub(crate) fn leaving_payloads_to_tls(mut self, is_tls: bool) -> Self {
+        self.checks_payloads = !is_tls;
+        self
     }
 
     /// Sends and flushes one frame, and returns its size in bytes. If this is cancelled, the
@@ -144,9 +155,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let mut cursor = &mut *fields;
         cursor.put_uint_le(value.len() as u64, 4);
         cursor.put_uint_le(payload_bytes as u64, 4);
-        let body = [&*value]
-            .into_iter()
-            .chain(payload.iter().map(|part| &part[..]));
+        let checked = payload.iter().filter(|_| self.checks_payloads);
+        let body = [&*value].into_iter().chain(checked.map(|part| &part[..]));
         cursor.put_uint_le(body_crc(body), 4);
         check.put_u32_le(header_crc(fields, self.number));
         self.number += 1;
@@ -163,7 +173,14 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             number: 0,
             bytes_max,
             bytes_read: 0,
+            checks_payloads: true,
         }
+    }
+
+    /// See [`FrameWriter::leaving_payloads_to_tls`].
+    pub(crate) fn leaving_payloads_to_tls(mut self, is_tls: bool) -> Self {
+        self.checks_payloads = !is_tls;
+        self
     }
 
     /// Returns the total size of the frames that have been read, including their headers.
@@ -191,7 +208,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
         let value = self.read_part(value_bytes).await?;
         let payload = self.read_part(payload_bytes).await?;
-        if fields.get_uint_le(4) != body_crc([&value[..], &payload[..]]) {
+        let checked = if self.checks_payloads {
+            &payload[..]
+        } else {
+            &[]
+        };
+        if fields.get_uint_le(4) != body_crc([&value[..], checked]) {
             return Err(ProtocolError::BodyChecksum(self.number).into());
         }
         self.number += 1;

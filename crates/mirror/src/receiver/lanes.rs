@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_volume::{CopyQueue, DriveQueue, Volume};
+use tidewater_volume::{CopyQueue, DriveQueue, LaneQueue, Volume};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, oneshot, watch};
 
@@ -51,7 +51,7 @@ pub(super) type LaneResult = oneshot::Receiver<io::Result<Arrival>>;
 #[derive(Debug)]
 struct Junction {
     volume: Arc<Volume>,
-    drive: Arc<DriveQueue>,
+    turns: LaneQueue,
     decompressor: Arc<Decompressor>,
     tickets: Mutex<Tickets>,
     announced: Notify,
@@ -97,7 +97,7 @@ impl Lanes {
     ) -> Self {
         Self(Arc::new(Junction {
             volume: Arc::clone(volume),
-            drive: Arc::clone(drive),
+            turns: LaneQueue::for_writing(drive),
             decompressor: Arc::clone(decompressor),
             tickets: Mutex::default(),
             announced: Notify::new(),
@@ -164,9 +164,10 @@ impl IncomingLane {
     ///
     /// A failure does not end the stream here, because the sender may close a lane that is empty. The
     /// sender sees the connection close, and knows whether a frame was lost.
-    pub async fn run(mut self, connection: impl AsyncRead + Unpin) -> io::Result<()> {
+    pub async fn run(mut self, connection: impl AsyncRead + Unpin, is_tls: bool) -> io::Result<()> {
         let junction = &*self.junction;
-        let mut frames = FrameReader::new(connection, FRAME_BYTES_MAX);
+        let mut frames =
+            FrameReader::new(connection, FRAME_BYTES_MAX).leaving_payloads_to_tls(is_tls);
         let receiving = async {
             loop {
                 let bytes_before = frames.bytes_read();
@@ -210,7 +211,9 @@ impl Junction {
             return Ok(frame);
         };
         self.writing_lanes.fetch_add(1, Relaxed);
-        let written = clearance.write(&self.volume, frame, &CopyQueue::new(&self.drive));
+        let bytes = frame.1.len() as u64;
+        let write = || clearance.write(&self.volume, frame, &CopyQueue::default());
+        let written = self.turns.in_turn(bytes, write);
         self.writing_lanes.fetch_sub(1, Relaxed);
         written.map(|()| (Message::Blocks(Vec::new()), Bytes::new()))
     }

@@ -3,6 +3,7 @@
 //! Guests only say what they have on the drive, and never wait here. Each request of a copy waits for
 //! its turn, as the [`rule`] decides.
 
+mod lanes;
 mod rule;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+pub use self::lanes::LaneQueue;
 use self::rule::Rule;
 use crate::storage::Access;
 
@@ -23,7 +25,7 @@ const WRITE_DISCOUNT: u64 = 4;
 /// The size of the copies' requests. Smaller ones would waste the drive's time, and larger ones gain
 /// nothing.
 const REQUEST_BYTES_MIN: u64 = 128 << 10;
-const REQUEST_BYTES_MAX: u64 = 512 << 10;
+const REQUEST_BYTES_MAX: u64 = 1 << 20;
 /// Guests' requests come in bursts, so the rule goes by the most that they have had at once, in this
 /// period and the one before. The value is a judgement.
 const PERIOD: Duration = Duration::from_millis(10);
@@ -85,6 +87,11 @@ impl DriveQueue {
     /// Returns whether guests keep the copies from using the drive fully.
     pub fn is_limited_by_guests(&self, now: Instant) -> bool {
         self.state(now).rule.is_limited(now)
+    }
+
+    /// Returns whether any guest has lately used the drive.
+    pub fn has_guests(&self, now: Instant) -> bool {
+        self.state(now).rule.has_guests(now)
     }
 
     /// Locks the state, and tells the rule how many requests guests have.

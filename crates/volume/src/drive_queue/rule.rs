@@ -46,6 +46,14 @@ impl Rule {
         self.limit_bytes(now) < QUEUE_BYTES_MAX
     }
 
+    pub(super) fn has_guests(&self, now: Instant) -> bool {
+        self.guest_requests > 0 || self.is_limited(now)
+    }
+
+    pub(super) fn has_room(&self, cost_bytes: u64, now: Instant) -> bool {
+        self.queued_bytes + cost_bytes <= self.limit_bytes(now)
+    }
+
     /// Returns how much the copies may queue.
     pub(super) fn limit_bytes(&self, now: Instant) -> u64 {
         let beside_requests = match self.guest_requests {
@@ -60,7 +68,7 @@ impl Rule {
     /// Returns whether a request may go now, and if so counts it as queued. A thread that `has_requests`
     /// on the drive already can wait for those, and any other may exceed the limit.
     pub(super) fn try_begin(&mut self, cost_bytes: u64, has_requests: bool, now: Instant) -> bool {
-        let may_go = !has_requests || self.queued_bytes + cost_bytes <= self.limit_bytes(now);
+        let may_go = !has_requests || self.has_room(cost_bytes, now);
         if may_go {
             self.queued_bytes += cost_bytes;
         }

@@ -15,7 +15,7 @@ use crate::{
     direct,
     drives::Drive,
     guest::{Attachment, Guest, Job},
-    units::{MIB, highest},
+    units::{MIB, highest, lowest, sleep},
     workload::{DiskPlan, Workload},
 };
 
@@ -31,6 +31,8 @@ pub(super) struct Bare {
     /// For each disk, the bytes a second that its guest gets with no copy. NaN if it has none.
     pub(super) guest_rates: Vec<f64>,
     pub(super) plain_copy: PlainCopy,
+    /// The worst guest's rate beside that copy, over its rate alone.
+    pub(super) guest_share_beside_plain_copy: f64,
 }
 
 impl Bare {
@@ -73,18 +75,24 @@ impl Bare {
             (drive, Some(Job::new(direction, "1m", 4)))
         });
         let guest_rates = sandbox.explain(direct::in_parallel(guests.clone(), rate))?;
-        let rates = sandbox.explain(direct::in_parallel(copies.chain(guests), rate))?;
+        let rates = sandbox.explain(direct::in_parallel(copies.chain(guests.clone()), rate))?;
 
         let (_network, places) = workload.network()?;
         let end = |drive| (&places[drive / workload.drives_per_host()], file(drive));
         let pairs = BTreeSet::from_iter(moving().map(|disk| [disk.drive, disk.target_drive]));
         let pairs = Vec::from_iter(pairs.into_iter().map(|pair| pair.map(end)));
+        let (plain_copy, beside) = PlainCopy::measure(&pairs, workload.link_mbit, || {
+            sleep(1.0);
+            sandbox.explain(direct::in_parallel(guests, rate))
+        })?;
+        let shares = (beside?.into_iter().zip(&guest_rates)).map(|(beside, alone)| beside / alone);
         Ok(Self {
+            guest_share_beside_plain_copy: lowest(shares),
             copy_seconds: highest(
                 (0..drives.len()).map(|drive| bytes_on(drive) as f64 / rates[drive]),
             ),
             guest_rates,
-            plain_copy: PlainCopy::measure(&pairs, workload.link_mbit)?,
+            plain_copy,
         })
     }
 }

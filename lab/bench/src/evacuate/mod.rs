@@ -215,7 +215,7 @@ fn measure_limits<'a>(
     } else if !drives.is_empty() {
         let bare = Bare::measure(&setup.dir, workload, plan, drives)?;
         bare_guest_rates = bare.guest_rates;
-        plain_copy = Some(bare.plain_copy);
+        plain_copy = Some((bare.plain_copy, bare.guest_share_beside_plain_copy));
         bare.copy_seconds
     } else {
         let moving = plan.iter().filter(|disk| !disk.stays);

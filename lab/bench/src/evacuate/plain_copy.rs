@@ -6,6 +6,7 @@ use std::{
     net::{TcpListener, TcpStream},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -24,7 +25,6 @@ const CONNECTIONS: u64 = 8;
 const PIECE_BYTES: u64 = 512 << 10;
 /// Headers take 4.4% of a link whose packets have 1,500 bytes.
 const GOODPUT_PERCENT: u64 = 94;
-const TIME: Duration = Duration::from_secs(1);
 
 /// A file that is all data, and the host that has it.
 pub(super) type End<'a> = (&'a Place, PathBuf);
@@ -38,10 +38,15 @@ pub(super) struct PlainCopy {
 }
 
 impl PlainCopy {
-    /// Copies the first file of each pair over the second, all pairs at once and again and again.
+    /// Copies the first file of each pair over the second, all pairs at once and again and again
+    /// until `meanwhile` has returned.
     ///
     /// It keeps just under `link_mbit`, because a queue at the rig's cap would double its CPU time.
-    pub(super) fn measure(pairs: &[[End; 2]], link_mbit: u64) -> Result<Self> {
+    pub(super) fn measure<T>(
+        pairs: &[[End; 2]],
+        link_mbit: u64,
+        meanwhile: impl FnOnce() -> T,
+    ) -> Result<(Self, T)> {
         let mut ends = Vec::new();
         for [(source, from), (destination, to)] in pairs {
             let address = (destination.address(), 0);
@@ -57,17 +62,28 @@ impl PlainCopy {
             }
         }
         let started = Instant::now();
-        let outcomes = direct::in_parallel(ends, |(interval, socket, path, number)| {
-            let bytes = run_end(interval, socket, path, number, started)?;
-            let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?;
-            Ok((bytes, cpu))
-        })?;
+        let is_over = AtomicBool::new(false);
+        let copy = || {
+            direct::in_parallel(ends, |(interval, socket, path, number)| {
+                let bytes = run_end(interval, socket, path, number, started, &is_over)?;
+                let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?;
+                Ok((bytes, cpu))
+            })
+        };
+        let (outcomes, result) = std::thread::scope(|scope| {
+            let copying = scope.spawn(copy);
+            let result = meanwhile();
+            is_over.store(true, Relaxed);
+            (copying.join().expect("the copy panicked"), result)
+        });
+        let outcomes = outcomes?;
         let bytes = outcomes.iter().map(|(bytes, _)| bytes).sum::<u64>() as f64;
         let cpu: Duration = outcomes.iter().map(|(_, cpu)| cpu).sum();
-        Ok(Self {
+        let figures = Self {
             bytes_per_second: bytes / started.elapsed().as_secs_f64(),
             cpu_seconds_per_gib: cpu.as_secs_f64() * GIB as f64 / bytes,
-        })
+        };
+        Ok((figures, result))
     }
 }
 
@@ -79,6 +95,7 @@ fn run_end(
     path: &Path,
     number: u64,
     started: Instant,
+    is_over: &AtomicBool,
 ) -> Result<u64> {
     let file = direct::open(path)?;
     let size_bytes = file.metadata()?.len();
@@ -92,7 +109,7 @@ fn run_end(
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             file.read_exact_at(buffer, offset)?;
             socket.write_all(buffer)?;
-            if Instant::now() >= started + TIME {
+            if is_over.load(Relaxed) {
                 break;
             }
         } else {

@@ -36,8 +36,8 @@ pub(super) struct Trial<'a> {
     pub(super) wire_limit_seconds: f64,
     /// NaN if it was not measured.
     pub(super) machine_limit_seconds: f64,
-    /// Measured only on drives.
-    pub(super) plain_copy: Option<PlainCopy>,
+    /// A plain copy, and the share that the worst guest keeps beside it. They are measured only on drives.
+    pub(super) plain_copy: Option<(PlainCopy, f64)>,
     /// The bytes a second that each disk's guest gets from the bare drive, or NaN.
     pub(super) bare_guest_rates: Vec<f64>,
     /// Whether guests keep running after their disks have left.
@@ -98,9 +98,10 @@ impl Trial<'_> {
         }
         report_guests(self, &course, &records, &mut figures);
         course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
-        if let Some((plain, ours)) = self.plain_copy.zip(figures.value("cpu_s_per_gib")) {
+        if let Some(((plain, share), ours)) = self.plain_copy.zip(figures.value("cpu_s_per_gib")) {
             let plain_seconds = self.data_bytes() as f64 / plain.bytes_per_second;
             figures.cost("plain_copy_s", plain_seconds);
+            figures.merit("plain_guest_share", share);
             figures.cost("plain_cpu_s_per_gib", plain.cpu_seconds_per_gib);
             figures.cost("cpu_over_plain", ours / plain.cpu_seconds_per_gib);
         }

@@ -24,6 +24,8 @@ const FRAME_TIME: Duration = Duration::from_millis(3);
 const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
 /// On a fast link, larger frames would only wait longer for their last byte.
 const FRAME_DATA_BYTES_MAX: u64 = 512 << 10;
+/// While no guest uses the drive, frames may be this large, which halves the lanes' wake-ups.
+const FRAME_DATA_BYTES_ALONE_MAX: u64 = 1 << 20;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// A background frame that has been planned waits no longer than this for its tokens. The receiver
@@ -38,8 +40,8 @@ pub trait Route {
     /// headers.
     fn overhead(&self) -> f64;
 
-    /// Returns the kernel's counters, for estimating the link's rate. It is `None` if no estimate
-    /// is needed, or if the socket has no counters.
+    /// Returns the kernel's counters, which show the link's rate and its queue. It is `None` if the rate
+    /// is known and the stream has no lanes, or if the sockets have no counters.
     fn socket_counters(&self) -> Option<SocketCounters>;
 }
 
@@ -148,10 +150,14 @@ impl<'a> Budget<'a> {
         };
         let bytes_per_second = links().filter_map(PriorityTokenBucket::rate).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
+        let frame_bytes_max = match self.mirror.drive.queue.has_guests(now) {
+            true => FRAME_DATA_BYTES_MAX,
+            false => FRAME_DATA_BYTES_ALONE_MAX,
+        };
         SendAllowance {
             frame_bytes: 1
                 << frame_bytes
-                    .clamp(FRAME_DATA_BYTES_MIN, FRAME_DATA_BYTES_MAX)
+                    .clamp(FRAME_DATA_BYTES_MIN, frame_bytes_max)
                     .ilog2(),
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),

@@ -321,6 +321,11 @@ impl<'a> ControlLoop<'a> {
         // A planning round may take more copy batches than there are tokens for. The rest wait for
         // their tokens when they are written.
         let mut may_prepay = allowance.may_copy;
+        // A move opens its stream just before the link becomes free, and must then fill it at once.
+        let is_next = self.stream.mirror.purpose == Purpose::Move && !allowance.is_background;
+        if is_next || allowance.may_copy {
+            lanes.note_copying(|| outbound.bytes_to_send(), allowance.bytes_per_second, now);
+        }
         while let Some(item) = outbound.next_item() {
             let bytes = item.payload_bytes();
             let mut prepaid = None;
@@ -328,10 +333,6 @@ impl<'a> ControlLoop<'a> {
                 budget.charge_copy_batch(bytes, now);
                 prepaid = Some(bytes);
                 may_prepay = budget.copy_delay(now).is_zero();
-                if bytes > 0 {
-                    let remaining = || outbound.bytes_remaining();
-                    lanes.note_copying(remaining, allowance.bytes_per_second, now);
-                }
             }
             let way = match (lanes.take(bytes, outbound.taken_frames()), item) {
                 (true, item) => Way::OnLane(item),

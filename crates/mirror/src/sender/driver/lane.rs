@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_volume::{CopyBatch, CopyQueue, DriveQueue, block_on};
+use tidewater_volume::{CopyBatch, CopyQueue, DriveQueue, LaneQueue, block_on};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -34,7 +34,7 @@ pub(super) struct Job {
 #[derive(Debug)]
 pub(super) struct Jobs {
     reader: Arc<Reader>,
-    drive: Arc<DriveQueue>,
+    turns: LaneQueue,
     waiting: Mutex<VecDeque<Job>>,
     /// Has a permit for each waiting job.
     available: Semaphore,
@@ -55,15 +55,20 @@ pub struct OutgoingLane {
 impl OutgoingLane {
     /// Sends frames on `connection`, until either end closes the lane. It blocks its thread while it reads
     /// the image.
-    pub async fn run(self, connection: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+    pub async fn run(
+        self,
+        connection: impl AsyncRead + AsyncWrite,
+        is_tls: bool,
+    ) -> io::Result<()> {
         self.started.send(()).ok();
         let (mut reader, writer) = tokio::io::split(connection);
+        let writer = FrameWriter::new(writer).leaving_payloads_to_tls(is_tls);
         tokio::select! {
             biased;
             _ = self.closed => Ok(()),
             // The peer never sends anything.
             result = reader.read_u8() => result.map(drop),
-            Err(error) = self.jobs.send_all(FrameWriter::new(writer)) => Err(error),
+            Err(error) = self.jobs.send_all(writer) => Err(error),
         }
     }
 }
@@ -72,7 +77,7 @@ impl Jobs {
     pub(super) fn new(reader: &Arc<Reader>, drive: &Arc<DriveQueue>) -> Arc<Self> {
         Arc::new(Self {
             reader: Arc::clone(reader),
-            drive: Arc::clone(drive),
+            turns: LaneQueue::for_reading(drive),
             waiting: Mutex::default(),
             available: Semaphore::new(0),
             reading: Mutex::default(),
@@ -126,10 +131,8 @@ impl Jobs {
 
     fn read(&self, number: u64, copy_batch: &CopyBatch) -> io::Result<Frame> {
         self.reading.lock().insert(number, Instant::now());
-        let writes = block_on(
-            self.reader
-                .read_writes(copy_batch, &CopyQueue::new(&self.drive)),
-        );
+        let read = || block_on(self.reader.read_writes(copy_batch, &CopyQueue::default()));
+        let writes = self.turns.in_turn(copy_batch.data_bytes(), read);
         self.reading.lock().remove(&number);
         Ok(self.reader.encode(copy_batch, writes?))
     }

@@ -30,6 +30,8 @@ const FAST_PERIOD: Duration = Duration::from_millis(50);
 /// a stream that its lanes hold back gets more (`journal/lanes.md`).
 const LANE_BYTES_PER_SECOND: u64 = 400_000_000;
 const LANES_MIN: u8 = 4;
+/// A stream gets no more than this many for its link's rate alone, because its drive may be slower.
+const UNPROVEN_LANES_MAX: u8 = 8;
 /// Lanes that compress are several times slower.
 const COMPRESSING_LANES_MIN: u8 = 8;
 /// A smaller copy would be over before lanes had paid for their handshakes.
@@ -126,7 +128,7 @@ impl Lanes {
         }
     }
 
-    /// Records that blocks are being copied, with `bytes_remaining` to go. The first time, a large copy
+    /// Records that blocks are about to be copied, with `bytes_remaining` to go. The first time, a large copy
     /// whose links are known to be fast gets its lanes without having to prove its rate.
     pub(super) fn note_copying(
         &self,
@@ -140,7 +142,7 @@ impl Lanes {
             && bytes_remaining() >= LARGE_COPY_BYTES
         {
             self.fast_at.set(now);
-            self.want(lanes_for(rate));
+            self.want(lanes_for(rate).min(UNPROVEN_LANES_MAX));
         }
     }
 

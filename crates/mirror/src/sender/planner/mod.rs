@@ -393,6 +393,15 @@ impl Outbound {
         unscanned + backlog.dirty_bytes()
     }
 
+    /// Like [`Self::bytes_remaining`], but zero while only hashes are being sent.
+    pub(crate) fn bytes_to_send(&self) -> u64 {
+        let is_first_pass = !self.peer_tracker.backlog().unscanned().is_empty();
+        match is_first_pass && self.resume_state().compare {
+            true => 0,
+            false => self.bytes_remaining(),
+        }
+    }
+
     /// Adds a frame of `bytes` to the peer's count of bytes sent.
     pub(crate) fn count_sent(&self, bytes: u64) {
         self.peer_tracker.backlog().count_sent(bytes);
