@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +21,7 @@ use tidewater_ownership::{
 };
 use tidewater_version::Version;
 
-use crate::drives::{DriveList, DriveReport, Placement, SpaceReport};
+use crate::drives::{DriveList, DriveOrders, DriveReport, Placement, SpaceReport};
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -187,6 +188,10 @@ pub struct Report {
     /// Which agent this is. Only an early build of version 9 does not say, and it is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<AgentId>,
+    /// The machine's IP addresses, which show whether a controller or a member of etcd runs on it. A report that
+    /// leaves out unchanged copies has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<IpAddr>,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
     /// Rises with each report of an incarnation. A report that arrives after a later one is
@@ -295,6 +300,9 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub differing: Vec<DifferingReplica>,
 }
+
+/// The most addresses in a report. A server has a handful.
+pub const ADDRESSES_MAX: usize = 64;
 
 /// How many of the latest arrivals a host keeps. It is a judgement of how many hosts usually join or
 /// return between a snapshot of the registry and its restore.
@@ -695,6 +703,9 @@ pub struct Orders {
     /// The drives that the registry knows this host to have, or to have had.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]
     pub drives: DriveList,
+    /// Which of those are cordoned, and where their copies are to go.
+    #[serde(default, skip_serializing_if = "DriveOrders::is_empty")]
+    pub drive_orders: DriveOrders,
     /// The drive for each replica that this host has yet to make. This does not change the token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub placements: BTreeMap<CopyId, Placement>,
@@ -703,6 +714,9 @@ pub struct Orders {
     pub peers_with_drives: BTreeSet<HostName>,
     /// The tasks that requests are waiting for, by id.
     pub host_tasks: Vec<(u64, HostTask)>,
+    /// Whether the leader waits for a report that was made after these orders arrived.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_report: bool,
     /// Every revoked certificate.
     pub revoked: Vec<crate::Revocation>,
 }

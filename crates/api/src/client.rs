@@ -6,6 +6,7 @@ mod libvirt;
 mod placement;
 mod protection;
 mod rebalancings;
+mod rollouts;
 mod vms;
 
 use std::collections::BTreeMap;
@@ -196,6 +197,16 @@ impl Client {
     /// Gives up one of a host's drives for good.
     pub async fn retire_drive(&self, host: &HostName, request: &RetireDrive) -> ClientResult<Host> {
         let path = format!("/v1/hosts/{host}/retire-drive");
+        self.send(Method::POST, &path, request).await
+    }
+
+    /// Cordons or uncordons one drive of a host.
+    pub async fn cordon_drive(
+        &self,
+        host: &HostName,
+        request: &crate::CordonDrive,
+    ) -> ClientResult<Host> {
+        let path = format!("/v1/hosts/{host}/cordon-drive");
         self.send(Method::POST, &path, request).await
     }
 

@@ -205,7 +205,7 @@ impl Disk {
         tokio::select! {
             biased;
             () = self.follow_record(find) => {}
-            never = self.migrate_copies_in_place() => match never {},
+            never = self.migrate_copies() => match never {},
         }
     }
 
@@ -282,7 +282,8 @@ impl Disk {
 
     /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
     pub(super) async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
-        let Some(drive) = self.context.drives.locate(id)? else {
+        let context = Arc::clone(&self.context);
+        let Some(drive) = unblock(move || super::relocation::settle(&context, id)).await? else {
             return Ok(None);
         };
         let store = CopyStore::new(&self.context, &drive);
@@ -543,9 +544,7 @@ impl Disk {
             Ok(drive) if drives.expect_none_missing().is_ok() => drive,
             _ => return false,
         };
-        self.close(id).await;
-        let store = drive.map(|drive| CopyStore::new(&self.context, &drive));
-        if let Err(error) = unblock(move || store.map_or(Ok(()), |store| store.delete(id))).await {
+        if let Err(error) = self.close_and_delete(id, drive).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
@@ -564,14 +563,31 @@ impl Disk {
         true
     }
 
+    /// Closes a copy, and frees whatever it has on `drive`.
+    async fn close_and_delete(&self, id: CopyId, drive: Option<Arc<Drive>>) -> io::Result<()> {
+        let open = self.copy(id);
+        let is_closed = self.close(id).await;
+        let Some(drive) = drive else { return Ok(()) };
+        let store = CopyStore::new(&self.context, &drive);
+        let delete = move || {
+            store.delete(id)?;
+            (open.filter(|_| is_closed)).inspect(|copy| copy.free_deleted_image());
+            // Writes that wait for this space must not give up before it is free.
+            drive.pressure.set_stale(id, false);
+            Ok(())
+        };
+        unblock(delete).await
+    }
+
     /// Deletes the copies of a deleted disk, which a rollback of the data directory has brought
     /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
         let copies = self.copies.borrow().clone();
         for (id, copy) in copies {
-            self.close(id).await;
-            let store = CopyStore::new(&self.context, &copy.drive);
-            match unblock(move || store.delete(id)).await {
+            match self
+                .close_and_delete(id, Some(Arc::clone(&copy.drive)))
+                .await
+            {
                 Ok(()) => tracing::info!(copy = %id, "deleted a copy that had outlived its disk"),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
             }

@@ -51,8 +51,10 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     // its tombstone covers every one of them.
     let deleted = covered.into_iter().map(|(disk, _)| disk);
     let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
+    let awaited_report = cluster.catalog.rollouts.awaited_report(host);
     let mut orders = Orders {
         token: 0,
+        wants_report: awaited_report.is_some(),
         mark: cluster.catalog.mark(),
         rack_grant: moves::rack_grant(cluster, host, peers.keys()),
         migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
@@ -61,6 +63,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .map(|entry| entry.drives.clone())
             .unwrap_or_default(),
         placements: capacity::placements(cluster, host),
+        drive_orders: capacity::drive_orders(cluster, host),
         peers_with_drives: (peers.keys().filter(|peer| hosts::has_drives(cluster, peer)))
             .cloned()
             .collect(),
@@ -83,6 +86,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         &orders.deleted,
         &orders.peers,
         &orders.drives,
+        &orders.drive_orders,
         orders.migration_share,
     )
         .hash(&mut hasher);
@@ -95,6 +99,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .iter()
         .for_each(|(id, _)| id.hash(&mut hasher));
     orders.revoked.hash(&mut hasher);
+    awaited_report.hash(&mut hasher);
     orders.token = hasher.finish();
     orders
 }

@@ -107,6 +107,9 @@ pub(super) async fn check(
 /// Leaves one entry for each copy, and bounds the texts that may end up in the registry. A report is
 /// not refused for these faults, because its host's other disks would then count as down.
 fn tidy(report: &mut Report) {
+    report
+        .addresses
+        .truncate(tidewater_api::agent::ADDRESSES_MAX);
     let mut listed = HashSet::new();
     report.copies.retain(|copy| listed.insert(copy.copy));
     let is_too_long = |path: &mut PathBuf| path.as_os_str().len() > TEXT_BYTES_MAX;
@@ -213,6 +216,9 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        cordoned_drives: known
+            .map(|it| it.cordoned_drives.clone())
+            .unwrap_or_default(),
         labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
         has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),

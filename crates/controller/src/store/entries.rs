@@ -29,6 +29,7 @@ use super::evacuations::EvacuationEntry;
 use super::homes::HomesEntry;
 use super::intents::Intent;
 use super::machines::VmEntry;
+use crate::rollout::{JourneyEntry, RolloutEntry, Roster, Sequence, Turn};
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
 /// cache must reach in order to be current.
@@ -79,6 +80,13 @@ entries! {
     "arrival" / HostName => ArrivalEntry,
     "intent" / str => Intent,
     "homes" / str => HomesEntry,
+    "rollout" / str => RolloutEntry,
+    "roster" / str => Roster,
+    // The id is `ROLLOUT/HOST`.
+    "turn" / str => Turn,
+    // The id is `ROLLOUT/GROUP`, with the group in JSON.
+    "journey" / str => JourneyEntry,
+    "rollouts" / str => Sequence,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -218,6 +226,9 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
+    /// The drives that take no new copies, although the host does.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: tidewater_api::Labels,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].

@@ -1,0 +1,153 @@
+//! Asks the scheduler which hosts drain next and where their groups go, and stores its choices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use tidewater_api::{Rollout, RolloutState};
+use tokio::time::Instant;
+
+use super::entries::{RolloutEntry, Roster, Stage};
+use super::machine::{Draft, TURNS_PER_STEP_MAX};
+use super::outlook::Outlook;
+use super::stored::{Parts, Source, Stored};
+use super::task::commit;
+use super::{input, puts, update, view};
+use crate::cluster::{Cluster, State};
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::schedule::{self, Roll, Scheduler};
+use crate::store::{RegistryUpdate, Versioned};
+
+/// What would become of a rollout that is not stored.
+pub(crate) async fn dry_run(
+    controller: &Arc<Controller>,
+    (value, roster): (RolloutEntry, Roster),
+) -> ApiResult<Rollout> {
+    let version = Default::default();
+    let (entry, parts) = (&Versioned { value, version }, &Parts::new(roster.0));
+    let source = Source::Proposed(Stored { entry, parts });
+    let roll = Roll {
+        may_start: true,
+        ..input::gather(controller, source)?
+    };
+    let next = Scheduler::default().next(controller, &Arc::new(roll)).await;
+    let outlook = Outlook::new(controller, source, next)?;
+    Ok(Rollout {
+        dry_run: true,
+        ..view::whole(controller, source, Some(&outlook))?
+    })
+}
+
+/// The ids of the rollouts that have not ended, or still have intents for groups.
+pub(super) fn in_need(cluster: &Cluster) -> Vec<String> {
+    let all = cluster.catalog.rollouts.all();
+    let needy = all.filter(|it| !it.entry.state.is_final() || !puts::of(cluster, *it).is_empty());
+    needy.map(|it| it.id().to_owned()).collect()
+}
+
+/// Steers the rollout `id` once. Returns for how long it has read the state.
+pub(super) async fn steer(
+    controller: &Arc<Controller>,
+    id: &str,
+    scheduler: &mut Scheduler,
+) -> ApiResult<Duration> {
+    step(controller, id, puts::tend).await?;
+    let (source, began) = (Source::Id(id), Instant::now());
+    if source.read(controller, |_, it| it.entry.state.is_final())? {
+        return Ok(Duration::ZERO);
+    }
+    let roll = Arc::new(input::gather(controller, source)?);
+    let work = began.elapsed();
+    let next = scheduler.next(controller, &roll).await;
+    for hosts in next.drain.chunks(TURNS_PER_STEP_MAX) {
+        edit(controller, id, |_, draft| {
+            hosts.iter().for_each(|host| draft.drain(host))
+        })
+        .await?;
+    }
+    for wishes in next.moves.chunks(puts::INTENTS_PER_STEP_MAX) {
+        step(controller, id, |cluster, draft| {
+            // No byte may leave a host that a pause or a limit has just kept from going out.
+            let is_as_planned = next
+                .drain
+                .iter()
+                .all(|host| draft.turn(host).stage.is_out());
+            (is_as_planned && draft.entry.state == RolloutState::Running)
+                .then(|| puts::order(cluster, draft, wishes))?
+        })
+        .await?;
+    }
+    let seen = |stage| roll.hosts.values().filter(|it| **it == stage).count();
+    let ended = [
+        schedule::Stage::Done,
+        schedule::Stage::Failed,
+        schedule::Stage::Skipped,
+    ]
+    .map(seen);
+    edit(controller, id, |cluster, draft| {
+        skip_removed(cluster, draft);
+        // The scheduler must have seen each host as it is now, because one that is back may be due its VMs.
+        let is_seen = ended.iter().sum::<usize>() == roll.hosts.len()
+            && Stage::ENDED
+                .iter()
+                .map(|it| draft.stored.count(&[*it]))
+                .eq(ended);
+        if next.is_settled && is_seen && puts::of(cluster, draft.stored).is_empty() {
+            draft.complete();
+        }
+    })
+    .await?;
+    let began = Instant::now();
+    let outlook = Arc::new(Outlook::new(controller, source, next)?);
+    let work = work + began.elapsed();
+    let State { catalog, fleet, .. } = &mut *controller.state.write();
+    fleet.rollouts.insert(id.to_owned(), outlook);
+    fleet.rollouts.retain(|id, _| {
+        catalog
+            .rollouts
+            .get(id)
+            .is_ok_and(|it| !it.entry.state.is_final())
+    });
+    Ok(work)
+}
+
+async fn step(
+    controller: &Controller,
+    id: &str,
+    decide: impl FnOnce(&Cluster, Draft) -> Option<RegistryUpdate>,
+) -> ApiResult<()> {
+    commit(controller, |cluster| {
+        decide(
+            cluster,
+            Draft::new(cluster.catalog.rollouts.get(id).ok()?, Timestamp::now()),
+        )
+    })
+    .await
+}
+
+async fn edit(
+    controller: &Controller,
+    id: &str,
+    change: impl FnOnce(&Cluster, &mut Draft),
+) -> ApiResult<()> {
+    step(controller, id, |cluster, mut draft| {
+        change(cluster, &mut draft);
+        (!draft.is_unchanged()).then(|| update::of(cluster, draft))
+    })
+    .await
+}
+
+fn skip_removed(cluster: &Cluster, draft: &mut Draft) {
+    let removed = cluster
+        .catalog
+        .waivers
+        .keys()
+        .filter(|host| cluster.catalog.is_removed(host));
+    for host in removed {
+        if draft.turn(host).stage == Stage::Waiting && draft.turns.len() < TURNS_PER_STEP_MAX {
+            // A host that is not the rollout's is refused.
+            draft.skip(host).ok();
+        }
+    }
+}
