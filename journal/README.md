@@ -58,6 +58,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
+| [reconciler](reconciler.md) | intents, one goal for each group, and an agenda in place of scans |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
@@ -72,6 +73,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |

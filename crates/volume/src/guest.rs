@@ -19,6 +19,10 @@ use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
+/// How many blocking threads one copy's guests may use. Their work is mostly trims, which a file system makes
+/// one at a time, and a second thread has the next one ready.
+pub(crate) const BLOCKING_JOBS_MAX: usize = 2;
+
 /// How far a guest's write has got without waiting.
 enum Started<Written> {
     Staged(Staged),
@@ -26,8 +30,8 @@ enum Started<Written> {
     Queued(Written),
 }
 
-/// Where a write is appended to the staging log. That is a buffered write, which normally takes a few
-/// microseconds, but blocks its thread for as long as the file system hangs.
+/// Where the file system is asked whether a tracked write has room, when that is not known. The question
+/// normally takes a few microseconds, but blocks its thread for as long as the file system hangs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Staging {
     /// On the thread that serves the request, which is faster.
@@ -41,7 +45,7 @@ impl Volume {
     ///
     /// 1. A write waits for [`crate::Backpressure`], and then every request passes the
     ///    [`crate::Gate`].
-    /// 2. A write goes into the staging log if writes are tracked, and otherwise into the image. A
+    /// 2. A write goes into the write buffer if writes are tracked, and otherwise into the image. A
     ///    read sees the image with the staged writes laid over it.
     /// 3. A flush, or a write with FUA, waits until all earlier writes are durable.
     /// 4. If there is a sync standby, the reply waits for its acknowledgement.
@@ -58,7 +62,7 @@ impl Volume {
             .await
     }
 
-    /// Like [`Volume::execute`], but the caller chooses where a write is staged.
+    /// Like [`Volume::execute`], but the caller chooses the [`Staging`].
     pub async fn execute_with(
         self: &Arc<Self>,
         staging: Staging,
@@ -125,7 +129,7 @@ impl Volume {
         }
         let mut needed = StandbyProgress::default();
         if durably {
-            self.flushes.fetch_add(1, Ordering::Relaxed);
+            self.count_flush();
             needed.durable = self.flush_for_guest().await?;
             // An empty batch follows the flush, and the standby must receive it: see `mark_flush`.
             needed.received = self.front().map_or(Sequence::ZERO, |front| front.logged);
@@ -216,13 +220,16 @@ impl Volume {
     pub async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         let Some(tracker) = self.tracker() else {
-            self.flush_on_thread().await?;
+            self.flush_image().await?;
             // Tracking, and even synchronous replication, may have begun while the flush ran.
             let Some(tracker) = self.tracker() else {
                 return Ok(Sequence::ZERO);
             };
             let flushed = tracker.newest_sequence();
-            return self.mark_flush(&tracker, writes).await.map(|()| flushed);
+            return self
+                .mark_flush(&tracker, flushed, writes)
+                .await
+                .map(|()| flushed);
         };
         let _wait = self.io_wait.begin();
         // The standby can sync as soon as the writes are logged, while this copy finishes its part.
@@ -230,28 +237,16 @@ impl Volume {
         let flushed = tracker.flush().await?;
         self.flushed_since_bump.store(true, Ordering::Release);
         self.sync_acks().wake_stream();
-        self.mark_flush(&tracker, writes).await?;
+        self.mark_flush(&tracker, flushed, writes).await?;
         Ok(flushed)
     }
 
-    /// Flushes a disk that was not tracked when the flush came.
-    async fn flush_on_thread(self: &Arc<Self>) -> io::Result<()> {
-        // Only without a tracker is every acknowledged write among those that the image has counted.
-        let in_image = (self.tracker().is_none()).then(|| self.image().write_count());
+    /// Flushes a disk that was not tracked when the flush came, and so has every acknowledged write in its image.
+    async fn flush_image(&self) -> io::Result<()> {
         let _wait = self.io_wait.begin();
-        let share = self.thread_shares.for_flush().await;
-        if in_image.is_some_and(|count| self.image().has_synced(count)) && self.tracker().is_none()
-        {
-            self.image().check()?;
-            self.flushed_since_bump.store(true, Ordering::Release);
-            return Ok(());
-        }
-        let volume = Arc::clone(self);
-        on_blocking_thread(async move {
-            let _share = share;
-            volume.flush()
-        })
-        .await
+        self.image.submit_sync().await?;
+        self.flushed_since_bump.store(true, Ordering::Release);
+        Ok(())
     }
 
     /// Makes every write made so far durable. It blocks.
@@ -328,12 +323,8 @@ impl Volume {
                 let write = write.clone();
                 self.run_blocking(move |volume| volume.try_write(&write))
                     .await
-            } else if staging == Staging::OnHelper {
-                let write = write.clone();
-                self.run_blocking(move |volume| block_on(volume.write_on_this_thread(&write)))
-                    .await
             } else {
-                self.write_on_this_thread(&write).await
+                self.write_on_this_thread(staging, &write).await
             };
             let _wait = match staged {
                 Ok(Staged::Yes) => return Ok(()),
@@ -365,9 +356,9 @@ impl Volume {
         }
     }
 
-    async fn write_on_this_thread(&self, write: &WriteOp) -> io::Result<Staged> {
+    async fn write_on_this_thread(&self, staging: Staging, write: &WriteOp) -> io::Result<Staged> {
         let _wait = self.io_wait.begin();
-        let written = match self.start_write(write)? {
+        let written = match self.start_write(staging, write)? {
             Started::Staged(staged) => return Ok(staged),
             Started::Queued(written) => written,
         };
@@ -383,6 +374,7 @@ impl Volume {
     /// ranges of the image until it has polled them, and that I/O may be waiting for such a range.
     fn start_write(
         &self,
+        staging: Staging,
         write: &WriteOp,
     ) -> io::Result<Started<impl Future<Output = io::Result<()>>>> {
         let would_block = io::ErrorKind::WouldBlock;
@@ -396,7 +388,11 @@ impl Volume {
                 self.image().submit_write(write.bytes().start, parts),
             ));
         };
-        let staged = tracker.stage(write, Patience::None)?;
+        let patience = match staging {
+            Staging::OnThisThread => Patience::Brief,
+            Staging::OnHelper => Patience::None,
+        };
+        let staged = tracker.stage(write, patience)?;
         if staged == Staged::Yes {
             self.count_write(write);
         }
@@ -407,7 +403,7 @@ impl Volume {
     /// request must go through [`Volume::execute`].
     pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Buffer> {
         // The staged writes are looked up before the image is read, because a write that has left
-        // the staging log by then is in the image.
+        // the pipeline by then is in the image.
         let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
         let _wait = self.io_wait.begin();
         let mut buffer = self.image().submit_read(bytes.clone()).await?;
@@ -436,7 +432,7 @@ impl Volume {
     ) -> T {
         let volume = Arc::clone(self);
         let _wait = self.io_wait.begin();
-        let share = self.thread_shares.for_other_work().await;
+        let share = Arc::clone(&self.blocking_jobs).acquire_owned().await;
         on_blocking_thread(async move {
             let _share = share;
             work(&volume)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep};
 
 use super::agenda::Subject;
@@ -14,6 +15,8 @@ use crate::fleet::{Fleet, Seconds, Unprotected};
 use crate::reading::ITEMS_PER_HOLD;
 use crate::store::{Group, RegistryUpdate};
 
+/// About how long a small pass waits for the registry, which is no reason to rest. The value is a judgement.
+const COMMIT_TIME: Duration = Duration::from_millis(10);
 /// Bounds the rest after work that was long only because the process was paused.
 const REST_MAX: Duration = Duration::from_millis(100);
 
@@ -39,13 +42,14 @@ struct Pass {
 pub(crate) async fn run(controller: &Controller) {
     let mut sweep = Sweep::new();
     loop {
-        let sweeps = sweep.is_due();
+        let (began, sweeps) = (Instant::now(), sweep.is_due());
         if let Err(error) = take_steps(controller).await {
             tracing::warn!(%error, "cannot reconcile");
         }
         if sweeps {
             sweep.advance(controller).await;
         }
+        rest(began).await;
         controller.agenda.until_due().await;
     }
 }
@@ -55,33 +59,32 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     let agenda = &controller.agenda;
     let mut term = agenda.pass.lock().await;
     controller.notice_pause();
-    controller.read(|cluster| {
+    let as_of = controller.read(|cluster| {
         let now = Term::of(cluster.fleet);
         if term.replace(now) != Some(now) {
             agenda.wake(everything(cluster));
         }
+        cluster.catalog.revision
     });
-    let began = Instant::now();
     let Some(pass) = decide(controller) else {
         return Ok(false);
     };
-    let rest = rest_after(began.elapsed());
     if !pass.notes.is_empty() {
         take_notes(&mut controller.state.write().fleet, pass.notes);
     }
     controller.reconciled.send_replace(());
     let has_steps = !pass.updates.is_empty();
-    if commit(controller, pass.updates).await? {
+    if commit(controller, as_of, pass.updates).await? {
         agenda.wake(pass.changing);
     }
-    drop(term);
-    rest.await;
     Ok(has_steps)
 }
 
-/// Commits `updates`, and returns whether any has conflicted. The catalog then has what it conflicted with.
+/// Commits `updates`, which were decided from the revision `as_of`. Returns whether any has conflicted with a later
+/// change, which the catalog then has.
 pub(super) async fn commit(
     controller: &Controller,
+    as_of: Revision,
     updates: Vec<RegistryUpdate>,
 ) -> ApiResult<bool> {
     if updates.is_empty() {
@@ -92,15 +95,19 @@ pub(super) async fn commit(
     let stored = controller.store.commit_all(updates, "controller").await?;
     match stored.conflicts {
         0 => controller.reach(stored.latest).await.map(|()| false),
-        _ => controller.catch_up().await.map(|()| true),
+        _ => controller
+            .catch_up()
+            .await
+            .map(|()| *controller.cached_revision.borrow() > Some(as_of)),
     }
 }
 
-/// Ends once as much time has passed as some `work` under the state's lock took, so that reports get at least half of
-/// that lock. Work that is too short for the timer needs no rest.
-pub(super) fn rest_after(work: Duration) -> impl Future<Output = Option<()>> {
-    let is_long = work >= Duration::from_millis(1);
-    futures_util::future::OptionFuture::from(is_long.then(|| sleep(work.min(REST_MAX))))
+/// Rests for as long as the work has taken that `began` then, so that a large fleet's reports get half of the state's
+/// lock, and its changes are handled in batches. A small fleet's next step follows at once.
+pub(super) async fn rest(began: Instant) {
+    if let Some(work) = began.elapsed().checked_sub(COMMIT_TIME) {
+        sleep(work.min(REST_MAX)).await;
+    }
 }
 
 /// Takes the due subjects off the agenda, and puts back those that are not at rest. Nothing is awaited in between,

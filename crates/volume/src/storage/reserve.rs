@@ -30,8 +30,8 @@ const DEFAULT_HEADROOM_BYTES: u64 = 8 << 20;
 
 /// A file of allocated blocks that holds no data. All copies on one file system share it.
 ///
-/// Some writes must succeed on a full file system: the intent log, the first write of each batch in
-/// the staging log, trims, and guests' writes that have already been acknowledged. Each goes
+/// Some writes must succeed on a full file system: the log, the change index,
+/// trims, and guests' writes that have already been acknowledged. Each goes
 /// through [`Reserve::spend`], which shortens the file when the write finds no room.
 ///
 /// All other writes may take new blocks only while the reserve is *whole*, which means that it has
@@ -137,12 +137,6 @@ impl Reserve {
     /// Whether the reserve has its full size. This never waits.
     pub fn is_whole(&self) -> bool {
         self.held_bytes() >= self.wanted_bytes()
-    }
-
-    /// Whether less than a quarter is left. That is kept for finishing what has been acknowledged,
-    /// and for moving disks away, so guests' new writes may not use it.
-    pub(crate) fn is_nearly_spent(&self) -> bool {
-        self.held_bytes() < self.wanted_bytes() / 4
     }
 
     /// Whether less than half is left. Requests that free nothing may not use the rest.
@@ -410,6 +404,10 @@ impl<D: Directory> Directory for WithReserve<D> {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.directory.free_bytes()
+    }
+
+    fn memory(&self) -> &dyn super::Memory {
+        self.directory.memory()
     }
 
     fn reserve(&self) -> Arc<Reserve> {
