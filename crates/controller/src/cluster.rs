@@ -172,6 +172,11 @@ impl Cluster<'_> {
             .is_some_and(|status| status.measured_since(moment))
     }
 
+    /// Whether `host` has been asked to report at once, and no report has arrived since.
+    pub(crate) fn owes_report(&self, host: &HostName) -> bool {
+        self.fleet.report_asked_at.get(host) > self.host_status(host).map(|it| &it.received)
+    }
+
     /// How long this leader has been listening for `host` in vain.
     pub(crate) fn seconds_silent(&self, host: &HostName) -> Seconds {
         let received = self.host_status(host).map_or(0.0, |status| status.received);

@@ -12,6 +12,7 @@ use tidewater_ownership::{DiskRecord, Requester, Validity};
 use tidewater_volume::Staging;
 
 use super::handle::LocalCopy;
+use crate::drives::Patience;
 
 /// The pause before a thick copy that found no room tries again. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,7 +54,7 @@ impl LocalCopy {
             let volume = Arc::clone(&self.volume);
             (self
                 .drive
-                .with_room(&self.context, move || volume.provision()))
+                .with_room(&self.context, Patience::Shared, move || volume.provision()))
             .await?;
             self.context.report_due.notify_one();
         }

@@ -38,6 +38,7 @@ use tokio::sync::watch;
 pub(crate) use self::drive::Drive;
 use self::drive::{Label, Problem};
 use crate::config::Config;
+pub(crate) use pressure::Patience;
 
 /// Why a copy cannot be found, or has nowhere to go. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]

@@ -27,6 +27,14 @@ const CALM_AFTER: Duration = Duration::from_secs(60);
 const WISH_TIME: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Whether work waits for room although others have just waited in vain.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Patience {
+    /// It does, because it gets no second try.
+    Own,
+    Shared,
+}
+
 /// One drive's stale copies, and the writers that want their space.
 #[derive(Debug, Default)]
 pub(crate) struct Pressure {
@@ -116,9 +124,10 @@ impl Drive {
     pub(crate) async fn with_room(
         &self,
         context: &Context,
+        patience: Patience,
         work: impl Fn() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<()> {
-        let work = Arc::new(work);
+        let (work, mut refused_at) = (Arc::new(work), None);
         loop {
             let (may_get_room, work) = (self.pressure.has_stale_copies(), Arc::clone(&work));
             let result = unblock(move || work()).await;
@@ -126,8 +135,11 @@ impl Drive {
                 return result;
             }
             self.want_refused_room(context);
-            if !self.await_room().await {
-                return result;
+            let waited = refused_at.get_or_insert_with(Instant::now).elapsed();
+            match patience {
+                Patience::Own if waited < PATIENCE => tokio::time::sleep(RETRY_INTERVAL).await,
+                Patience::Shared if self.await_room().await => {}
+                _ => return result,
             }
         }
     }

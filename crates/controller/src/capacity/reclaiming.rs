@@ -14,7 +14,7 @@ use super::stale::{Fate, fate};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::disks;
-use crate::fleet::{FRESH_SECONDS, HostStatus, Seconds};
+use crate::fleet::{HEARING_SECONDS, HostStatus, Seconds};
 use crate::store::{RegistryUpdate, Versioned};
 
 /// The pause before another look at a host whose shortage has to wait for a report. It is a judgement.
@@ -53,20 +53,36 @@ pub(crate) async fn run(controller: &Controller) {
             short_since.entry(host).or_insert(now);
         }
         let (hosts, mut updates) = (Vec::from_iter(std::mem::take(&mut short_since)), Vec::new());
+        let mut unheard = BTreeSet::new();
         controller.read_in_slices(&hosts, |cluster, hosts| {
             for (host, since) in hosts {
                 match discards(cluster, host, *since) {
-                    Some(discards) => updates.extend(discards),
-                    None => drop(short_since.insert(host.clone(), *since)),
+                    Ok(discards) => updates.extend(discards),
+                    Err(owners) => {
+                        short_since.insert(host.clone(), *since);
+                        unheard.extend(owners.into_iter().filter(|it| !cluster.owes_report(it)));
+                    }
                 }
             }
         });
+        ask_for_reports(controller, &unheard);
         if !updates.is_empty()
             && let Err(error) = controller.commit_all(updates, "controller").await
         {
             tracing::warn!(%error, "cannot discard stale copies to make room");
         }
         sleep(INTERVAL_MIN).await;
+    }
+}
+
+/// Has `hosts` report at once, and not within a second.
+fn ask_for_reports(controller: &Controller, hosts: &BTreeSet<HostName>) {
+    if !hosts.is_empty() {
+        let mut state = controller.state.write();
+        let now = state.fleet.now();
+        (state.fleet.report_asked_at).extend(hosts.iter().map(|host| (host.clone(), now)));
+        drop(state);
+        controller.notify(hosts);
     }
 }
 
@@ -78,12 +94,16 @@ struct OldImage<'a> {
     fate: Fate,
 }
 
-/// The updates that free what `host` lacks, or `None` if a report must come first. `since` is when its
-/// shortage was first seen.
-fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Vec<RegistryUpdate>> {
-    let mut updates = Vec::new();
+/// The updates that free what `host` lacks. `since` is when its shortage was first seen. It is an error if reports
+/// must come first, either from `host` or from the owners that the error lists.
+fn discards(
+    cluster: &Cluster,
+    host: &HostName,
+    since: Seconds,
+) -> Result<Vec<RegistryUpdate>, Vec<HostName>> {
+    let (mut updates, mut unheard) = (Vec::new(), Vec::new());
     let Some(status) = (cluster.host_status(host)).filter(|it| it.is_fresh(cluster.now)) else {
-        return Some(updates);
+        return Ok(updates);
     };
     let ledger = ledger(cluster, host);
     for (drive, account) in ledger.accounts_with(|need| need.is_active) {
@@ -93,7 +113,7 @@ fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Vec<Re
         if for_writers.max(for_copies) == 0 || account.reclaimable_bytes == 0 {
             continue;
         } else if is_deleting(cluster, status, since) {
-            return None;
+            return Err(unheard);
         }
         let mut candidates = Vec::new();
         for image in old_images(cluster, host).filter(|it| it.copy.drive == drive) {
@@ -116,15 +136,11 @@ fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Vec<Re
         let sizes = Vec::from_iter(candidates.iter().map(|(_, it)| it.copy.allocated_bytes));
         for index in fewest(&sizes, for_writers.max(for_copies)) {
             let OldImage { record, copy, .. } = candidates[index].1;
-            // An owner counts as up for some seconds after its death. A plan has counted on this space, and must
-            // not wait. But whatever else has filled the drive may have to do with that death.
-            let heard_since = if for_copies > 0 {
-                cluster.now - FRESH_SECONDS
-            } else {
-                since
-            };
+            // An owner counts as up for some seconds after its death, and that death may be why space is wanted.
+            let heard_since = since.max(cluster.now - HEARING_SECONDS);
             if !cluster.has_reported_since(&record.owner.host, heard_since) {
-                return None;
+                unheard.push(record.owner.host.clone());
+                continue;
             }
             let update = disks::revise(cluster, record, &[Change::Discard { copy: copy.copy }]);
             let note = format!(
@@ -134,7 +150,7 @@ fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Vec<Re
             updates.extend(update.map(|update| update.note(note)));
         }
     }
-    Some(updates)
+    unheard.is_empty().then_some(updates).ok_or(unheard)
 }
 
 fn old_images<'a>(cluster: &'a Cluster, host: &'a HostName) -> impl Iterator<Item = OldImage<'a>> {

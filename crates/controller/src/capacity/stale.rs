@@ -6,7 +6,7 @@
 //! a copy that holds anything which the record does not know of.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Change, DiskRecord, Retired};
+use tidewater_ownership::{Change, DiskRecord, KeepReason, Retired};
 
 use crate::cluster::Cluster;
 use crate::config::Config;
@@ -74,8 +74,10 @@ fn has_sound_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
         || record.provisional.is_some()
         || record.rebuilding.is_some()
         || cluster.waiting(record).is_some();
-    let differs =
-        !record.differences.is_empty() || status.differing.iter().any(|it| it.disk == record.id);
+    // A replica that differs is kept once it loses its role, and the owner may still be the wrong one.
+    let differs = !record.differences.is_empty()
+        || (record.kept_copies()).any(|(_, reason)| reason == KeepReason::Differs)
+        || status.differing.iter().any(|it| it.disk == record.id);
     let is_damaged = owner.error.is_some()
         || (status.drives.iter()).any(|it| it.id == owner.drive && it.problem.is_some());
     serves && !is_in_doubt && !differs && !is_damaged

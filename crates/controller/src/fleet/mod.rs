@@ -95,6 +95,8 @@ pub(crate) struct Fleet {
     pub lags: HashMap<CopyId, Lag>,
     /// The id of the return for which this leader has seen each standby being seeded.
     pub seeded_for: HashMap<CopyId, String>,
+    /// When each host was last asked to report at once.
+    pub report_asked_at: HashMap<HostName, Seconds>,
     /// How fast each replacement for a standby is being seeded.
     pub seeding_paces: HashMap<CopyId, Pace>,
     /// The standbys that have no recovery point yet, and their disks.
@@ -235,6 +237,7 @@ impl Fleet {
             lags: HashMap::new(),
             seeding: HashMap::new(),
             seeded_for: HashMap::new(),
+            report_asked_at: HashMap::new(),
             seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),

@@ -54,7 +54,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let awaited_report = cluster.catalog.rollouts.awaited_report(host);
     let mut orders = Orders {
         token: 0,
-        wants_report: awaited_report.is_some(),
+        wants_report: awaited_report.is_some() || cluster.owes_report(host),
         mark: cluster.catalog.mark(),
         rack_grant: moves::rack_grant(cluster, host, peers.keys()),
         migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
@@ -100,6 +100,8 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .for_each(|(id, _)| id.hash(&mut hasher));
     orders.revoked.hash(&mut hasher);
     awaited_report.hash(&mut hasher);
+    let asked_at = cluster.fleet.report_asked_at.get(host);
+    asked_at.map(|at| at.to_bits()).hash(&mut hasher);
     orders.token = hasher.finish();
     orders
 }

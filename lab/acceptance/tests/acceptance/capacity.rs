@@ -78,6 +78,17 @@ fn ensure_no_space(result: Result<()>) -> Result<()> {
     Ok(())
 }
 
+/// Damages the standby of `db` on `cedar`, and has a verification find that.
+fn find_difference(cluster: &Cluster) -> Result<()> {
+    (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+    let standby = fs::File::options()
+        .write(true)
+        .open(cluster.image("db", "cedar")?)?;
+    standby.write_all_at(&[9; 4096], 30 * MIB)?;
+    standby.sync_all()?;
+    cluster.refusal("disk verify db").map(drop)
+}
+
 #[test]
 fn only_the_least_useful_stale_copy_gives_way_to_a_move_and_the_other_to_a_guest() -> Result<()> {
     on_drives(FileSystem::Ext4, &[], |cluster| {
@@ -129,19 +140,47 @@ fn a_stale_copy_stays_while_its_owner_is_down_or_differs_or_no_controller_answer
         guest.read(0, 512)?;
         cluster.node("birch").start()?;
         await_reclaimable(cluster, "ash", 60)?;
-        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        let standby = fs::File::options()
-            .write(true)
-            .open(cluster.image("db", "cedar")?)?;
-        standby.write_all_at(&[9; 4096], 30 * MIB)?;
-        standby.sync_all()?;
-        cluster.refusal("disk verify db")?;
+        find_difference(cluster)?;
         await_reclaimable(cluster, "ash", 0)?;
         ensure_no_space(fill(&guest, 100..180))?;
 
         cluster.node("controller-0").kill();
         ensure_no_space(fill(&guest, 100..180))?;
         ensure!(image.exists(), "the stale copy has gone");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_stale_copy_stays_until_a_kept_copy_that_differs_has_been_discarded() -> Result<()> {
+    on_drives(FileSystem::Ext4, &[], |cluster| {
+        let image = stale_copy(cluster, "db", 60, "birch")?;
+        disk(cluster, "tenant", "ash", 100)?;
+        cluster.operate("standby add db --to cedar")?;
+        find_difference(cluster)?;
+        cluster.operate("standby remove db")?;
+        ensure_no_space(fill(&connect(cluster, "tenant", "ash")?, 100..180))?;
+        ensure!(image.exists(), "the stale copy has gone");
+        cluster.operate("disk discard-copy db --host cedar")?;
+        await_reclaimable(cluster, "ash", 60)
+    })
+}
+
+#[test]
+fn a_stale_copy_does_not_give_way_to_a_new_disk_just_after_its_owner_has_died() -> Result<()> {
+    on_drives(FileSystem::Ext4, &[], |cluster| {
+        let image = stale_copy(cluster, "db", 60, "birch")?;
+        await_reclaimable(cluster, "ash", 60)?;
+        cluster.node("birch").kill();
+        cluster.refusal("disk create new --size 180M --thick --host ash")?;
+        ensure!(image.exists(), "the stale copy has gone");
+
+        cluster.node("birch").start()?;
+        wait_until("the room to be counted", TIMEOUT, || {
+            Ok(space(cluster, "ash", "room_bytes")? > 190 * MIB)
+        })?;
+        cluster.operate("disk create next --size 180M --thick --host ash")?;
+        ensure!(!image.exists());
         Ok(())
     })
 }

@@ -20,6 +20,7 @@ use tidewater_volume::{NewImage, Volume, crash, unblock};
 
 use crate::context::Context;
 use crate::drives::Drive;
+use crate::drives::Patience;
 use crate::host::copy_store::{CopyStore, StoreError};
 use crate::host::disk::{Disk, Stored};
 use crate::threads;
@@ -81,7 +82,10 @@ impl Filler {
         &self,
         work: impl Fn() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<()> {
-        self.store.drive.with_room(&self.context, work).await
+        self.store
+            .drive
+            .with_room(&self.context, Patience::Own, work)
+            .await
     }
 }
 
