@@ -23,6 +23,7 @@ mod libvirt;
 mod metrics;
 mod monitoring;
 mod moves;
+mod old_commands;
 mod parameters;
 mod placement;
 mod rebalancings;

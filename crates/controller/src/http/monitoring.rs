@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
@@ -14,6 +15,7 @@ use tidewater_api::{
 };
 use utoipa_axum::routes;
 
+use super::old_commands;
 use super::reply::{PAGE_ITEMS_MAX, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::events::EventLog;
@@ -75,7 +77,7 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 
 /// The alerts that are firing now.
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
-async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
+async fn alerts(State(controller): Shared, headers: HeaderMap) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
     // alerts for them. But a lag alert is promised sooner than that.
     let has_heard = async {
@@ -93,9 +95,12 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
         () = has_lag_alert => {}
     }
     refresh_alerts(&controller);
-    Ok(Json(controller.read(|cluster| {
-        cluster.fleet.alerts.values().cloned().collect()
-    })))
+    let mut alerts =
+        controller.read(|cluster| Vec::from_iter(cluster.fleet.alerts.values().cloned()));
+    if old_commands::is_old(&headers) {
+        alerts.iter_mut().for_each(old_commands::make_readable);
+    }
+    Ok(Json(alerts))
 }
 
 /// The events after a cursor, once there are any or after 20 seconds.
@@ -104,6 +109,7 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
 async fn events(
     State(controller): Shared,
     Query(EventCursor { after }): Query<EventCursor>,
+    headers: HeaderMap,
 ) -> Reply<Events> {
     if let Some(cursor) = after.as_ref().filter(|cursor| !EventLog::is_cursor(cursor)) {
         return Err(ApiError::invalid(format!(
@@ -116,7 +122,11 @@ async fn events(
     });
     let events = tokio::time::timeout(EVENT_TIMEOUT, events).await;
     let no_events = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
-    Ok(Json(events.unwrap_or_else(no_events)))
+    let mut events = events.unwrap_or_else(no_events);
+    if old_commands::is_old(&headers) {
+        events.events.retain(old_commands::can_read);
+    }
+    Ok(Json(events))
 }
 
 /// The newest 200 events, newest first.
