@@ -108,10 +108,8 @@ async fn order(
     let mut blocked = None;
     if let Some(entry) = &new {
         let forecast = forecast(controller, entry).await?;
-        blocked = Some(
-            controller
-                .read(|cluster| intents::unplaced(cluster, entry, &forecast, !entry.is_preparing)),
-        );
+        blocked =
+            Some(controller.read(|cluster| intents::unplaced(cluster, entry, &forecast, false)));
     }
     let decision = controller.decide(caller, |cluster| {
         let entry = propose(cluster, request)?;

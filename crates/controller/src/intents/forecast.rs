@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_ownership::DiskId;
 
-use crate::planner::{self, Disk, MachineWait, Plan, Sites, StandbyPlacer, Wait};
+use crate::planner::{self, Disk, MachineWait, NoPlace, Plan, Sites, StandbyPlacer, Wait};
 use crate::reconciler::PlannerInput;
 
 /// The planner's first round for a proposed evacuation, together with those that are under way.
@@ -15,7 +15,7 @@ pub(crate) struct Forecast {
     /// The disks that would be handed to their standbys, and whose next standbys no host could take.
     pub homeless_successors: Vec<(DiskId, Wait)>,
     /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
-    pub homeless_machines: Vec<(String, MachineWait)>,
+    pub homeless_machines: Vec<(String, NoPlace)>,
 }
 
 impl Forecast {
@@ -72,10 +72,12 @@ impl Forecast {
         );
         let wanted = machines.machines.into_iter().zip(machines.evacuations);
         let homeless_machines = (wanted.zip(departures))
-            .filter(|((_, evacuation), departure)| {
-                evacuation == proposed && matches!(departure, Err(MachineWait::NoDestination(_)))
+            .filter_map(|((machine, evacuation), departure)| match departure {
+                Err(MachineWait::NoDestination(why)) if evacuation == proposed => {
+                    Some((machine.vm, why))
+                }
+                _ => None,
             })
-            .filter_map(|((machine, _), departure)| Some((machine.vm, departure.err()?)))
             .collect();
         Self {
             sites,

@@ -207,27 +207,37 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> 
 }
 
 /// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
-/// none. What other evacuations are waiting for does not block `entry`. The standbys that follow promotions count only
-/// if it `hands_over`.
+/// none. What other evacuations are waiting for does not block `entry`.
+///
+/// Only a dry run lists what is no reason for a refusal. That is a VM which cannot migrate, because the others must
+/// still leave, and in a preparation the standbys that follow promotions.
 pub(crate) fn unplaced(
     cluster: &Cluster,
     entry: &Intent,
     forecast: &Forecast,
-    hands_over: bool,
+    is_dry_run: bool,
 ) -> Vec<Blocked> {
     let remaining = remaining_work(cluster, entry);
+    let hands_over = is_dry_run || !entry.is_preparing;
     let successors = forecast.homeless_successors.iter().filter(|_| hands_over);
     let disks = (forecast.plan.waiting.iter().chain(successors)).filter_map(|(disk, wait)| {
         let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
-        matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
+        let is_listed = match wait {
+            Wait::NoDestination(_) | Wait::NoStandbyHost(_) => true,
+            Wait::Tied(_) => is_dry_run,
+            _ => false,
+        };
+        is_listed.then(|| Blocked {
             disk: record.name.clone(),
             reason: wait.to_string(),
         })
     });
-    let homeless = forecast.homeless_machines.iter().filter_map(|(vm, why)| {
+    let machines =
+        (forecast.homeless_machines.iter()).filter(|(_, why)| is_dry_run || !why.is_tied);
+    let homeless = machines.filter_map(|(vm, why)| {
         Some(Blocked {
             disk: cluster.catalog.of_vm(vm).next()?.name.clone(),
-            reason: format!("its VM {vm} must leave too, and {why}"),
+            reason: format!("its VM {vm} must leave too, and no host can take it: {why}"),
         })
     });
     disks.chain(homeless).collect()

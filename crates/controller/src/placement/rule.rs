@@ -165,6 +165,16 @@ pub enum Unfit {
     Lacks(String),
 }
 
+impl Unfit {
+    /// Whether the reason lies in how one machine is set up, and not in the cluster's room or an operator's rule.
+    pub fn is_tie(&self) -> bool {
+        matches!(
+            self,
+            Self::Immobile(_) | Self::Lacks(_) | Self::Processors(_)
+        )
+    }
+}
+
 fn place_of(scope: ApartScope) -> &'static str {
     match scope {
         ApartScope::Host => "where",

@@ -227,6 +227,7 @@ impl Round {
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     /// It also follows an intent that now names another host.
     fn redirect_if_lost(&mut self, group: &Group) {
+        let is_preparing = self.order(group).is_preparing;
         let is_lost = |disk: &Disk| {
             let Some(job) = disk
                 .job
@@ -254,7 +255,7 @@ impl Round {
                 || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
                 || (self.sites.check_suitable(&job.to, disk))
-                    .is_err_and(|it| it != Unfit::NoLibvirt)
+                    .is_err_and(|it| it != Unfit::NoLibvirt && !(is_preparing && it.is_tie()))
         };
         if (self.is_parted(group) || group.iter().any(|index| is_lost(&self.disks[*index])))
             && let Ok(to) = self.choose(group)
@@ -356,7 +357,7 @@ impl Round {
             };
             match self.try_admit(group, &source) {
                 Ok(()) => {}
-                Err(wait @ (Wait::NoDestination(_) | Wait::NotServed(_))) => {
+                Err(wait @ (Wait::NoDestination(_) | Wait::Tied(_) | Wait::NotServed(_))) => {
                     self.wait(group, &wait)
                 }
                 // A later disk may be on a drive that has no move yet.
@@ -400,9 +401,7 @@ impl Round {
         let under_way = self.jobs(group).find(|job| job.stage != MoveStage::Queued);
         let to = match under_way.map(|job| job.to.clone()) {
             Some(to) => to,
-            None => self
-                .choose(group)
-                .map_err(|why| Wait::NoDestination(why.to_string()))?,
+            None => self.choose(group)?,
         };
         if !order.all_at_once {
             self.links.of(order).check_rack(&self.sites, source, &to)?;
@@ -453,13 +452,24 @@ impl Round {
             .iter()
             .for_each(|index| self.sites.release(&self.disks[*index]));
         let disks: Vec<_> = group.iter().map(|index| &self.disks[*index]).collect();
-        let choice = place_together(
-            &self.sites,
-            &disks,
-            Purpose::Move,
-            &self.links,
-            self.sample_size,
-        );
+        let place = |disks: &[&Disk]| {
+            place_together(
+                &self.sites,
+                disks,
+                Purpose::Move,
+                &self.links,
+                self.sample_size,
+            )
+        };
+        let mut choice = place(&disks);
+        // An operator may mean to shut such a VM down only once its disks have been copied.
+        if self.order(group).is_preparing && choice.as_ref().is_err_and(|why| why.is_tied) {
+            let alone = Vec::from_iter(disks.iter().map(|&disk| Disk {
+                takes_machine: false,
+                ..disk.clone()
+            }));
+            choice = place(&Vec::from_iter(&alone));
+        }
         group
             .iter()
             .for_each(|index| self.sites.promise(&self.disks[*index]));
@@ -473,10 +483,10 @@ impl Round {
             .find(is_spoilt)
             .and_then(|it| it.home.clone());
         let choice = match spoilt {
-            Some(home) => Err(Refusal::Differs(home).to_string()),
-            None => self.choose(group).map_err(|why| why.to_string()),
+            Some(home) => Err(Wait::NoDestination(Refusal::Differs(home).to_string())),
+            None => self.choose(group).map_err(Wait::from),
         };
-        (choice.map_err(|why| self.wait(group, &Wait::NoDestination(why)))).ok()
+        (choice.map_err(|why| self.wait(group, &why))).ok()
     }
 
     pub(super) fn redirect(&mut self, group: &Group, to: &HostName) {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tidewater_ownership::HostName;
 
-use super::model::{Disk, Site, Sites};
+use super::model::{Disk, Site, Sites, Wait};
 use super::placement::Purpose;
 use crate::placement::{Candidate, Member, Needs, Seat, Unfit, may_take};
 
@@ -38,11 +38,14 @@ pub struct NoPlace {
     pub is_home: bool,
     /// Whether an operator has listed the hosts that were considered.
     pub is_listed: bool,
+    /// Whether some host was ruled out by a [tie](Unfit::is_tie). That holds up one VM, and refuses no evacuation.
+    pub is_tied: bool,
 }
 
 impl NoPlace {
     pub(super) fn count(&mut self, host: &HostName, why: Unfit) {
         let barred = self.barred;
+        self.is_tied |= why.is_tie();
         *match why {
             Unfit::Down => &mut self.down,
             Unfit::Closed => &mut self.cordoned,
@@ -52,6 +55,15 @@ impl NoPlace {
         } += 1;
         if self.is_home || (barred, self.barred) == (0, 1) {
             self.example = Some(Box::new((host.clone(), why)));
+        }
+    }
+}
+
+impl From<NoPlace> for Wait {
+    fn from(why: NoPlace) -> Self {
+        match why.is_tied {
+            true => Self::Tied(why.to_string()),
+            false => Self::NoDestination(why.to_string()),
         }
     }
 }

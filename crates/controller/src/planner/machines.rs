@@ -74,6 +74,9 @@ pub enum MachineWait {
     /// Some of its disks have yet to be copied.
     #[error("its disks are being copied")]
     Disks,
+    /// Some of its disks have nowhere to go, and say why.
+    #[error("its disks are blocked")]
+    BlockedDisks,
     /// Other migrations fill a link that it needs.
     #[error("other migrations go first")]
     Link,
@@ -128,8 +131,8 @@ fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<Host
     };
     let mut fixed = machine.home.as_ref();
     for disk in disks {
-        let job = disk.job.as_ref();
-        let ready = job.filter(|job| job.stage == MoveStage::Ready && !job.background);
+        let job = disk.job.as_ref().ok_or(MachineWait::BlockedDisks)?;
+        let ready = Some(job).filter(|job| job.stage == MoveStage::Ready && !job.background);
         fixed = Some(&ready.ok_or(MachineWait::Disks)?.to);
     }
     if let Some(host) = fixed {

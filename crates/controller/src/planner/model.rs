@@ -111,8 +111,10 @@ pub struct Disk {
     pub standby_must_leave: bool,
     /// The only host that the disk may go to, if its evacuation is a return.
     pub home: Option<HostName>,
-    /// The hosts that the disk or its standby may be evacuated to. If there are none, any host will do.
+    /// The hosts that the disk may be evacuated to. If there are none, any host will do.
     pub only_to: Arc<BTreeSet<HostName>>,
+    /// The same for its standby, which another evacuation may be moving.
+    pub standby_only_to: Arc<BTreeSet<HostName>>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
     /// Whether the machine of the disk's VM has yet to go where the disk goes. The disk does not hand over until
@@ -274,6 +276,9 @@ pub enum Wait {
     /// No host can take the disk. The text is that of a [`super::NoPlace`].
     #[error("no host can take it: {0}")]
     NoDestination(String),
+    /// Likewise, but only because of [what the disk's machine needs](super::NoPlace::is_tied).
+    #[error("no host can take it: {0}")]
+    Tied(String),
     /// No host can take the standby. The text is that of a [`super::NoPlace`].
     #[error("no host can take its standby: {0}")]
     NoStandbyHost(String),
@@ -285,6 +290,7 @@ impl Wait {
         matches!(
             self,
             Self::NoDestination(_)
+                | Self::Tied(_)
                 | Self::NoStandbyHost(_)
                 | Self::SourceDown(_)
                 | Self::NotServed(_)

@@ -164,7 +164,13 @@ pub(super) fn place_together(
     });
     no_place.is_home = home.is_some();
     let order = disks.first().and_then(|disk| disk.order);
-    let lists = || (disks.iter().map(|disk| &*disk.only_to)).filter(|list| !list.is_empty());
+    let lists = || {
+        let all = disks.iter().map(|disk| match purpose {
+            Purpose::Move => &*disk.only_to,
+            Purpose::Standby => &*disk.standby_only_to,
+        });
+        all.filter(|list| !list.is_empty())
+    };
     let listed = lists().next().filter(|_| home.is_none());
     no_place.is_listed = listed.is_some();
     let is_named =
@@ -181,6 +187,7 @@ pub(super) fn place_together(
             break;
         }
         if disks.iter().any(|disk| disk.owner == *host) {
+            no_place.occupied += usize::from(no_place.is_listed);
             continue;
         }
         let mut candidate = site.candidate(host, is_named);

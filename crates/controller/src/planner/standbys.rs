@@ -271,7 +271,7 @@ impl Round {
         let site = self.sites.hosts.get(host)?;
         let is_superseded = match disk.standby_home {
             Some(_) => disk.background_replacement,
-            None => !is_allowed(&disk.only_to, host),
+            None => !is_allowed(&disk.standby_only_to, host),
         };
         (site.up && !site.evacuating && !is_superseded).then_some(host)
     }
@@ -308,7 +308,7 @@ impl Round {
         disk.job.is_none()
             && site(host).is_some_and(|site| Some(&site.rack) != owners_rack)
             && self.sites.check(host, &[disk], Purpose::Standby).is_ok()
-            && is_allowed(&disk.only_to, host)
+            && is_allowed(&disk.standby_only_to, host)
             && !self.sites.is_preparing(host)
     }
 }

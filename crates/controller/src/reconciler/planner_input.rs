@@ -156,6 +156,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         order: None,
         home: None,
         only_to: Default::default(),
+        standby_only_to: Default::default(),
         standby_must_leave: false,
         standby_home: None,
         takes_machine: false,

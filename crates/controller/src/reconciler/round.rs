@@ -10,7 +10,7 @@ use crate::changes::{destination_on, make_way_for, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::disks;
 use crate::failure::{ApiError, ApiResult};
-use crate::intents::{self, DiskGoal, Fate};
+use crate::intents::{self, Aim, DiskGoal, Fate};
 use crate::moves::comparison;
 use crate::planner::{Decision, Disk, Order, Sites, Step};
 use crate::store::{Group, Intent, RegistryUpdate, Versioned};
@@ -85,14 +85,13 @@ impl PlannerInput {
 
     fn add_disk(&mut self, cluster: &Cluster, goal: &DiskGoal) {
         let (owner, standby) = (goal.owner.as_ref(), goal.standby.as_ref());
-        let free = owner
-            .into_iter()
-            .chain(standby)
-            .find(|aim| aim.to.is_none());
+        let only_to = |aim: Option<&Aim>| aim.map(|it| it.intent.only_to()).unwrap_or_default();
         let mut disk = Disk {
             order: owner.map(|aim| order(aim.intent)),
             home: owner.and_then(|aim| aim.to.clone()),
-            only_to: free.map(|aim| aim.intent.only_to()).unwrap_or_default(),
+            only_to: only_to(owner),
+            // A promotion leaves a standby for the owner's evacuation to move.
+            standby_only_to: only_to(standby.or(owner)),
             standby_must_leave: standby.is_some(),
             standby_home: standby.and_then(|aim| aim.to.clone()),
             ..planner_disk(cluster, goal.record)

@@ -3,14 +3,17 @@
 use tidewater_api::libvirt::{
     Admission, Domain, DomainState, MIGRATED, PAST_THE_SWITCH, Report, TaskState,
 };
-use tidewater_api::{MachineState, MoveVm};
+use tidewater_api::{Evacuation, EvacuationState, MachineState, MoveVm, StartEvacuation};
 use tidewater_ownership::AttachmentNumber;
 
 use crate::cluster::{Cluster, assert_refused, name, until};
+use crate::evacuations::{evacuation_until, of};
 use crate::upgrades::{PREVIOUS, set_cluster_version};
 
 on_both_registries!(
     a_host_with_a_namesake_is_no_destination,
+    a_machine_that_cannot_migrate_holds_up_only_its_own_disks,
+    a_machine_that_cannot_migrate_has_its_disks_prepared,
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
     until_an_upgrade_is_finished_a_machine_boots_but_is_not_migrated_or_restored,
@@ -134,6 +137,53 @@ fn admission(domain: &Domain, is_migration: bool) -> Admission {
         attempt: Some(fastrand::u64(..)),
         ..Admission::default()
     }
+}
+
+/// Has ash evacuated, or prepared, while `web` is tied to it and the disk `lone` is not. Returns once `is_so`.
+async fn evacuate_tied(
+    cluster: &Cluster,
+    prepare: bool,
+    is_so: fn(&Evacuation) -> bool,
+) -> Evacuation {
+    let web = Domain {
+        tie: Some("it has a TPM".to_owned()),
+        ..make_vm(cluster).await
+    };
+    cluster.create("lone", "ash").await;
+    let report_both = async || {
+        report(cluster, "ash", &web).await;
+        report_all(cluster, "birch", &[]).await;
+        None
+    };
+    report_both().await;
+    let evacuate = async {
+        let request = StartEvacuation {
+            prepare,
+            ..of("ash")
+        };
+        let id = cluster.client.evacuate(&request).await.unwrap().id;
+        evacuation_until(cluster, &id, is_so).await
+    };
+    tokio::select! {
+        never = until(report_both) => never,
+        shown = evacuate => shown,
+    }
+}
+
+async fn a_machine_that_cannot_migrate_holds_up_only_its_own_disks(cluster: Cluster) {
+    let is_so = |it: &Evacuation| {
+        it.disks_left == 1 && it.blocked.iter().any(|it| it.reason.contains("TPM"))
+    };
+    let shown = evacuate_tied(&cluster, false, is_so).await;
+    assert_eq!(
+        Vec::from_iter(shown.moves.iter().map(|it| it.disk.as_str())),
+        ["lone"]
+    );
+}
+
+async fn a_machine_that_cannot_migrate_has_its_disks_prepared(cluster: Cluster) {
+    let shown = evacuate_tied(&cluster, true, |it| it.state == EvacuationState::Prepared).await;
+    assert_eq!(shown.moves.len(), 2);
 }
 
 async fn a_host_with_a_namesake_is_no_destination(cluster: Cluster) {

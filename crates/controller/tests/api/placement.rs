@@ -15,6 +15,8 @@ on_both_registries! {
     a_failover_breaks_a_rule_and_raises_an_alert_until_the_vm_is_moved,
     labels_outlive_a_new_registration_and_rules_end_with_their_vm,
     an_evacuation_uses_only_the_listed_hosts_whatever_was_prepared,
+    a_standby_goes_to_the_hosts_that_its_own_evacuation_lists,
+    a_list_that_has_only_the_standbys_host_is_refused_with_that_cause,
     a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may,
     nothing_new_is_stored_until_an_upgrade_is_finished,
 }
@@ -238,6 +240,35 @@ async fn an_evacuation_uses_only_the_listed_hosts_whatever_was_prepared(cluster:
     assert_eq!(owner(&cluster, "db").await, "aspen");
     let standby = cluster.record("guarded").await.standby.unwrap();
     assert_eq!(standby.location.host, name("aspen"));
+}
+
+async fn a_standby_goes_to_the_hosts_that_its_own_evacuation_lists(cluster: Cluster) {
+    let client = &cluster.client;
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let of_owner = StartEvacuation {
+        to: vec![name("beech")],
+        prepare: true,
+        ..of("ash")
+    };
+    client.evacuate(&of_owner).await.unwrap();
+    let of_standby = StartEvacuation {
+        to: vec![name("aspen")],
+        ..of("birch")
+    };
+    complete(&cluster, client.evacuate(&of_standby).await).await;
+    let standby = cluster.record("db").await.standby.unwrap();
+    assert_eq!(standby.location.host, name("aspen"));
+}
+
+async fn a_list_that_has_only_the_standbys_host_is_refused_with_that_cause(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let request = StartEvacuation {
+        to: vec![name("birch")],
+        ..of("ash")
+    };
+    assert_refused(cluster.client.evacuate(&request).await, "1 hold a copy");
 }
 
 async fn a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may(cluster: Cluster) {

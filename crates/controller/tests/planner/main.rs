@@ -59,6 +59,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         vm: None,
         wants: Default::default(),
         only_to: Default::default(),
+        standby_only_to: Default::default(),
         is_in_unit: false,
         owner: host(owner),
         drive: None,

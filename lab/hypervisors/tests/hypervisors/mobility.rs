@@ -7,7 +7,7 @@ use tidewater_rig::{TIMEOUT, wait_for};
 
 use crate::checks::{await_home, operate};
 
-/// Waits until the dry run gives `cause`, and checks that both orders then do.
+/// Waits until the dry run gives `cause`, and checks that `vm move` then does.
 fn ensure_blocked(site: &Site, cause: &str) -> Result<()> {
     let gives_cause = |command: &str| {
         let refusal = operate(site, command).err().context("it was accepted")?;
@@ -20,9 +20,7 @@ fn ensure_blocked(site: &Site, cause: &str) -> Result<()> {
     wait_for(cause, TIMEOUT, || {
         gives_cause("evacuate --host ash --dry-run")
     })?;
-    ["evacuate --host ash", "vm move web --to birch"]
-        .into_iter()
-        .try_for_each(gives_cause)
+    gives_cause("vm move web --to birch")
 }
 
 #[test]
@@ -49,9 +47,16 @@ fn a_processor_an_image_or_a_device_in_the_way_is_named_before_anything_is_copie
              virsh attach-device web /tmp/device.xml",
         )?;
         ensure_blocked(site, "with which QEMU cannot migrate it")?;
+        let begun = operate(site, "evacuate --host ash")?;
+        ensure!(
+            begun["blocked"].to_string().contains("QEMU cannot migrate"),
+            "{begun}"
+        );
         ensure!(operate(site, "move list")? == json!([]));
 
         ash.shell("virsh detach-device web /tmp/device.xml")?;
+        ensure_blocked(site, "lacks /var/lib/libvirt/images/seed.iso")?;
+        ensure!(operate(site, "move list")? == json!([]));
         site.host("cedar").shell(make_image)?;
         wait_for("a plan", TIMEOUT, || {
             operate(site, "evacuate --host ash --dry-run")
