@@ -132,3 +132,39 @@ fn select(cluster: &Cluster, request: &StartRollout) -> ApiResult<BTreeSet<HostN
     }
     Ok(hosts.into_iter().cloned().collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Catalog, Store};
+
+    #[tokio::test]
+    async fn the_largest_roster_is_stored_in_one_transaction_and_read_back() {
+        const HOSTS: usize = ROSTER_BYTES_MAX / 66;
+        const { assert!(HOSTS > 15_000) };
+        let directory = tempfile::tempdir().unwrap();
+        let registry = tidewater_registry::open(directory.path().to_str().unwrap(), None);
+        let store = Store {
+            registry: registry.await.unwrap(),
+        };
+        let roster = Roster(
+            (0..HOSTS)
+                .map(|number| format!("h{number:062}").parse().unwrap())
+                .collect(),
+        );
+        let entry = RolloutEntry::new(
+            "r".into(),
+            RolloutOptions::default(),
+            "anyone",
+            Timestamp::now(),
+        );
+        let update = RegistryUpdate::new(None).put("r", &entry).put("r", &roster);
+        store.commit(update, "test").await.unwrap();
+
+        let mut catalog = Catalog::default();
+        for entry in store.registry.list("").await.unwrap().entries {
+            catalog.apply(&entry.key, Some(&entry.value), entry.version);
+        }
+        assert_eq!(catalog.rollouts.get("r").unwrap().hosts_left(), HOSTS);
+    }
+}

@@ -186,6 +186,7 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
         Some(other) if cluster.catalog.rollouts.is_patching(other) => {
             format!("{other} is being patched")
         }
+        Some(other) if has_failed(cluster, other) => format!("{other} has failed its patch, and is neither done nor skipped"),
         Some(other) if seat.is_working && is_asked_about(cluster, other) => format!(
             "{other} was called safe first (that holds for ten minutes, or until it is rebooted or uncordoned)"
         ),
@@ -239,6 +240,7 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
     let claim = match cluster.catalog.rollouts.turn_of(host) {
         Some(turn) if turn.stage.has_place() => Claim::Place,
         Some(_) => Claim::Draining,
+        None if has_failed(cluster, host) => Claim::Place,
         None if is_asked_about(cluster, host) => Claim::Question,
         None if cluster
             .catalog
@@ -257,6 +259,15 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
         .iter()
         .position(|(it, _)| it == host);
     (claim, place.unwrap_or(usize::MAX), host)
+}
+
+/// Whether `host` has failed in a rollout that goes on. A command that has timed out may yet reboot it.
+fn has_failed(cluster: &Cluster, host: &HostName) -> bool {
+    cluster
+        .catalog
+        .rollouts
+        .active()
+        .any(|it| it.turn(host).stage == Stage::Failed)
 }
 
 /// That somebody has asked whether one host is safe to power off.

@@ -73,6 +73,13 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
                 cluster.node(member).start()?;
             }
             ensure!(finish(worker)?.0 == Some(0));
+
+            // What has failed may yet reboot its host.
+            let worker = patches.worker("start --all --max-out 3 --canary 0 --max-failures 3")?;
+            patches.end(&patches.nth(3)?, 1)?;
+            until_blocked(cluster, "has failed its patch")?;
+            steer(cluster, "cancel")?;
+            ensure!(finish(worker)?.0 == Some(1) && patches.begun()?.len() == 4);
             Ok(())
         },
     )

@@ -137,3 +137,27 @@ fn a_host_runs_its_own_script_once_in_each_turn_and_never_for_an_operators_comma
         Ok(())
     })
 }
+
+#[test]
+fn a_rollout_that_has_expired_leaves_nothing_in_the_registry() -> Result<()> {
+    let builder = three_hosts()?.args(tidewater_rig::Role::Controller, &["--keep-history", "1s"]);
+    run_scenario(builder, |cluster| {
+        cluster.small_disk("db", "ash")?;
+        cluster.operate("rollout start --host ash --max-out 1")?;
+        until(cluster, "ash to be ready", |it| {
+            hosts_in(it, &["ready"]) == ["ash"]
+        })?;
+        let (id, backup) = (latest_id(cluster)?, cluster.sandbox().path("backup"));
+        // The rollout may be gone before the answer has been made.
+        steer(cluster, "done --host ash").ok();
+        tidewater_rig::wait_until("its entries to be deleted", TIMEOUT, || {
+            cluster.back_up_registry(&backup)?;
+            let stored: Value = serde_json::from_slice(&fs::read(&backup)?)?;
+            Ok(!stored["entries"]
+                .as_object()
+                .context("no entries")?
+                .keys()
+                .any(|key| key.contains(&id)))
+        })
+    })
+}
