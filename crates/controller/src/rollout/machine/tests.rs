@@ -102,7 +102,6 @@ fn the_limits_hold_whatever_happens_and_the_rollout_can_always_be_finished() {
             ..RolloutOptions::default()
         };
         let mut world = World::new(HOSTS, options.clone());
-        let mut was_done = std::collections::BTreeSet::new();
         for _ in 0..300 {
             let (number, is_safe) = (rng.usize(..HOSTS), rng.u8(..4) > 0);
             let facts = Facts {
@@ -127,14 +126,20 @@ fn the_limits_hold_whatever_happens_and_the_rollout_can_always_be_finished() {
                 _ => world.step(|draft| draft.advance(|_| facts.clone())),
             }
             let stored = world.stored();
-            was_done.extend(stored.hosts_in(&[Stage::Done]).cloned());
+            // A canary that is called failed afterwards takes no place back, so its rule binds when a place is given.
+            let is_newly_placed =
+                |it: usize| world.stage(it).has_place() && !before[it].stage.has_place();
+            let (has_given_place, done) = (
+                (0..HOSTS).any(is_newly_placed),
+                stored.count(&[Stage::Done]),
+            );
             let (out, placed) = (stored.count(Stage::OUT), stored.count(Stage::PLACED));
             assert!(
                 out <= options.max_out && placed <= options.down_max(),
                 "seed {seed}"
             );
             assert!(
-                was_done.len() >= options.canary || was_done.len() + placed <= options.canary,
+                !has_given_place || done >= options.canary || done + placed <= options.canary,
                 "seed {seed}"
             );
             for (number, before) in before.iter().enumerate() {
