@@ -105,6 +105,10 @@ async fn start_rollout(
     controller.await_hosts().await;
     controller.await_libvirt().await;
     let propose = |cluster: &Cluster| rollout::propose(cluster, &request, &caller.name);
+    // Any refusal is left to the decision below, which knows what to do about a repeated request.
+    if let Ok((_, roster)) = controller.read(propose) {
+        controller.examine_machines(roster.0).await;
+    }
     if request.dry_run {
         let proposed = controller.read_current(propose).await?;
         return rollout::dry_run(&controller, proposed).await.map(Json);
