@@ -3,7 +3,7 @@
 use tidewater_api::libvirt::{
     Admission, Domain, DomainState, MIGRATED, PAST_THE_SWITCH, Report, TaskState,
 };
-use tidewater_api::{Evacuation, EvacuationState, MachineState, MoveVm, StartEvacuation};
+use tidewater_api::{Evacuation, EvacuationState, MachineState, MoveVm, SetRules, StartEvacuation};
 use tidewater_ownership::AttachmentNumber;
 
 use crate::cluster::{Cluster, assert_refused, name, until};
@@ -16,6 +16,7 @@ on_both_registries!(
     a_machine_that_cannot_migrate_has_its_disks_prepared,
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
+    the_hook_refuses_a_migration_that_would_break_a_rule,
     until_an_upgrade_is_finished_a_machine_boots_but_is_not_migrated_or_restored,
     a_boot_just_after_an_offline_migration_is_kept_and_outdates_earlier_memory,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
@@ -184,6 +185,26 @@ async fn a_machine_that_cannot_migrate_holds_up_only_its_own_disks(cluster: Clus
 async fn a_machine_that_cannot_migrate_has_its_disks_prepared(cluster: Cluster) {
     let shown = evacuate_tied(&cluster, true, |it| it.state == EvacuationState::Prepared).await;
     assert_eq!(shown.moves.len(), 2);
+}
+
+async fn the_hook_refuses_a_migration_that_would_break_a_rule(cluster: Cluster) {
+    let web = make_running_vm(&cluster, &["root"]).await;
+    let rules = SetRules {
+        require: [("zone".to_owned(), "eu".to_owned())].into(),
+        ..SetRules::default()
+    };
+    cluster.client.set_rules("web", &rules).await.unwrap();
+    let birch = name("birch");
+    let migration = admission(&web, true);
+    let keep_reporting = async || {
+        report(&cluster, "ash", &web).await;
+        report_all(&cluster, "birch", &[]).await;
+        None
+    };
+    tokio::select! {
+        never = until(keep_reporting) => never,
+        answer = cluster.client.admit_domain(&birch, &migration) => assert_refused(answer, "zone=eu"),
+    }
 }
 
 async fn a_host_with_a_namesake_is_no_destination(cluster: Cluster) {

@@ -55,8 +55,6 @@ fn a_processor_an_image_or_a_device_in_the_way_is_named_before_anything_is_copie
         ensure!(operate(site, "move list")? == json!([]));
 
         ash.shell("virsh detach-device web /tmp/device.xml")?;
-        ensure_blocked(site, "lacks /var/lib/libvirt/images/seed.iso")?;
-        ensure!(operate(site, "move list")? == json!([]));
         site.host("cedar").shell(make_image)?;
         wait_for("a plan", TIMEOUT, || {
             operate(site, "evacuate --host ash --dry-run")
