@@ -1,7 +1,7 @@
 //! Chooses the host for one copy. Each drawback of a host is priced in seconds, and the least sum wins.
 
-use crate::fleet::{Slot, Stage, Way};
-use crate::layout::{HANDOFFS_MAX, Layout, Rules};
+use crate::fleet::{Slot, Stage, Transfer, Way};
+use crate::layout::{HANDOFFS_MAX, Layout, Rules, Senders};
 use crate::model::{COMPARE_BYTES_PER_SECOND, FINISH_SECONDS, START_SECONDS};
 use crate::round::Planner;
 
@@ -80,16 +80,15 @@ impl Layout {
         self.books[host].sending.iter().filter_map(seconds).sum()
     }
 
-    /// Whether `host` has only one copy to send, which something other than its own link slows.
+    /// Whether `host` has few copies to send, and something other than its own link slows them all.
     pub(crate) fn is_held_back(&self, host: usize) -> bool {
         let transfers = self.books[host]
             .sending
             .iter()
             .filter_map(|it| self.place(*it).transfer);
         let mut copies = transfers.filter(|it| it.way == Way::Copy);
-        let is_slow = |it: crate::fleet::Transfer| {
-            self.rate(host, it.to, false) < self.fleet.hosts[host].bytes_per_second
-        };
+        let is_slow =
+            |it: Transfer| self.rate(host, it.to, false) < self.fleet.hosts[host].bytes_per_second;
         copies.clone().count() < 3 && copies.all(is_slow)
     }
 
@@ -139,7 +138,7 @@ impl Layout {
     fn rate(&self, from: usize, to: usize, is_alone: bool) -> f64 {
         let (source, destination) = (&self.fleet.hosts[from], &self.fleet.hosts[to]);
         let mut rate = source.bytes_per_second;
-        let mut pass = |link: f64, senders: &crate::layout::Senders| {
+        let mut pass = |link: f64, senders: &Senders| {
             rate = rate.min(if is_alone {
                 link
             } else {

@@ -11,16 +11,16 @@ use crate::packing::Obstacle;
 use crate::round::Planner;
 use crate::strategy::{Strategy, turn_seconds};
 
-// These five are from runs with real agents (`journal/rollout-schedule.md`).
+// The first three are from runs with real agents (`journal/rollout-schedule.md`).
 /// The time from the decision for a move to its first byte.
 pub(crate) const START_SECONDS: f64 = 0.08;
 /// The time from its last byte until its source may go down.
 pub(crate) const FINISH_SECONDS: f64 = 0.2;
 /// The share of a link that carries data.
 const GOODPUT: f64 = 0.93;
-/// How fast a host compares copies, unless its link is faster still.
+/// How fast a host compares copies, unless its link is faster still. That is a guess of four disks at 1 GB/s each.
 pub(crate) const COMPARE_BYTES_PER_SECOND: f64 = 4e9;
-/// The share of a disk that has changed when it comes back to a stale copy.
+/// The share of a disk that has changed when it comes back to a stale copy. It is a guess.
 const CHANGED_SHARE: f64 = 0.02;
 
 /// A guest that writes more than this share of the link is taken to be slowed to it.

@@ -1,6 +1,7 @@
 //! Rollouts, with real workers whose commands end when the test tells them to.
 
 mod control_plane;
+mod destinations;
 mod guests;
 mod workers;
 
