@@ -13,13 +13,7 @@ impl Planner<'_> {
     pub(crate) fn admit(&mut self) {
         let mut out = self.count(Stage::is_out);
         let mut is_worth_waiting = false;
-        for effort in [
-            Effort::Prompt,
-            Effort::Patient,
-            Effort::MakeRoom,
-            Effort::MoreHandoffs,
-            Effort::SharedRack,
-        ] {
+        for &effort in self.efforts() {
             if out >= self.terms.limits.max_out {
                 return;
             }

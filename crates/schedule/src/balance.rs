@@ -218,7 +218,8 @@ impl Layout {
         absent
     }
 
-    /// Fills the hosts that are back with their own disks, which need only their changes.
+    /// Fills the hosts that are back with their own disks, which need only their changes. A copy that had to go to the
+    /// rack of its owner or its standby comes back too.
     fn bring_some_home(&mut self, rules: &dyn Rules) -> Vec<Move> {
         let mut moves = Vec::new();
         let mean = self.mean_fill();
@@ -231,10 +232,12 @@ impl Layout {
                 let is_lasting = |host: usize| self.fleet.hosts[host].stage.is_lasting();
                 let is_uneven = self.books[home].fill_with(0) < mean
                     || self.books[host].fill_with(0) > mean + TOLERANCE;
-                if is_uneven
+                let evens_out = is_uneven
                     && self.way(slot, home) == Way::Changes
+                    && self.slope(slot, home) > 0.0;
+                let parts_racks = self.shares_rack(slot, host) && !self.shares_rack(slot, home);
+                if (evens_out || parts_racks)
                     && is_lasting(host)
-                    && self.slope(slot, home) > 0.0
                     && self.may_go_now(rules, slot, home, Effort::Prompt)
                 {
                     self.begin(Move { slot, to: home });
@@ -301,7 +304,8 @@ impl Planner<'_> {
         for effort in [Effort::MoreHandoffs, Effort::SharedRack] {
             absent.retain(|&slot| {
                 let to = self.layout.place(slot).home;
-                let may_go = (effort < Effort::SharedRack || self.is_idle())
+                let may_go = (effort < Effort::SharedRack
+                    || (self.terms.may_compromise && self.is_idle()))
                     && self.layout.may_go_now(self.rules, slot, to, effort);
                 may_go.then(|| self.order(Move { slot, to })).is_none()
             });
@@ -312,7 +316,8 @@ impl Planner<'_> {
             }
             // Two hosts may each be full of the other's disks.
             let home = self.layout.place(slot).home;
-            if self.layout.is_at_rest(slot)
+            if self.terms.may_compromise
+                && self.layout.is_at_rest(slot)
                 && self.suits(slot, home, Effort::SharedRack)
                 && self.clear(slot, home, Effort::MoreHandoffs)
             {

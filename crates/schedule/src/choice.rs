@@ -161,6 +161,15 @@ impl Layout {
 }
 
 impl Planner<'_> {
+    /// The efforts that this round may make, the least first.
+    pub(crate) fn efforts(&self) -> &'static [Effort] {
+        use Effort::{MakeRoom, MoreHandoffs, Patient, Prompt, SharedRack};
+        match self.terms.may_compromise {
+            true => &[Prompt, Patient, MakeRoom, MoreHandoffs, SharedRack],
+            false => &[Prompt, Patient, MakeRoom],
+        }
+    }
+
     /// Whether a copy on `from` may count on the room of `to`. A host that is out may wait only for those
     /// that went out before it, or that wait for nothing.
     pub(crate) fn may_count_on(&self, from: usize, to: usize) -> bool {

@@ -152,6 +152,8 @@ pub struct Terms {
     pub limits: Limits,
     /// Whether hosts may go out and down now.
     pub may_start: bool,
+    /// Whether a rollout that is stuck may hand a VM over a third time, or put it in its standby's rack.
+    pub may_compromise: bool,
     /// Sets of hosts, each with how many of them may be down at once.
     pub quorums: Vec<(Vec<usize>, usize)>,
 }
@@ -161,6 +163,7 @@ impl From<Limits> for Terms {
         Self {
             limits,
             may_start: true,
+            may_compromise: true,
             quorums: Vec::new(),
         }
     }

@@ -72,6 +72,7 @@ pub struct Turn {
 pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Strategy) -> Forecast {
     let terms = Terms {
         may_start: true,
+        may_compromise: true,
         ..terms.clone()
     };
     let turns = turn_seconds(fleet, terms.limits);

@@ -207,12 +207,7 @@ impl<'a> Planner<'a> {
                     .filter(|it| this.layout.place(*it).berth.is_none()),
             )
         };
-        for effort in [
-            Effort::Patient,
-            Effort::MakeRoom,
-            Effort::MoreHandoffs,
-            Effort::SharedRack,
-        ] {
+        for &effort in &self.efforts()[1..] {
             stuck.retain(|&host| {
                 if effort > Effort::MakeRoom && !self.is_idle() {
                     return true;

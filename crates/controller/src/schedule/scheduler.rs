@@ -26,6 +26,8 @@ const PATIENCE_SECONDS_MIN: f64 = 5.0;
 const PATIENCE_SECONDS_MAX: f64 = 300.0;
 /// For how long its group then stays away from that host. It is a judgement.
 const SHUNNING: Duration = Duration::from_secs(30);
+/// For how long a host that has fallen silent is expected back. It is a judgement.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// With nothing to go by, a host is taken to be down for this share of the time that it takes to empty one. A fixed
 /// guess would dwarf the moves of a small fleet, and the first hosts would be chosen as if those were free.
 const REBOOT_SHARE: f64 = 0.5;
@@ -46,6 +48,8 @@ pub(crate) struct Scheduler {
     hindered: BTreeMap<Group, Instant>,
     /// When each group last gave a destination up.
     shunned: BTreeMap<(Group, HostName), Instant>,
+    /// Since when each host that should be up has been silent.
+    silent: BTreeMap<HostName, Instant>,
     /// The most that any host has been seen to send, and when one was first seen to.
     fastest: Option<(f64, Instant)>,
 }
@@ -116,7 +120,12 @@ impl Scheduler {
         let given_up = self.give_up_hindered(&mut survey);
         self.recall(&mut survey);
         self.set_speeds(&mut survey, roll);
-        let (terms, survey, work) = (terms(&survey, roll), Arc::new(survey), began.elapsed());
+        let may_compromise = self.may_compromise(&survey);
+        let (terms, survey, work) = (
+            terms(&survey, roll, may_compromise),
+            Arc::new(survey),
+            began.elapsed(),
+        );
 
         let mut strategy = self.strategy(&survey, &terms).await;
         let began = Instant::now();
@@ -211,6 +220,28 @@ impl Scheduler {
             }
         };
         self.found.insert(joined(search).await).strategy_for(survey)
+    }
+
+    /// Whether no host has only just failed. The rollout would rather wait a little for such a host than do
+    /// what cannot be undone.
+    fn may_compromise(&mut self, survey: &Survey) -> bool {
+        let hosts = survey.fleet.hosts.iter().zip(&survey.hosts);
+        let silent = hosts
+            .filter(|(host, _)| !host.is_up && !host.stage.is_out())
+            .map(|(_, it)| {
+                (
+                    it.name.clone(),
+                    self.silent
+                        .get(&it.name)
+                        .copied()
+                        .unwrap_or_else(Instant::now),
+                )
+            });
+        self.silent = silent.collect();
+        self.silent
+            .values()
+            .chain(self.hindered.values())
+            .all(|since| since.elapsed() >= SILENCE_MAX)
     }
 
     /// Gives the turns and the berths of the last round back.
@@ -319,11 +350,12 @@ impl Scheduler {
     }
 }
 
-fn terms(survey: &Survey, roll: &Roll) -> Terms {
+fn terms(survey: &Survey, roll: &Roll, may_compromise: bool) -> Terms {
     let indices = |hosts: &[HostName]| hosts.iter().filter_map(|host| survey.index(host)).collect();
     Terms {
         limits: roll.limits,
         may_start: roll.may_start,
+        may_compromise,
         quorums: roll
             .quorums
             .iter()

@@ -173,3 +173,22 @@ fn the_model_ends_near_the_bound_and_in_balance() {
         );
     }
 }
+
+#[test]
+fn a_standby_goes_to_its_owners_rack_only_as_a_compromise() {
+    let mut fleet = hosts(3, 2);
+    add(&mut fleet, 10, &[0, 1]);
+    (fleet.hosts[0].stage, fleet.hosts[2].stage) = (Stage::Skipped, Stage::Skipped);
+    let mut world = World::new(
+        fleet,
+        Limits {
+            keep_standbys: false,
+            ..limits(1)
+        },
+    );
+    world.terms.may_compromise = false;
+    assert!(world.play(|_| {}).blocked.contains_key(&1));
+    world.terms.may_compromise = true;
+    let last = world.play(|_| {});
+    world.assert_completed(&last);
+}
