@@ -60,7 +60,8 @@ pub(crate) struct Ticket {
 /// A stream that guests' own threads can drive, so that their requests need no change of thread.
 pub trait StandbyLine: Debug + Send + Sync {
     /// Has the stream send what guests want. Returns `false` if that is left to the stream's own thread.
-    fn call(self: Arc<Self>) -> bool;
+    /// Guests have written `new_bytes` since the last call.
+    fn call(self: Arc<Self>, new_bytes: u64) -> bool;
 }
 
 /// Where guests' requests and the stream to a sync standby meet.
@@ -222,13 +223,14 @@ impl SyncAckWaiter {
         if state.wanted.covers(needed) {
             return;
         }
+        let new_bytes = needed.written.saturating_sub(state.wanted.written);
         state.wanted = state.wanted.join(needed);
         let lines = Arc::clone(&state.lines);
         let has_line = |(standby, _): &(CopyId, _)| lines.iter().any(|(copy, _)| copy == standby);
         let mut is_handled = asker == Asker::Guest && state.standbys.iter().all(has_line);
         drop(state);
         for (_, line) in lines.iter().filter(|_| asker == Asker::Guest) {
-            is_handled &= Arc::clone(line).call();
+            is_handled &= Arc::clone(line).call(new_bytes);
         }
         if !is_handled {
             self.wanted.notify_waiters();

@@ -12,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
@@ -33,12 +34,14 @@ use crate::receiver::order::Order;
 const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often [`Reply::Busy`] is sent during slow work. The sender gives up after 10 s of silence.
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause once nothing is left to fold, so that a guest's flushes do not each start a fold.
+/// The pause once little is left to fold, so that a guest's flushes do not each start a fold.
 const FOLD_PAUSE: Duration = Duration::from_millis(5);
 /// How many frames are applied and acknowledged together.
 const BATCH_FRAMES_MAX: usize = 32;
 /// How long such a batch waits for frames that are already on their way on lanes.
 const BATCH_TIME_MAX: Duration = Duration::from_micros(500);
+/// A batch that guests wait for ends at the first recovery point after this much data.
+const AWAITED_BYTES_MAX: usize = 512 << 10;
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
@@ -217,12 +220,18 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 next = Some(self.wait_for_frame(pending).await);
             }
             let batch_ends = tokio::time::Instant::now() + BATCH_TIME_MAX;
-            let mut batch = Vec::new();
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             while let Some(arrival) = next
                 .take_if(|it| matches!(it, Ok((message, _)) if inbound.may_batch(&batch, message)))
             {
-                batch.push(arrival?);
+                let (message, payload) = arrival?;
+                batch_bytes += payload.len();
+                // A guest's large write is answered while the next is still on its way.
+                let is_awaited =
+                    matches!(message, Message::Tail { .. }) && batch_bytes > AWAITED_BYTES_MAX;
+                batch.push((message, payload));
                 if batch.len() < BATCH_FRAMES_MAX
+                    && !is_awaited
                     && let Ok(mut pending) = arrivals.try_recv()
                 {
                     next = tokio::time::timeout_at(batch_ends, &mut pending).await.ok();
@@ -230,15 +239,25 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 }
             }
             if !batch.is_empty() {
-                let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
                 follows_point = batch.iter().any(|(message, _)| message.is_point());
+                let syncs = matches!(batch.last(), Some((Message::Sync, _)));
                 inbound = self.apply_batch(inbound, batch).await?;
-                // The acknowledgement of a recovery point takes those of its writes along.
-                if follows_point || !is_point_next || inbound.is_catching_up() {
-                    self.replies.lock().await.write_held().await?;
+                if syncs && next.is_none() && late.is_none() {
+                    // The flush's position has usually arrived during the sync. It takes two turns to read it.
+                    tokio::task::yield_now().await;
+                    tokio::task::yield_now().await;
+                    if let Ok(mut pending) = arrivals.try_recv() {
+                        next = poll_immediate(&mut pending).await;
+                        late = next.is_none().then_some(pending);
+                    }
                 }
-                if follows_point {
-                    self.pause(retire).await;
+                // The acknowledgement of a recovery point takes the earlier ones along.
+                let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
+                if !is_point_next || inbound.is_catching_up() {
+                    self.replies.lock().await.write_held().await?;
+                    if follows_point {
+                        self.pause(retire).await;
+                    }
                 }
                 continue;
             }
@@ -420,7 +439,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
             let fold = |volume: &Volume| volume.replica().fold_some();
-            while self.run_holding(&self.background_work, fold).await? {}
+            while self.run_holding(&self.background_work, fold).await? {
+                if !self.volume.replica().has_much_to_fold() {
+                    tokio::time::sleep(FOLD_PAUSE).await;
+                }
+            }
             tokio::time::sleep(FOLD_PAUSE).await;
         }
         Ok(())

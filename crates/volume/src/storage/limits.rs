@@ -27,16 +27,15 @@ pub struct Limits {
     /// Snapshots and checkpoints go into the change index in slices of this many blocks. A record ends
     /// once it has a quarter as many bytes.
     pub slice_blocks: u64,
-    /// A standby's journal is synced once this much of it is unsynced.
+    /// A standby's log is synced once this much of it is unsynced.
     pub unsynced_bytes: u64,
-    /// A standby's journal starts a new segment from this size on. Up to six times as much stays in
-    /// the page cache.
+    /// A standby's log starts a new segment from this size on, or sooner if its disk is small or its drive is full.
     pub segment_bytes: u64,
     /// A standby reads back this much of what it has staged at a time, to write it to its image.
     pub fold_bytes: u64,
     /// A standby's stream waits once it has got this much further ahead of the image.
     pub unfolded_bytes: u64,
-    /// A catch-up moves from the journal to the spill once it takes this much more than twice the
+    /// A catch-up moves from the log to the spill once it takes this much more than twice the
     /// size of the blocks that it has written.
     pub catch_up_slack_bytes: u64,
     /// A standby gives up its recovery point or its pins for a block that has been unreadable for this long. The
@@ -87,7 +86,7 @@ impl Default for Limits {
             log_slack_bytes: 8 << 20,
             slice_blocks: 1 << 17,
             unsynced_bytes: 8 << 20,
-            segment_bytes: 4 << 20,
+            segment_bytes: 16 << 20,
             fold_bytes: 4 << 20,
             unfolded_bytes: 256 << 20,
             catch_up_slack_bytes: 1 << 30,

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
@@ -35,8 +35,6 @@ use crate::sender::planner::{Outbound, SendAllowance};
 
 /// An attendant encrypts at most this much at a time, which takes about 100 µs. More goes to the stream's lanes.
 const BYTES_MAX: u64 = 256 << 10;
-/// So many requests are sent before the next are started, so that the two hosts work at the same time.
-const BURST_CALLS: u32 = 16;
 /// Another thread takes over once it has made this many calls in a row. The value is a judgement.
 const FOREIGN_CALLS_MAX: u32 = 64;
 
@@ -53,7 +51,7 @@ thread_local! {
 pub fn poll_lines() -> bool {
     ATTENDANTS.with_borrow(|attendants| {
         for (attendant, waker) in attendants {
-            if attendant.line.is_busy.load(SeqCst) || attendant.line.calls.load(SeqCst) > 0 {
+            if attendant.line.is_busy.load(SeqCst) || attendant.line.is_called.load(SeqCst) {
                 attendant.work(&mut Context::from_waker(waker));
             }
         }
@@ -68,8 +66,8 @@ pub(super) struct Line {
     wire: Mutex<Option<Wire>>,
     post: Mutex<Post>,
     stats: Arc<Mutex<MirrorStats>>,
-    /// How often guests have wanted more since the attendant last looked.
-    calls: AtomicU32,
+    /// Whether guests have wanted more since the attendant last looked.
+    is_called: AtomicBool,
     /// Whether a reply is due.
     is_busy: AtomicBool,
     /// Wakes the stream's loop for replies.
@@ -141,7 +139,7 @@ impl Line {
             wire: Some(wire).into(),
             post: Mutex::default(),
             stats: Arc::clone(stats),
-            calls: 0.into(),
+            is_called: false.into(),
             is_busy: false.into(),
             reader: AtomicWaker::new(),
             changed: Notify::new(),
@@ -296,7 +294,7 @@ impl Wire {
 }
 
 impl StandbyLine for Line {
-    fn call(self: Arc<Self>) -> bool {
+    fn call(self: Arc<Self>, new_bytes: u64) -> bool {
         let thread = THIS_THREAD.with(|thread| *thread);
         let mut post = self.post.lock();
         let is_here = post
@@ -327,12 +325,13 @@ impl StandbyLine for Line {
         let Some(attendant) = &post.attendant else {
             return false;
         };
-        let calls = self.calls.fetch_add(1, SeqCst) + 1;
+        self.is_called.store(true, SeqCst);
         attendant.waker.wake();
         drop(post);
         if let Some((runtime, shift)) = new {
             runtime.spawn(shift.run());
-        } else if is_here && calls >= BURST_CALLS {
+        } else if is_here && new_bytes > BYTES_MAX {
+            // The lanes can then carry this write while the next is being staged.
             poll_lines();
         }
         true
@@ -367,13 +366,13 @@ impl Attendant {
     /// Returns `false` if there is something to do, but the stream's thread has the planner.
     fn try_exchange(&self, wire: &mut Wire, context: &mut Context<'_>) -> bool {
         let line = &*self.line;
-        if wire.unhandled.is_empty() && line.calls.load(SeqCst) == 0 {
+        if wire.unhandled.is_empty() && !line.is_called.load(SeqCst) {
             return true;
         }
         let Some(mut outbound) = line.outbound.try_lock() else {
             return false;
         };
-        line.calls.store(0, SeqCst);
+        line.is_called.store(false, SeqCst);
         let outbound = outbound.as_mut().expect("the wire is dropped first");
         if let Err(error) = line.exchange(outbound, wire, context) {
             wire.unhandled.push_front(Err(error));

@@ -38,6 +38,8 @@ const POINT_BYTES_MAX: u64 = 256 << 20;
 /// The segments of a small disk end at one part in this many of its size, or else at the size of four commits.
 const SEGMENTS_PER_DISK: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 64 << 10;
+/// They also take no more than one part in this many of the drive's free space.
+const SEGMENTS_PER_FREE_SPACE: u64 = 64;
 /// A segment's file is reused, and its unfolded records stay in memory, up to this many times its usual size.
 const SLACK: u64 = 3;
 
@@ -116,7 +118,10 @@ impl StandbyLog {
         let files = [even?, odd?];
         directory.sync()?;
         let salt = directory.salt()?;
-        Ok(Self::new(files, salt, 0, directory.limits(), size_bytes))
+        let mut limits = directory.limits();
+        limits.segment_bytes = (limits.segment_bytes)
+            .min((directory.free_bytes()? / SEGMENTS_PER_FREE_SPACE).max(SEGMENT_BYTES_MIN));
+        Ok(Self::new(files, salt, 0, limits, size_bytes))
     }
 
     fn new(
@@ -252,6 +257,11 @@ impl StandbyLog {
     /// Whether there is anything to fold, or a segment to retire.
     pub(super) fn needs_folding(&self) -> bool {
         self.can_retire() || self.foldable_bytes() > 0
+    }
+
+    pub(super) fn has_much_to_fold(&self) -> bool {
+        self.can_retire()
+            || 4 * self.foldable_bytes() >= self.limits.fold_bytes.min(self.limits.segment_bytes)
     }
 
     /// Whether folding everything would take long, as it does just after a catch-up.
@@ -406,7 +416,10 @@ impl StandbyLog {
         // A catch-up may wait long for its end.
         let kept_end = match self.is_catching_up() {
             true => 0,
-            false => self.current.unfolded().start + SLACK * self.limits.segment_bytes,
+            false => {
+                self.current.unfolded().start
+                    + SLACK * self.limits.segment_bytes.min(self.limits.unsynced_bytes)
+            }
         };
         self.current
             .file

@@ -17,6 +17,13 @@ impl Replica {
         matches!(&self.inner.lock().area, StagingArea::Log(log) if log.needs_folding())
     }
 
+    /// Whether that work should not wait for more.
+    pub fn has_much_to_fold(&self) -> bool {
+        self.inner.try_lock().is_none_or(
+            |inner| matches!(&inner.area, StagingArea::Log(log) if log.has_much_to_fold()),
+        )
+    }
+
     /// Folds a bounded part of the log into the image, or retires a segment that has been
     /// folded. Returns false if there was nothing to do. The stream can go on meanwhile.
     pub fn fold_some(&self) -> io::Result<bool> {
