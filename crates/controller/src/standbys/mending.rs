@@ -162,7 +162,7 @@ pub(crate) fn mend(
     let ready = Vec::from_iter(ready.copied());
     let parts = ready.chunks(TRANSACTION_DISKS_MAX);
     let updates = parts.map(|part| part.iter().try_fold(cluster.new_update(), mend_one));
-    let updates: ApiResult<_> = updates.collect();
+    let updates: ApiResult<_> = updates.map(|it| Ok(it?.asked_for_by("mending"))).collect();
     updates.map_err(|why| why.to_string())
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Note {
     pub text: String,
     pub disk: Option<String>,
     pub move_id: Option<String>,
+    /// Who asked for the change, if that is not whoever commits it.
+    pub by: Option<&'static str>,
 }
 
 impl RegistryUpdate {
@@ -103,7 +105,14 @@ impl RegistryUpdate {
             text,
             disk: None,
             move_id: None,
+            by: None,
         });
+        self
+    }
+
+    /// Names `by` as the author of the changes so far.
+    pub(crate) fn asked_for_by(mut self, by: &'static str) -> Self {
+        self.notes.iter_mut().for_each(|note| note.by = Some(by));
         self
     }
 
@@ -114,6 +123,7 @@ impl RegistryUpdate {
             text,
             disk,
             move_id,
+            by: None,
         });
         self
     }

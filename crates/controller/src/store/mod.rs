@@ -104,8 +104,10 @@ impl Store {
                     text,
                     disk,
                     move_id,
+                    by: author,
                 } in notes
                 {
+                    let by = author.unwrap_or(by);
                     tracing::info!(disk, "move" = move_id, by, %revision, "{text}");
                 }
                 // A store that was rolled back may accept what the lost one would have refused.
@@ -121,8 +123,10 @@ impl Store {
                         text,
                         disk,
                         move_id,
+                        by: author,
                     } in notes
                     {
+                        let by = author.unwrap_or(by);
                         tracing::warn!(disk, "move" = move_id, by, "perhaps: {text}");
                     }
                 }
