@@ -276,12 +276,10 @@ impl Volume {
     /// writes to be applied.
     pub fn try_write(&self, write: &WriteOp) -> io::Result<Staged> {
         let _write_barrier = self.write_barrier.read();
+        self.withdraw_sample(&write.bytes())?;
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(write, Patience::Any)?,
-            None => {
-                self.withdraw_sample(&write.bytes())?;
-                self.image().apply_if_room(write).map(|()| Staged::Yes)?
-            }
+            None => self.image().apply_if_room(write).map(|()| Staged::Yes)?,
         };
         if staged == Staged::Yes {
             self.count_write(write);
@@ -391,9 +389,12 @@ impl Volume {
     ) -> io::Result<Started<impl Future<Output = io::Result<()>>>> {
         let would_block = io::ErrorKind::WouldBlock;
         let _write_barrier = self.write_barrier.try_read().ok_or(would_block)?;
+        if self.last_write.covers(&write.bytes()) {
+            return Err(would_block.into());
+        }
         let Some(tracker) = self.tracker() else {
             let image = self.image();
-            let is_plain = !image.has_preserver() && !self.last_write.covers(&write.bytes());
+            let is_plain = !image.has_preserver();
             let data = (write.data()).filter(|_| image.has_whole_reserve() && is_plain);
             let parts = vec![data.ok_or(would_block)?.clone()];
             return Ok(Started::Queued(

@@ -225,7 +225,7 @@ pub(super) fn recover(
     let mut word = [0; 8];
     mapping.read(&mut word, word_offset(sequence))?;
     let mut entry = u64::from((&word[..]).get_u32_le());
-    if word_for(entry).to_le_bytes() != word {
+    if word_for(entry).to_le_bytes() != word && !mapping.is_blank()? {
         return Ok(Remains::LOST);
     }
     let (mut remains, mut cost_bytes) = (Remains::default(), 0);

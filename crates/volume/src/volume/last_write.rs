@@ -2,14 +2,15 @@
 //!
 //! Such an owner has no log to say what it may have overwritten. So its sample is stored only once the
 //! bytes are durable, and is durably withdrawn before anything writes to them again. The image must
-//! therefore hold a stored sample after any crash. A tracked owner has `tracking/samples.rs` instead.
+//! therefore hold a stored sample after any crash. A tracked owner takes no new ones, and has
+//! `tracking/samples.rs` instead. A log that starts for a guest's commits leaves the stored sample in force.
 
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crc_fast::crc32_iscsi as crc;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Validity};
 
@@ -67,8 +68,11 @@ impl LastWrite {
 
 impl Volume {
     /// Samples the last write of an untracked owner, if the guest has flushed all its writes. The caller
-    /// holds `switching`.
-    pub(super) fn sample_last_write(&self) -> io::Result<()> {
+    /// holds `switching`, and `bar_writes` takes `write_barrier`.
+    pub(super) fn sample_last_write<'a>(
+        &'a self,
+        bar_writes: impl FnOnce() -> Option<RwLockWriteGuard<'a, ()>>,
+    ) -> io::Result<()> {
         let (own, image, epochs) = (&self.last_write, &self.image, self.epochs());
         let is_owner = epochs.won > Epoch::UNINITIALIZED && epochs.validity == Validity::Live;
         let is_useful = !self.identity.is_in_place() || image.has_refused_sync_counter();
@@ -76,7 +80,7 @@ impl Volume {
             return Ok(());
         }
         // A write that is past its check of the sample is in the image's queue once this lock is free.
-        let Some(no_writes) = self.write_barrier.try_write() else {
+        let Some(no_writes) = bar_writes() else {
             return Ok(());
         };
         let offset = own.offset.swap(u64::MAX, Ordering::Relaxed);

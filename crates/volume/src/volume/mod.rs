@@ -170,7 +170,7 @@ impl Volume {
     /// any other file, because a copy that lacks one is taken for damaged, and may be waited for.
     pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {
         directory.remove(Path::new(IDENTITY_FILE))?;
-        directory.sync()
+        directory.sync().map(|()| free_write_buffer(directory))
     }
 
     /// Returns which copy `directory` holds, if any, without opening the copy.
@@ -218,6 +218,8 @@ impl Volume {
             } else if fit == Fit::Unproven {
                 tracker.distrust_backlogs()?;
             }
+        } else {
+            free_write_buffer(&*directory);
         }
         Ok(Some(Self {
             open_id: directory.salt()?,
@@ -476,6 +478,8 @@ impl Volume {
     /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
         let switching = self.switching.lock();
+        // A write that meets the sample waits for the drive, which one to a mirrored disk must not.
+        self.withdraw_sample(&(0..u64::MAX))?;
         with(&self.start_tracking(&switching)?)
     }
 
@@ -485,7 +489,6 @@ impl Volume {
         let tracker = match self.tracker() {
             Some(tracker) => tracker,
             None => {
-                self.withdraw_sample(&(0..u64::MAX))?;
                 let tracker = Tracker::create(
                     &self.directory,
                     &self.state,
@@ -540,8 +543,8 @@ impl Volume {
             let no_writes = self.write_barrier.write();
             tracker.stop()?;
             *self.tracker.write() = None;
-            drop(no_writes);
-            if let Err(error) = self.sample_last_write() {
+            // The change index's samples are gone, so this one must not be passed over for a busy guest.
+            if let Err(error) = self.sample_last_write(|| Some(no_writes)) {
                 tracing::warn!(%error, "cannot store a checksum of the last write");
             }
             tracker.remove_files();
@@ -676,8 +679,8 @@ impl Volume {
             self.state.update(|state| state.cache = Cache::Empty)?;
         }
         flushed.and(in_image)?;
-        if was_tracked && let Err(error) = self.directory.memory().remove() {
-            tracing::warn!(%error, "cannot free the write buffer");
+        if was_tracked {
+            free_write_buffer(&*self.directory);
         }
         Ok(())
     }
@@ -701,5 +704,11 @@ impl Volume {
         self.writes.fetch_add(1, Ordering::Relaxed);
         let bytes = write.payload().len() as u64;
         (self.commits).note_write(self.written_bytes.fetch_add(bytes, Ordering::Relaxed));
+    }
+}
+
+fn free_write_buffer(directory: &dyn Directory) {
+    if let Err(error) = directory.memory().remove() {
+        tracing::warn!(%error, "cannot free the write buffer");
     }
 }

@@ -52,7 +52,7 @@ impl Volume {
         let Some(tracker) = self.tracker() else {
             if has_flushed {
                 self.image.raise_sync_counter()?;
-                if let Err(error) = self.sample_last_write() {
+                if let Err(error) = self.sample_last_write(|| self.write_barrier.try_write()) {
                     tracing::warn!(%error, "cannot store a checksum of the last write");
                 }
             }

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use memmap2::{Advice, MmapRaw};
+use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
 use super::LocalDirectory;
@@ -24,6 +25,9 @@ pub(super) const DIRECTORY: &str = "/dev/shm";
 const PREFIX: &str = "tidewater-writes-";
 /// The room for the path of the copy's directory.
 const PATH_BYTES: u64 = 4096;
+/// Write buffers leave this much for the record of flushes, without which a kill during a sync counts as a power
+/// cut. It is enough for 128 syncs at once.
+const SPARE_BYTES: u64 = 1 << 20;
 /// The mode of a file whose directory was not found at the time of its last change.
 const ORPHAN_MODE: u32 = 0o700;
 /// Such a file is kept this long, because its agent may see other mounts, and be about to start again.
@@ -43,13 +47,16 @@ fn user() -> u32 {
     unsafe { libc::geteuid() }
 }
 
+fn is_own(metadata: &fs::Metadata) -> bool {
+    metadata.is_file() && metadata.uid() == user() && metadata.nlink() <= 1
+}
+
 /// Opens a file in a directory to which every user may write, unless another user has made it.
 pub(super) fn open_own(path: &Path, create: bool) -> io::Result<fs::File> {
     let mut options = fs::File::options();
     options.read(true).write(true).create(create).mode(0o600);
     let file = options.custom_flags(libc::O_NOFOLLOW).open(path)?;
-    let metadata = file.metadata()?;
-    match metadata.is_file() && metadata.uid() == user() && metadata.nlink() <= 1 {
+    match is_own(&file.metadata()?) {
         true => Ok(file),
         false => Err(io::ErrorKind::PermissionDenied.into()),
     }
@@ -118,16 +125,28 @@ impl Memory for LocalDirectory {
         let file = open_own(&draft, true)?;
         file.lock()?;
         file.set_len(PATH_BYTES + length)?;
-        file.write_all_at(std::path::absolute(&self.0)?.as_os_str().as_bytes(), 0)?;
-        file.write_all_at(start, PATH_BYTES)?;
-        let mapping = MappedFile::of(file)?;
-        fs::rename(draft, path)?;
-        Ok(mapping)
+        let head = Head {
+            directory: std::path::absolute(&self.0)?,
+            start: start.to_vec(),
+        };
+        let mapping = MappedFile::of(file, Some(head))?;
+        if let Err(error) = mapping.write_head() {
+            tracing::warn!(%error, "each write waits for a sync until {DIRECTORY} has room");
+        }
+        fs::rename(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        Ok(Box::new(mapping))
     }
 
     fn open(&self) -> io::Result<Option<Box<dyn Mapping>>> {
-        let file = unless_missing(open_own(&self.memory_path()?, false))?;
-        file.map(MappedFile::of).transpose()
+        let path = self.memory_path()?;
+        // Anybody can take a name that is free, and that must not keep the copy from being opened.
+        if !fs::symlink_metadata(&path).is_ok_and(|found| is_own(&found)) {
+            return Ok(None);
+        }
+        Ok(Some(Box::new(MappedFile::of(
+            open_own(&path, false)?,
+            None,
+        )?)))
     }
 
     fn remove(&self) -> io::Result<()> {
@@ -139,12 +158,31 @@ impl Memory for LocalDirectory {
 struct MappedFile {
     file: fs::File,
     pages: MmapRaw,
+    /// What the file is to begin with, for as long as there has been no room for that.
+    head: Mutex<Option<Head>>,
+}
+
+#[derive(Debug)]
+struct Head {
+    directory: PathBuf,
+    start: Vec<u8>,
 }
 
 impl MappedFile {
-    fn of(file: fs::File) -> io::Result<Box<dyn Mapping>> {
-        let pages = MmapRaw::map_raw(&file)?;
-        Ok(Box::new(Self { file, pages }))
+    fn of(file: fs::File, head: Option<Head>) -> io::Result<Self> {
+        let (pages, head) = (MmapRaw::map_raw(&file)?, head.into());
+        Ok(Self { file, pages, head })
+    }
+
+    fn write_head(&self) -> io::Result<()> {
+        let mut head = self.head.lock();
+        if let Some(Head { directory, start }) = &*head {
+            self.file.write_all_at(start, PATH_BYTES)?;
+            self.file
+                .write_all_at(directory.as_os_str().as_bytes(), 0)?;
+            *head = None;
+        }
+        Ok(())
     }
 
     fn address(&self, offset: u64, length: usize) -> *mut u8 {
@@ -164,14 +202,28 @@ impl MappedFile {
 impl Mapping for MappedFile {
     /// A page that a full file system could not supply at its first use would kill the process.
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
+        self.write_head()?;
+        let space = rustix::fs::fstatvfs(&self.file)?;
+        let is_limited = space.f_blocks > 0;
+        if is_limited && space.f_bavail * space.f_frsize < bytes.end - bytes.start + SPARE_BYTES {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.fallocate(FallocateFlags::empty(), &bytes)?;
         let [offset, length] = [PATH_BYTES + bytes.start, bytes.end - bytes.start].map(in_memory);
-        // This only saves a fault for each page, and Linux before 5.14 refuses it.
-        (self
+        // Until a page is in use, another thread's `fallocate` takes it back if that fails. Linux before 5.14
+        // refuses this.
+        match self
             .pages
-            .advise_range(Advice::PopulateWrite, offset, length))
-        .ok();
-        Ok(())
+            .advise_range(Advice::PopulateWrite, offset, length)
+        {
+            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_blank(&self) -> io::Result<bool> {
+        let found = self.file.metadata()?;
+        Ok(found.blocks() == 0 && found.len() > PATH_BYTES)
     }
 
     fn free(&self, bytes: ByteRange) {
@@ -189,6 +241,9 @@ impl Mapping for MappedFile {
 
     fn publish(&self, word: u64, offset: u64) {
         assert!(offset.is_multiple_of(8), "a word is aligned");
+        if self.head.lock().is_some() {
+            return;
+        }
         // SAFETY: the word is mapped and aligned.
         let target = unsafe { AtomicU64::from_ptr(self.address(offset, 8).cast()) };
         target.store(word.to_le(), Ordering::Release);

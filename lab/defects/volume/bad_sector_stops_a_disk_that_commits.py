@@ -1,0 +1,23 @@
+"""A disk has no replica and no backup, and its guest commits, so it has a log. One write meets a sector that the drive cannot write. Writes
+to other blocks must go on, as they do in `control`, where the guest has not been committing."""
+
+import sys
+
+import buffers
+import drive
+import rig
+
+ash = drive.Drive("ash")
+rig.start()
+directory = buffers.create_disk()
+guest = rig.conn("birch", "follow/db")
+assert drive.write(guest, 1, 5)
+assert drive.flush(guest)
+ash["bad_start"] = ash.place(f"{directory}/image.raw", 5 * 4096)
+ash["bad_end"] = ash["bad_start"] + 4096
+if sys.argv[1:] != ["control"]:
+    buffers.commit_until_logged(guest, directory, 2)
+drive.write(guest, 3, 5)
+assert rig.until(lambda: ash["hits"] > 0, 30)
+has_failed = rig.until(lambda: not drive.write(guest, 4, 9), 5)
+drive.verdict(has_failed, "one bad sector makes writes to other blocks fail", "only the write to the bad sector failed")
