@@ -51,6 +51,30 @@ A frame adds three blocks. A catch-up on a slow link arrives in pieces of 16 KiB
 A socket of tokio's belongs to one runtime, and no other thread can read before that one has been woken. `transport/shared.rs` wakes only its last reader.
 The standby's thread blocks on its drive. An asynchronous write was considered, but a reader that needs the log's lock on the same thread would deadlock with it.
 
+## What each change gains
+
+These are single runs of `tidewater-bench serving --tls --guests vhost --scale 0.25` on an idle virtual machine with 32 cores and drives in memory. Runs of one build differ by about 10%.
+
+| change | pattern | without it | with it | kept |
+| --- | --- | --- | --- | --- |
+| A flush is started before the guest asks, after 8 commits in a row | commits | 1,670 | 2,370 | yes |
+| The guest's thread drives the stream, apart from that | commits | 1,470 | 1,670 | yes |
+| The same | writes at depth 32 | 31,200 | 35,300 | yes |
+| That thread polls for 600 µs and not 150, and the standby polls for its drive | commits, as a share of the bare drive | 0.22 | 0.28 | yes |
+| The standby polls for the next frame for 1.2 ms and not 0.4 | commits | 2,370 | 2,370 | no |
+| Requests are sent 6, 11 or 16 at a time, so that both hosts work at once | writes at depth 32 | 37,300 | 30,700, 32,400, 35,300 | no |
+| Segments have 16 MiB and not 4 | 1 MiB writes | 650 | 920 | yes |
+| They have 32 MiB, and are synced half as often | 1 MiB writes | 650 | 730 | no |
+
+The first version was hardly faster for running to completion, because its waits were just too long for any thread to poll.
+
+## The limit
+
+On that machine a bare write and a bare flush take 60 µs each, and a read with a sync standby takes 126 µs, which bounds the round trip. A commit needs the standby's write and two round trips, of
+which the second hides the sync. If a round trip takes 80 to 100 µs, that allows about half of the bare drive's rate.
+
+The second round trip could go if a flush needed no sign of life of its own. That was not built: a client with two connections could then flush through an owner that has been replaced.
+
 ## What it costs
 
 - After a power cut, an owner must reach its sync standby as well as a controller. An alert says so, and how to end the wait.

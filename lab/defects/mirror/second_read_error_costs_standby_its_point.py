@@ -7,9 +7,13 @@ for name in 'data', 'root': tw(f'disk create {name} --size 4M --host ash --vm we
 fill('ash', 'data', MIB); tw('vm protect web --to birch'); current('root'); current('data'); time.sleep(2)
 image = path_of('data', 'birch'); journal = os.path.join(os.path.dirname(image), 'standby.0')
 # The owner dies while the standby has these writes only in its log. They are too many to stay in its memory.
-data = bytes(fill('ash', 'data', MIB)); logs = [journal, journal[:-1] + '1']; assert until(lambda: sum(map(os.path.getsize, logs)) > MIB, 5, 0.005)
-time.sleep(0.1); kill('ash'); assert open(image, 'rb').read(MIB) != data, 'the log has been folded'
-journal = max(logs, key=os.path.getsize); block = len(open(journal, 'rb').read().rstrip(b'\0')) // 4096 - 16; spoil(journal, (block + 1) * 4096)
+def places(): return [(at // 4096, path) for path in (journal, journal[:-1] + '1') if (at := open(path, 'rb').read().find(data[-65536:][:4096])) >= 0]
+for _ in range(20):
+    agents['ash']['p'].send_signal(signal.SIGCONT); data = bytes(fill('ash', 'data', MIB)); assert until(places, 5, 0.005)
+    agents['ash']['p'].send_signal(signal.SIGSTOP); time.sleep(0.3)
+    if is_unfolded := open(image, 'rb').read(MIB)[-65536:] != data[-65536:]: break
+kill('ash'); assert is_unfolded, 'the log has been folded'
+block, journal = places()[0]; spoil(journal, (block + 1) * 4096)
 def recover_during_a_fault():
     make_unreadable(drive, journal, block * 4096)
     for _ in range(2): assert run('disk recover data --as failed')[0] == 1

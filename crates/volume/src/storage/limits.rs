@@ -62,7 +62,7 @@ impl Limits {
             log_bytes: 0,
             log_step_bytes: self.log_step_bytes / 32,
             log_slack_bytes: self.log_slack_bytes / 256,
-            segment_bytes: self.segment_bytes / 128,
+            segment_bytes: self.segment_bytes / 256,
             ..self
         }
     }

@@ -117,6 +117,8 @@ fn a_sync_standby_that_has_restarted_still_protects_the_last_flush() -> Result<(
         write_and_flush(cluster, "ash", OLD)?;
         let guest = connect(cluster, "ash", "db")?;
         cluster.node("controller-0").pause()?;
+        // The first write after a pause is followed by a checkpoint, which would store the position too.
+        std::thread::sleep(std::time::Duration::from_millis(250));
         let before_write = ash.snapshot_device()?;
         write(&guest, NEW)?;
         guest.execute(Request::Flush)?;

@@ -41,6 +41,8 @@ pub(super) struct LogFile {
     salt: u64,
     /// The unfolded records that are also in memory, oldest first. A standby that keeps up reads no other.
     recent: Mutex<VecDeque<(ByteRange, Record)>>,
+    /// Whether the drive has refused a write to this file.
+    pub is_refused: AtomicBool,
     writes: Waiter,
     syncs: Waiter,
 }
@@ -94,6 +96,7 @@ impl LogFile {
             file: Arc::clone(file),
             salt,
             recent: Mutex::default(),
+            is_refused: false.into(),
             writes: Waiter::default(),
             syncs: Waiter::default(),
         }
@@ -133,6 +136,17 @@ impl LogFile {
             .wait(is_awaited, join_all(writes))
             .into_iter()
             .try_for_each(|result| result.map(drop))
+            .inspect_err(|error| self.keep_blocks_if_bad(error, end.offset))
+    }
+
+    /// A file system frees the blocks of a failed append, and would give the same ones to the next log.
+    fn keep_blocks_if_bad(&self, error: &io::Error, end: u64) {
+        if is_media_error(error) {
+            self.is_refused.store(true, Relaxed);
+            if let Err(error) = self.file.allocate(0..end) {
+                tracing::debug!(%error, "cannot keep the blocks that have refused a write");
+            }
+        }
     }
 
     pub(super) fn sync(&self, is_awaited: bool) -> io::Result<()> {
@@ -156,7 +170,8 @@ impl LogFile {
         match block_on(Arc::clone(&self.file).submit(write)) {
             // The records themselves may still fit.
             Err(error) if is_out_of_space(&error) => Ok(length),
-            result => result.map(|_| length + step_bytes),
+            result => (result.map(|_| length + step_bytes))
+                .inspect_err(|error| self.keep_blocks_if_bad(error, length + step_bytes)),
         }
     }
 

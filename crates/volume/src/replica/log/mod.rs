@@ -14,6 +14,7 @@ mod segment;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
@@ -217,6 +218,12 @@ impl StandbyLog {
             first: self.oldest_segment().number,
             saved: self.saved,
         }
+    }
+
+    /// Returns the name of the file that takes records, if the drive has refused one.
+    pub(super) fn refused_file(&self) -> Option<&'static str> {
+        let name = LOG_FILES[usize::from(self.current.number % 2 == 1)];
+        self.current.file.is_refused.load(Relaxed).then_some(name)
     }
 
     /// Returns the segments that have not been retired, oldest first.

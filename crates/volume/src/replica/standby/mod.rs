@@ -126,6 +126,8 @@ impl Folder {
 #[derive(Debug)]
 struct Inner {
     area: StagingArea,
+    /// A file of the log that is to be set aside instead of removed.
+    refused_file: Option<&'static str>,
     /// How much more data may be written before the free space is looked up again.
     unchecked_bytes_left: u64,
 }
@@ -170,6 +172,7 @@ impl Replica {
             })),
             inner: Mutex::new(Inner {
                 area: StagingArea::Unknown,
+                refused_file: None,
                 unchecked_bytes_left: 0,
             }),
             filling: RwLock::default(),

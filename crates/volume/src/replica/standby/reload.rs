@@ -10,7 +10,7 @@ use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::replica::log::{LOG_FILES, StandbyLog};
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
-use crate::storage::is_corrupt;
+use crate::storage::{is_corrupt, set_log_aside_if_bad};
 
 impl Replica {
     /// Takes note of an error, after which the files must be read again.
@@ -18,7 +18,9 @@ impl Replica {
     /// A failed sync may have dropped recovery points that had been acknowledged. The kernel reports
     /// that only once, so it is stored now, while this process still knows of those points.
     pub(super) fn distrust_staging(&self, inner: &mut Inner) {
-        inner.area = StagingArea::Unknown;
+        if let StagingArea::Log(log) = std::mem::replace(&mut inner.area, StagingArea::Unknown) {
+            inner.refused_file = log.refused_file();
+        }
         let may_have_lost_points = self.points.lock().unsynced.is_some();
         if may_have_lost_points
             && let Err(error) = self.state.update(|state| state.cache = Cache::Lost)
@@ -89,6 +91,13 @@ impl Replica {
                 state.point = point;
                 state.staging = Staging::Nothing;
             })?;
+            if let Some(name) = inner.refused_file.take() {
+                set_log_aside_if_bad(
+                    &*self.directory,
+                    Path::new(name),
+                    &rustix::io::Errno::IO.into(),
+                );
+            }
             self.remove_files(LOG_FILES)?;
             self.remove_files(SPILL_FILES)?;
             self.remove_files(JOURNAL_FILES)?;
