@@ -97,7 +97,7 @@ pub enum VolumeError {
     /// The sender asked for a checkpoint while the journal held unsealed writes.
     #[error("the sender began a checkpoint in the middle of a recovery point")]
     CheckpointInsidePoint,
-    /// The writes of one recovery point are more than a standby's journal may hold.
+    /// The writes of one recovery point are more than a standby's log may hold.
     #[error("the sender made a point too large to stage")]
     PointTooLarge {
         /// What the journal would hold with the refused write.
@@ -282,10 +282,10 @@ pub enum Corruption {
     #[error("a staged write lies outside the disk")]
     StagedWriteOutsideDisk,
     /// The state file refers to a journal that does not exist.
-    #[error("a standby's journal is missing")]
+    #[error("a standby's log is missing")]
     JournalMissing,
-    /// A record in a standby's journal does not describe a valid write.
-    #[error("a standby's journal has an impossible write")]
+    /// A record in a standby's log does not describe a valid write.
+    #[error("a standby's log has an impossible write")]
     ImpossibleJournalWrite,
     /// The state file refers to a spill, and one of the spill's files does not exist.
     #[error("no {name} file")]
