@@ -31,6 +31,8 @@ const LOOKAHEAD_SECONDS: f64 = 0.5;
 /// A prepared move that would take no longer than this to finish is started without admission. A
 /// host's twenty such moves together take a second.
 const NEARLY_DONE_SECONDS: f64 = 0.05;
+/// A disk of this size is compared in about that time.
+const BRIEF_RETURN_BYTES: u64 = 64 << 20;
 /// A move's rate means nothing until it has run for this long.
 const WARM_UP_SECONDS: f64 = 1.5;
 /// A link counts as full once this share of its rate is used.
@@ -158,6 +160,16 @@ pub(super) fn is_nearly_done(sites: &Sites, source: &HostName, job: &Job) -> boo
     let link = link(sites, source).unwrap_or(ASSUMED_UPLINK);
     let is_little = job.bytes_remaining as f64 <= link as f64 * NEARLY_DONE_SECONDS;
     job.stage == MoveStage::Ready || (job.is_copied && is_little)
+}
+
+/// Whether `disk` goes back to a stale copy, and is compared with that sooner than it could wait for a turn.
+pub(super) fn is_brief_return(disk: &Disk) -> bool {
+    let mut seeds = disk
+        .seeds
+        .iter()
+        .filter(|(host, _)| Some(host) == disk.home.as_ref());
+    disk.allocated_bytes <= BRIEF_RETURN_BYTES
+        && seeds.any(|(_, bytes)| *bytes >= disk.allocated_bytes / 2)
 }
 
 impl AllLinks {

@@ -320,7 +320,12 @@ impl Round {
             self.jobs(group).any(|job| job.stage == MoveStage::Queued)
                 || self.awaits_activation(group)
         });
-        queued.sort_by_key(|group| self.jobs(group).map(|job| job.rank).min());
+        queued.sort_by_cached_key(|group| {
+            (
+                self.needs_link(group),
+                self.jobs(group).map(|job| job.rank).min(),
+            )
+        });
         let mut queues = BTreeMap::<HostName, VecDeque<&Group>>::new();
         for group in queued {
             queues
@@ -391,7 +396,8 @@ impl Round {
         if disks.any(|disk| is_queued(disk) && !disk.is_served) {
             return Err(Wait::NotServed(source.clone()));
         }
-        if !order.all_at_once {
+        let takes_turns = !order.all_at_once && self.needs_link(group);
+        if takes_turns {
             let drive = self.disks[group[0]].drive;
             self.links
                 .of(order)
@@ -403,7 +409,7 @@ impl Round {
             Some(to) => to,
             None => self.choose(group)?,
         };
-        if !order.all_at_once {
+        if takes_turns {
             self.links.of(order).check_rack(&self.sites, source, &to)?;
             self.links
                 .of(order)
@@ -413,6 +419,11 @@ impl Round {
         self.activate(group);
         self.admit_queued(group);
         Ok(())
+    }
+
+    /// Whether the group has more to do than to compare small disks with the stale copies that they go back to.
+    fn needs_link(&self, group: &Group) -> bool {
+        !self.members(group).all(super::admission::is_brief_return)
     }
 
     pub(super) fn admit_queued(&mut self, group: &Group) {
