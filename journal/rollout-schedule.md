@@ -1,0 +1,79 @@
+# The schedule of a rollout
+
+Date: 2027-01-08. Status: in use.
+
+## The problem
+
+A loop over `evacuate` took three to four times as long as the best schedule known, and sent 1.6 times the data. The target is 1.25 times the time and 1.1 times the bytes,
+with two handoffs a VM, and a fleet that ends in balance. It must hold in fleets with huge VMs, little room, thin uplinks, slow hosts or many standbys, and after any failure.
+
+## The yardstick
+
+`tidewater-fleet rollout generate` makes fleets of seven kinds. A search that shares no code with the product anneals 20,000 schedules for each. It has the easier task: its handoffs are free, it has no
+canary, its copies have no overhead, and it leaves the last hosts empty. On the reference fleet `fleet-mixed`, whose best known schedule takes 46.5 s and whose bound is 39.3 s, it finds 42.5 s.
+So a ratio to this search is about 9% harsher than a ratio to that schedule. All tuning used `fleet-mixed` and the seeds 1 to 4.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Plan everything at the start, and store it | Not built. Any failure or slow move spoils it, and it has 40,000 entries. |
+| Choose each destination when its move begins | Not built. Hosts that are out can each hold half of the room that another needs, for ever. |
+| Pack all that is out afresh in each round | Not built. A tight packing that one round has found may escape the next, and the model would be too slow. |
+| **Give each copy a berth when its host goes out, and choose again when its move begins** | Kept. A berth may be on a host that went out earlier, so waits form no circle. Berths live only in the leader's memory. |
+
+One mechanism clears a berth for a huge VM. It first gives other berths elsewhere, which is free, and then moves disks off patched hosts. No disk is taken off an unpatched host, since that would then be out.
+
+## The strategies
+
+These are means over 29 fleets in the model, as ratios to the best schedule. The last two columns are for 2,000 hosts with 30 out.
+
+| strategy | time | bytes | days | bytes over the least |
+| --- | --- | --- | --- | --- |
+| to the emptiest host, patched or not | 1.71 | 1.02 | 6.1 | 1.02 |
+| to patched hosts, rack by rack | 1.39 | 1.04 | 8.1 | 1.04 |
+| to patched hosts; the emptiest go first, then those with huge VMs, then the slowest | 1.35 | 1.05 | 5.5 | 1.02 |
+| the same, and each host takes its disks back at once | 1.29 | 1.05 | 5.5 | 1.04 |
+| the best of 6 settings, tried in the model | 1.24 | 1.03 | | |
+| the best of 100 settings and orders | 1.14 | 1.02 | | |
+| the best of 1,000 | 1.10 | 1.01 | | |
+
+No fixed rule comes near the target on a small fleet, so the leader searches, and goes on searching from the present state. That also gives `seconds_left`. With links that varied by 13% each second,
+a search at the start alone gave 1.24, and one that went on gave 1.19. In a large fleet the order hardly matters, as long as it is not by rack.
+
+Changes of the rules themselves gained little, because the search already made up for them. Each was measured alone, and the noise is about 0.01.
+
+| change | time | bytes |
+| --- | --- | --- |
+| order another move while one is slowed by its destination | −0.006 | +0.007 |
+| count what is owed to a host's own disks in its fill | −0.007 | 0 |
+| count slow paths in when a host will be empty | −0.002 | 0 |
+| prefer a handover by the bytes that it saves | 0 | −0.006 |
+| pass over a host whose turn would be slow | −0.005 | −0.010 |
+| charge a move for slowing others on its link | −0.002 | −0.004 |
+| avoid the hosts that go out next | −0.005 | 0 |
+| avoid filling a host beyond 90% | 0 | 0 |
+| look 0.6 s ahead instead of 1 s (dropped) | 0 | −0.006 |
+| vary the head of the order more often (dropped) | 0 | 0 |
+| begin the last balancing during the last reboots (dropped) | 0 | +0.006 |
+
+## Balance
+
+A rollout that only moves forward leaves its last hosts empty. Whatever stays on an earlier host must be made up for by a second copy, so perfect balance with each byte sent once needs every disk to come back.
+The scheduler brings disks back to their stale copies while that evens the fills out. It copies again only for a host that would end over 15 points from the mean. Allowing 25 would gain 0.012 of the time and 0.015 of the bytes.
+`rebalance` is the same loop, with 5 points.
+
+## From the model to real agents
+
+The first real run of `fleet-mixed` took 54.8 s against the model's 47.8, on a busy machine. Reboots and roll calls were not the gap: a host was back 50 to 150 ms after its agent had started. The logs showed these.
+
+| cause | what it cost | what was done |
+| --- | --- | --- |
+| A host that had handed a protected VM to its standbys reported their new common point only a second later. | 1.1 s on a third of the hosts of a fleet with many standbys | The first cut and that report are prompt. That fleet went from 28.9 s to 25.3 s. |
+| A rack's uplink admitted three moves, whatever their sources. | One VM with four disks kept another host waiting for 3.7 s. | Sources are counted too. |
+| A standby that was behind asked for a whole link of its rack's uplink, as each does while its host reboots. | Found by reading. A run with no caps at all was no faster, so it was not the main gap that I had guessed. | It asks for what it lacks. Short grants then cost 1 s of 30 s of draining. |
+| A destination admitted four sources at a time, even for returns that send nothing. | The last returns took 2 to 5 s on a busy machine. | Small returns need no turn. |
+
+On hosts of 80 MiB, the reserve and the copies' own files take 4% of the drive. That is a fifth of the free space at 82% full, and it made the fleets with huge VMs take 1.35 instead of 1.21 in the model.
+At 90% it is two fifths, and none of four such fleets could begin. So the generator gives those file systems 4% more than their hosts' capacity. On real drives the overhead is 0.3%.
+
