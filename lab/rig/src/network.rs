@@ -225,6 +225,7 @@ impl Network {
             place,
             &format!("ip address add {address}/20 dev uplink; {up}"),
         )?;
+        place.apply_aliases()?;
         shape(place, "uplink", port.egress_mbit)
     }
 }

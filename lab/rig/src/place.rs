@@ -26,6 +26,7 @@ pub struct Place {
     address: Ipv4Addr,
     /// The namespace has no name, so it cannot clash with another run's or be left behind.
     namespace: Option<Arc<RwLock<OwnedFd>>>,
+    aliases: Arc<RwLock<Vec<Ipv4Addr>>>,
 }
 
 /// A place's interface counters. They restart after a power cut.
@@ -42,6 +43,7 @@ impl Place {
         Self {
             address,
             namespace: None,
+            aliases: Arc::default(),
         }
     }
 
@@ -49,6 +51,7 @@ impl Place {
         Ok(Self {
             address,
             namespace: Some(Arc::new(RwLock::new(new_namespace()?))),
+            aliases: Arc::default(),
         })
     }
 
@@ -64,6 +67,22 @@ impl Place {
             &mut namespace.write(),
             DupFlags::CLOEXEC,
         )?)
+    }
+
+    /// Lets programs that start here find the address of `other` among their machine's, also after a power cut.
+    /// They can then no longer reach that place. This needs a namespace.
+    pub fn add_alias(&self, other: &Self) -> Result<()> {
+        self.namespace_path()
+            .context("loopback has no namespaces")?;
+        self.aliases.write().push(other.address);
+        self.apply_aliases()
+    }
+
+    pub(crate) fn apply_aliases(&self) -> Result<()> {
+        self.aliases.read().iter().try_for_each(|alias| {
+            let script = format!("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore; ip address replace {alias}/32 dev lo");
+            crate::Run::run(self.command("sh").args(["-ec", &script])).map(drop)
+        })
     }
 
     pub(crate) fn namespace_path(&self) -> Option<String> {

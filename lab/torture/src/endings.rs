@@ -20,19 +20,29 @@ const PATIENCE: Duration = Duration::from_secs(150);
 /// Stops the operators until everything has ended or has raised its alert, and records what has done neither.
 /// `revive` restarts any process that has crashed.
 pub(crate) fn check(harness: &Harness, revive: impl Fn() -> Result<()>) {
+    await_with_operators_stopped(harness, PATIENCE, || {
+        revive().and_then(|()| ensure_ended(harness))
+    });
+    *harness.phase.lock() = Phase::Working;
+}
+
+/// Stops the operators, waits until `ensure_ended` succeeds, and records how that went. They stay stopped.
+pub(crate) fn await_with_operators_stopped(
+    harness: &Harness,
+    patience: Duration,
+    ensure_ended: impl Fn() -> Result<()>,
+) {
     harness.stop_operators();
     harness.await_stopped_operators();
     let start = harness.now();
-    let ended = wait_for("everything to end", PATIENCE, || {
-        revive()?;
-        ensure_ended(harness).inspect_err(|_| sleep_ms(300))
+    let ended = wait_for("everything to end", patience, || {
+        ensure_ended().inspect_err(|_| sleep_ms(300))
     });
     let seen = Seen {
         span: harness.since(start),
         value: ended.err().map(|error| format!("{error:#}")),
     };
     harness.history.lock().endings.push(seen);
-    *harness.phase.lock() = Phase::Working;
 }
 
 fn ensure_ended(harness: &Harness) -> Result<()> {
@@ -85,7 +95,7 @@ fn ensure_ended(harness: &Harness) -> Result<()> {
 }
 
 /// A held move waits for its operator, and whatever wants its disk waits for that move.
-fn complete_held_moves(harness: &Harness) -> Result<()> {
+pub(crate) fn complete_held_moves(harness: &Harness) -> Result<()> {
     for job in harness.ask(|cli| cli.moves()).value? {
         let is_an_operators = job.other.get("evacuation").is_none_or(|id| id.is_null());
         if job.state == MoveState::Ready && is_an_operators {

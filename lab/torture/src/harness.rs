@@ -21,6 +21,7 @@ use tidewater_rig::{Cli, CliError, Disk, Move};
 use crate::{
     history::{Command, DiskHistory, History, Order, Seen, Span, Time},
     operator::outcome,
+    rollouts::doors::Doors,
     sector::Layout,
 };
 
@@ -46,6 +47,9 @@ pub(crate) struct Harness<'a> {
     /// Operators hold this for reading while they give commands, so that the nemesis can wait for
     /// them.
     operating: RwLock<()>,
+    /// Held for reading while a host is patched, and for writing while every host is needed.
+    pub(crate) patching: RwLock<()>,
+    pub(crate) doors: Mutex<Doors>,
     /// What time 0 was on the clock that stamps the logs.
     pub(crate) began_at: SystemTime,
     began: Instant,
@@ -150,6 +154,8 @@ impl<'a> Harness<'a> {
             phase: Mutex::new(Phase::Working),
             subjects: Mutex::default(),
             operating: RwLock::default(),
+            patching: RwLock::default(),
+            doors: Mutex::default(),
             began_at: SystemTime::now(),
             began: Instant::now(),
             aim_slot: Mutex::default(),
@@ -193,6 +199,11 @@ impl<'a> Harness<'a> {
             }
             sleep_ms(20);
         }
+    }
+
+    /// Like [`Harness::await_permit`], but it does not wait, and gives none during a recovery.
+    pub(crate) fn permit(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        (self.operating.try_read()).filter(|_| self.phase() == Phase::Working)
     }
 
     pub(crate) fn subjects(&self) -> Vec<Arc<Subject>> {

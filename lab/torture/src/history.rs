@@ -13,7 +13,10 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tidewater_rig::{CopyRole, Disk, Move, MoveState};
 
-use crate::{attachment::AttachmentCommand, backups::Backup, vms::history::VmHistory};
+use crate::{
+    attachment::AttachmentCommand, backups::Backup, rollouts::history::RolloutHistory,
+    vms::history::VmHistory,
+};
 
 /// Microseconds since the run began, on the one clock that stamps everything.
 pub type Time = u64;
@@ -93,6 +96,12 @@ pub struct History {
     /// What happened to each VM that is protected as a unit, by its name.
     #[serde(default)]
     pub vms: BTreeMap<String, VmHistory>,
+    /// What happened in each rollout, by its id.
+    #[serde(default)]
+    pub rollouts: BTreeMap<String, RolloutHistory>,
+    /// When each `rebalance` was started that was not refused.
+    #[serde(default)]
+    pub rebalancings: Vec<Time>,
 }
 
 impl History {

@@ -21,6 +21,7 @@ mod nemesis;
 mod operator;
 pub mod outside;
 mod rivals;
+pub mod rollouts;
 pub mod run;
 mod sector;
 mod session;

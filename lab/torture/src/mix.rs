@@ -15,6 +15,8 @@ pub enum Mix {
     Failovers,
     /// VMs of several disks take the place of single disks. No storage is destroyed or rolled back.
     Vms,
+    /// One rollout follows another, and reboots the hosts. No storage fails, or is destroyed or rolled back.
+    Rollouts,
 }
 
 /// A scrub would rightly find differences after the first three. The others keep hosts silent for long
@@ -53,6 +55,13 @@ impl Mix {
                 &ONLY_ROLLBACKS[..],
                 &ONLY_USUAL,
                 &[RegistryRestored, RegistryLost],
+            ]
+            .concat(),
+            Self::Rollouts => &[
+                &ONLY_ROLLBACKS[..],
+                &ONLY_USUAL,
+                &NOT_WITH_FAILOVERS,
+                &[FullFileSystem],
             ]
             .concat(),
         };

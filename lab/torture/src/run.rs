@@ -24,7 +24,7 @@ use crate::{
     mix::Mix,
     nemesis::{Nemesis, failover},
     operator::operate,
-    vms,
+    rollouts, vms,
 };
 
 /// The rates above which hosts open a stream's extra connections. Guests here never reach the default,
@@ -179,6 +179,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let counts: Counts = reports.iter().map(|report| &report.counts).sum();
     let mut least = match plan.mix {
         Mix::Vms => Counts::least_for_vms(),
+        Mix::Rollouts => Counts::least_for_rollouts(),
         _ => Counts::least(),
     };
     if !plan.faults.contains(&FaultKind::PowerCut) {
@@ -224,44 +225,63 @@ fn torture(
 
     let mut upgrades = upgrade_schedule(plan, &cluster, &mut random);
     let prefix = if plan.mix == Mix::Vms { "vm" } else { "disk" };
-    let performed = with_operators(
-        &harness,
-        plan.mix,
-        prefix,
-        plan.disks,
-        random.fork(),
-        || {
-            loop {
-                if let Some(node) = upgrades.next().flatten() {
-                    node.install(&plan.binary);
+    let orchestrator = (plan.mix == Mix::Rollouts).then(|| random.fork());
+    let mut perform = || {
+        with_operators(
+            &harness,
+            plan.mix,
+            prefix,
+            plan.disks,
+            random.fork(),
+            || {
+                loop {
+                    if let Some(node) = upgrades.next().flatten() {
+                        node.install(&plan.binary);
+                    }
+                    let start = harness.now();
+                    sleep_ms(random.u64(1000..3000));
+                    harness.history.lock().calms.push(harness.since(start));
+                    harness.history.lock().lanes_seen += open_lanes(&cluster);
+                    let mut aftermath = nemesis.round(&mut random)?;
+                    let all_hosts = harness.patching.write();
+                    if plan.mix == Mix::Rollouts {
+                        // A reboot may have outlasted the round.
+                        aftermath.ended = harness.now();
+                        harness.doors.lock().open_all();
+                    }
+                    let revive = || {
+                        cluster
+                            .nodes()
+                            .iter()
+                            .try_for_each(|node| nemesis.revive(node))
+                    };
+                    let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
+                    drop(all_hosts);
+                    if plan.mix == Mix::Failovers {
+                        failover::count_controllers_work(&cluster, &harness)?;
+                    }
+                    let counts = Counts::of(&harness.history.lock());
+                    let is_last = is_enough(counts) || !has_recovered;
+                    if has_recovered && (is_last || plan.endings_every_round) {
+                        if plan.mix == Mix::Rollouts {
+                            rollouts::await_completion(&harness);
+                        }
+                        let _all_hosts = harness.patching.write();
+                        // An agent may still be set to crash at a point that it has not reached.
+                        endings::check(&harness, revive);
+                    }
+                    if is_last {
+                        let _all_hosts = harness.patching.write();
+                        return revive();
+                    }
                 }
-                let start = harness.now();
-                sleep_ms(random.u64(1000..3000));
-                harness.history.lock().calms.push(harness.since(start));
-                harness.history.lock().lanes_seen += open_lanes(&cluster);
-                let aftermath = nemesis.round(&mut random)?;
-                let revive = || {
-                    cluster
-                        .nodes()
-                        .iter()
-                        .try_for_each(|node| nemesis.revive(node))
-                };
-                let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
-                if plan.mix == Mix::Failovers {
-                    failover::count_controllers_work(&cluster, &harness)?;
-                }
-                let counts = Counts::of(&harness.history.lock());
-                let is_last = is_enough(counts) || !has_recovered;
-                if has_recovered && (is_last || plan.endings_every_round) {
-                    // An agent may still be set to crash at a point that it has not reached.
-                    endings::check(&harness, revive);
-                }
-                if is_last {
-                    return revive();
-                }
-            }
-        },
-    );
+            },
+        )
+    };
+    let performed = match orchestrator {
+        Some(random) => rollouts::during(&harness, &nemesis, random, perform),
+        None => perform(),
+    };
     // The run fails, but what was recorded until then, here and in other clusters, is still judged.
     if let Err(error) = performed {
         harness.surprise(format!("the rig could not go on: {error:#}"));
@@ -326,6 +346,11 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
             .machine("birch", &["controller-1", "etcd-1"])
             .machine("cedar", &["etcd-2"]);
     }
+    if plan.mix == Mix::Rollouts {
+        for (host, member) in rollouts::ETCD_HOSTS {
+            builder = builder.machine(host, &[member]);
+        }
+    }
     // Stalls are aimed at handoffs with the help of slow flushes, and only such a device loses
     // direct writes in a power cut.
     if plan.faults.iter().any(|&kind| {
@@ -336,7 +361,11 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     if plan.faults.contains(&FaultKind::ClockJump) {
         builder = builder.adjustable_clocks();
     }
-    builder.start()
+    let cluster = builder.start()?;
+    if plan.mix == Mix::Rollouts {
+        rollouts::share_addresses(&cluster)?;
+    }
+    Ok(cluster)
 }
 
 /// Counts the extra connections that streams have open now, each of which has a thread.
@@ -375,7 +404,9 @@ pub(crate) fn with_operators(
                 let random = random.fork();
                 scope.spawn(move || match mix {
                     Mix::Vms => vms::operate(harness, &prefix, random),
-                    _ => operate(harness, &prefix, has_rivals, random),
+                    // A rival's guest never ends its run, and so would keep its host for good.
+                    Mix::Rollouts => operate(harness, &prefix, false, true, random),
+                    _ => operate(harness, &prefix, has_rivals, false, random),
                 })
             })
             .collect();

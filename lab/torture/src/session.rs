@@ -71,6 +71,7 @@ impl<'a> Session<'a> {
                 })
                 .context("the command printed no export")?,
         };
+        let _pass = harness.doors.lock().enter(host)?;
         let address = *harness
             .hosts
             .get(host)
@@ -136,6 +137,8 @@ impl<'a> Session<'a> {
     /// succeeded.
     pub(crate) fn submit(&mut self, actions: Vec<Action>) -> Result<()> {
         ensure!(!self.is_broken, "the connection is broken");
+        let pass = self.harness.doors.lock().enter(&self.connection.host);
+        let _pass = pass.inspect_err(|_| self.is_broken = true)?;
         let first = self.connection.requests.len();
         if let Err(error) = self.exchange(actions, first) {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -157,6 +160,9 @@ impl<'a> Session<'a> {
     /// Sends all of the requests at once, and closes the connection without reading any response,
     /// as a guest that dies would.
     pub(crate) fn send_and_die(mut self, actions: Vec<Action>) {
+        let Ok(_pass) = self.harness.doors.lock().enter(&self.connection.host) else {
+            return;
+        };
         let first = self.connection.requests.len();
         let answer = self
             .send(actions, first)

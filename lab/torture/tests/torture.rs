@@ -22,6 +22,8 @@ const VM_TARGETS: &str =
 
 const FAILOVER_TARGETS: &str = "failovers=5,mendings=1,scrubs=10,faults=15,writes=10000";
 
+const ROLLOUT_TARGETS: &str = "patches=4,rollouts=1,handoffs=5,faults=10,writes=10000";
+
 fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> {
     if !have_root() {
         return Ok(());
@@ -33,6 +35,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         Mix::Rollbacks => ROLLBACK_TARGETS,
         Mix::Failovers => FAILOVER_TARGETS,
         Mix::Vms => VM_TARGETS,
+        Mix::Rollouts => ROLLOUT_TARGETS,
     };
     let report = run(&Plan {
         binary: built_binary()?,
@@ -83,4 +86,9 @@ fn promises_hold_while_hosts_are_failed_over_and_standbys_replaced() -> anyhow::
 #[test]
 fn the_standbys_of_whole_vms_keep_a_point_in_common_under_faults() -> anyhow::Result<()> {
     promises_hold(Mix::Vms, Registry::Embedded, false)
+}
+
+#[test]
+fn rollouts_keep_their_limits_under_faults_and_then_complete() -> anyhow::Result<()> {
+    promises_hold(Mix::Rollouts, Registry::Etcd, false)
 }

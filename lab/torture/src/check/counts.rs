@@ -39,6 +39,12 @@ impl Counts {
         least.parse().expect("it is well formed")
     }
 
+    /// Like [`Counts::least`], for a run that has rollouts.
+    pub fn least_for_rollouts() -> Self {
+        let least = "writes=1000,handoffs=5,patches=4,rollouts=1,faults=3";
+        least.parse().expect("it is well formed")
+    }
+
     /// The same counts, except the one of this name.
     pub fn without(mut self, name: &str) -> Self {
         self.0.remove(name);
@@ -96,6 +102,12 @@ impl Counts {
         }
         counts.add("lanes", history.lanes_seen);
         (history.controllers_work.iter()).for_each(|(name, count)| counts.add(name, *count));
+        for rollout in history.rollouts.values() {
+            let is_completed = (rollout.sightings.iter()).any(|it| it.value.state == "completed");
+            counts.add("rollouts", is_completed.into());
+            counts.add("patches", rollout.patches.len() as u64);
+        }
+        (history.rebalancings.iter()).for_each(|_| counts.add("rebalancings", 1));
         for vm in history.vms.values() {
             counts.add_vm(vm, &faults);
         }

@@ -15,6 +15,7 @@ mod moves;
 mod ownership;
 mod reads;
 mod restores;
+mod rollouts;
 mod stalls;
 mod standby;
 #[cfg(test)]
@@ -58,6 +59,7 @@ pub fn check(history: &History) -> Vec<Violation> {
             findings.add(Breach::NoEnding, span.end, || what.clone());
         }
     }
+    rollouts::check(history, &mut findings);
     let restores = Restores::new(history);
     for (name, disk) in &history.disks {
         findings.disk = Some(name.clone());
@@ -67,6 +69,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         ownership::check(disk, &owners, &handoffs, &mut findings);
         moves::check(disk, history, &owners, &handoffs, &mut findings);
         evacuations::check_safe_hosts(history, &owners, &restores, &mut findings);
+        standby::check_alerts(disk, history, &restores, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         backups::check(disk, &mut findings);

@@ -24,7 +24,6 @@ pub(super) fn check<'a>(
     ledger: &Ledger,
     findings: &mut Findings,
 ) -> Vec<Reading<'a>> {
-    check_alerts(disk, restores, findings);
     let mut readings = Vec::new();
     for connection in disk.connections.iter().filter(|one| !one.export.is_live()) {
         let image = image(connection, findings);
@@ -155,7 +154,12 @@ fn reported_point<'a>(
 
 /// Reports each run of `alerts` that lacked the lag alert, though the lag had been over 5 s for at
 /// least 2 s.
-fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
+pub(super) fn check_alerts(
+    disk: &DiskHistory,
+    history: &crate::history::History,
+    restores: &Restores,
+    findings: &mut Findings,
+) {
     let is_lagging = |view: &Seen<Disk>| {
         let standby = view.value.standby.as_ref();
         standby.is_some_and(|standby| {
@@ -178,6 +182,7 @@ fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings
             && let since = silence.span.start - 2 * SECOND
             && (around.windows(2)).all(|pair| has_stayed_late(&pair[0], &pair[1], since))
             && let [first, .., last] = around
+            && !super::rollouts::may_be_kept(history, disk, first, silence.span)
             && !restores.overlap(Span {
                 start: first.span.start,
                 end: last.span.end,

@@ -47,8 +47,13 @@ pub enum Breach {
     PromotionRefused,
     /// `disk verify` found copies that differ.
     VerifyFailed,
-    /// `host wait --safe` exited 0 for a host that owned a disk all the while.
+    /// `host wait --safe` exited 0 for a host that owned a disk all the while, or a rollout handed out one that
+    /// had a guest or a copy in use.
     UnsafeHost,
+    /// A rollout had too many hosts out or down, did not wait for its canaries, or handed a host out twice.
+    RolloutLimit,
+    /// A rollout showed a host as done, failed or skipped, or itself as completed, with no cause.
+    RolloutFaked,
     /// `disk attach` with no flag succeeded while the disk was attached to another host.
     SecondAttachment,
     /// A plain export's write was acknowledged, or landed, while the disk was attached.
@@ -70,7 +75,7 @@ pub enum Breach {
     GuestStalled,
     /// Something did not work again in time after the last fault.
     NoRecovery,
-    /// An evacuation, a return or a replacement neither ended nor was blocked with an alert.
+    /// An evacuation, a return or a replacement neither ended nor was blocked with an alert, or a rollout did not complete.
     NoEnding,
     /// A process ended by itself, or a command or a server did what the interface does not allow.
     Surprise,

@@ -221,6 +221,22 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Reboots the machine of a host that a rollout has handed out. That is no fault, so it excuses nothing.
+    pub(crate) fn reboot_for_patch(&self, host: &str, random: &mut Rng) -> Result<()> {
+        let node = self.cluster.node(host);
+        while !self.victims.lock().insert(node.machine_name()) {
+            sleep_ms(10);
+        }
+        let rebooted = self.revive_machine(node).and_then(|()| {
+            self.cluster.shut_down_machine(host)?;
+            // Some hosts are back before they are missed.
+            sleep_ms(random.u64(..4000));
+            self.cluster.start_machine(host)
+        });
+        self.victims.lock().remove(node.machine_name());
+        rebooted
+    }
+
     fn revive_machine(&self, node: &Node) -> Result<()> {
         self.cluster
             .machine(node.name())
@@ -247,9 +263,9 @@ impl<'a> Nemesis<'a> {
         let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
             Mix::Usual | Mix::Failovers => (round, usual),
             Mix::Rollbacks => (round, rollbacks),
-            Mix::Vms if matches!(round, Round::Storm) => (round, usual),
+            Mix::Vms | Mix::Rollouts if matches!(round, Round::Storm) => (round, usual),
             Mix::Vms if matches!(round, Round::CutAllPower) => (round, rollbacks),
-            Mix::Vms => (round, 0),
+            Mix::Vms | Mix::Rollouts => (round, 0),
         });
         weighted(weights, random).unwrap_or(Round::Storm)
     }

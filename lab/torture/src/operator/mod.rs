@@ -39,10 +39,12 @@ pub(crate) const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 <<
 
 /// Creates a disk and works on it until it is deleted, then the next, until the run is over.
 /// With `has_rivals`, a second operator keeps attaching each of those disks to rival hosts.
+/// One that `is_leisurely` mostly watches, so that a rollout gets to move the disk too.
 pub(crate) fn operate(
     harness: &Harness,
     prefix: &str,
     has_rivals: bool,
+    is_leisurely: bool,
     mut random: Rng,
 ) -> Result<()> {
     let mut recovered_since = None;
@@ -71,6 +73,7 @@ pub(crate) fn operate(
             harness,
             subject: &subject,
             random: random.fork(),
+            is_leisurely,
             forgotten_moves: RefCell::default(),
         };
         thread::scope(|scope| {
@@ -121,6 +124,7 @@ struct Operator<'a> {
     harness: &'a Harness<'a>,
     subject: &'a Subject,
     random: Rng,
+    is_leisurely: bool,
     /// The ids of the unfinished moves that a roll call has rightly forgotten.
     forgotten_moves: RefCell<HashSet<String>>,
 }
@@ -151,7 +155,9 @@ impl Operator<'_> {
     /// Tends the disk's open move if it has one, and otherwise gives one random command.
     fn step(&mut self) -> Result<()> {
         let name = &self.subject.name;
-        if let Some(id) = self.open_moves().first() {
+        if self.is_leisurely && self.random.u8(..25) > 0 {
+            return Ok(self.harness.view(name).map(drop)?);
+        } else if let Some(id) = self.open_moves().first() {
             return self.tend(id);
         }
         let view = self.harness.view(name)?;

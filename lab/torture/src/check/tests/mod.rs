@@ -7,6 +7,7 @@ mod excuses;
 mod fences;
 mod forced_starts;
 mod handovers;
+mod rollouts;
 mod scenario;
 mod unreadable;
 

@@ -1,0 +1,160 @@
+//! Checks that rollouts keep their limits, and hand out only hosts that nothing depends on.
+//!
+//! A host counts as down by what its orchestrator was told and has said, whatever `rollout show` claims.
+
+use tidewater_rig::{CopyRole, Disk, Move, StandbyState};
+
+use super::verdict::{Breach, Findings};
+use crate::history::{Answer, DiskHistory, History, NEVER, SECOND, Seen, Span};
+use crate::rollouts::history::{Limits, Patch, RolloutHistory};
+
+pub(super) fn check(history: &History, findings: &mut Findings) {
+    for rollout in history.rollouts.values() {
+        let Some(limits) = rollout.sightings.first().map(|it| it.value.options) else {
+            continue;
+        };
+        for Seen { span, value: shown } in &rollout.sightings {
+            let was_reported = |host: &str| {
+                let mut patches = rollout.patches.iter();
+                patches.any(|it| it.host == host && it.span.end < span.end)
+            };
+            // No patch fails here, and none is skipped. A host of a cancelled rollout may be given back untaken.
+            let is_untrue = shown.hosts_in(&["failed", "skipped"]).count() > 0
+                || (shown.state != "cancelled" && !shown.hosts_in(&["done"]).all(was_reported))
+                || (shown.state == "completed"
+                    && shown.hosts_in(&["done"]).count() < shown.hosts.len());
+            if is_untrue {
+                findings.add(Breach::RolloutFaked, span.end, || format!("{shown:?}"));
+            }
+            if shown.hosts_in(&["draining", "ready", "down"]).count() > limits.max_out
+                || shown.hosts_in(&["ready", "down"]).count() > limits.max_down
+            {
+                findings.add(Breach::RolloutLimit, span.end, || format!("{shown:?}"));
+            }
+        }
+        for patch in &rollout.patches {
+            let at = patch.span.start;
+            if let Some(what) = broken_limit(history, rollout, limits, patch) {
+                let evidence = || format!("{what}, with {limits:?}: {:?}", rollout.patches);
+                findings.add(Breach::RolloutLimit, at, evidence);
+            }
+            if let Some(what) =
+                copy_on(history, limits, patch).or_else(|| guest_on(history, rollout, patch))
+            {
+                findings.add(Breach::UnsafeHost, at, || format!("{patch:?} had {what}"));
+            }
+        }
+    }
+}
+
+/// The limit that was passed by handing out the host of `patch`, if one was.
+fn broken_limit(
+    history: &History,
+    rollout: &RolloutHistory,
+    limits: Limits,
+    patch: &Patch,
+) -> Option<&'static str> {
+    let now = patch.span.start;
+    let taken = || rollout.patches.iter().filter(|it| it.span.start <= now);
+    let down = || taken().filter(|it| it.span.end > now);
+    let back = taken().count() - down().count();
+    let repeats = taken().filter(|it| it.host == patch.host).count() - 1;
+    if repeats
+        > rollout
+            .late_retries
+            .iter()
+            .filter(|it| **it == patch.host)
+            .count()
+    {
+        Some("a host was handed out twice")
+    } else if !rollout.late_retries.is_empty() && repeats > 0 {
+        None
+    } else if down().count() > limits.max_down.min(limits.max_out) {
+        Some("too many hosts were down")
+    } else if taken().count() > limits.canary && back < limits.canary {
+        Some("the canaries were not back")
+    } else {
+        let members = down().filter(|it| history.registry_hosts.contains(&it.host));
+        (members.count() > 1).then_some("two of etcd's three members were down")
+    }
+}
+
+/// A view that shows a copy in use on a host which was down.
+fn copy_on(history: &History, limits: Limits, patch: &Patch) -> Option<String> {
+    let mut views = history.disks.values().flat_map(|disk| &disk.views);
+    let view = views.find(|view| {
+        let mut copies = view.value.copies.iter().filter(|it| it.host == patch.host);
+        patch.span.contains(view.span)
+            && copies.any(|copy| match copy.role {
+                CopyRole::Owner | CopyRole::Incoming => true,
+                CopyRole::Standby => !limits.keep_standbys,
+                _ => false,
+            })
+    })?;
+    Some(format!("a copy: {view:?}"))
+}
+
+/// A guest that the host served both before it went out, and after it was handed out. One that connects
+/// later has only itself to blame.
+fn guest_on(history: &History, rollout: &RolloutHistory, patch: &Patch) -> Option<String> {
+    let waiting = (rollout.sightings.iter())
+        .rfind(|it| it.span.end < patch.span.start && it.value.shows(&patch.host, &["waiting"]))?;
+    let mut connections = history.disks.values().flat_map(|disk| &disk.connections);
+    let guest = connections.find(|it| {
+        it.host == patch.host
+            && it.export.follows_the_disk()
+            && it.first_success() < waiting.span.start
+            && (it.requests.iter())
+                .any(|it| it.answer == Answer::Done && it.span.start > patch.span.start)
+    })?;
+    Some(format!(
+        "a guest, which was connected during {:?}",
+        guest.span
+    ))
+}
+
+/// Whether the standby in `view` may have been kept through its host's patch, and had yet to catch up `during`
+/// this time. It raises no alert then.
+pub(super) fn may_be_kept(
+    history: &History,
+    disk: &DiskHistory,
+    view: &Seen<Disk>,
+    during: Span,
+) -> bool {
+    let host = view.value.standby.as_ref().map_or("", |it| &it.host);
+    history.rollouts.values().any(|rollout| {
+        let sightings = || rollout.sightings.iter();
+        let waiting =
+            sightings().rfind(|it| !it.value.has_ended() && it.value.shows(host, &["waiting"]));
+        let back = sightings().find(|it| it.value.is_over() || it.value.shows(host, &["done"]));
+        let has_caught_up = disk.views.iter().any(|it| {
+            back.is_some_and(|back| back.span.end < it.span.start)
+                && it.span.end < during.start
+                && (it.value.standby.as_ref())
+                    .is_none_or(|it| it.host != host || it.state == StandbyState::Current)
+        });
+        sightings().any(|it| it.value.options.keep_standbys)
+            && waiting.is_none_or(|it| it.span.start < during.end)
+            && !has_caught_up
+    })
+}
+
+/// Whether `job`, which was aborted during `life`, is one that no operator has started by hand, and names a cause
+/// that a rollout or a rebalancing can have given. Those make and withdraw orders by themselves.
+pub(super) fn has_given_way(job: &Move, life: Span, history: &History) -> bool {
+    const CAUSES: [&str; 4] = [
+        "its evacuation was cancelled",
+        "took its place",
+        "is no longer to be filled",
+        "is being evacuated",
+    ];
+    let was_running = |rollout: &RolloutHistory| {
+        let over = rollout.sightings.iter().find(|it| it.value.is_over());
+        // It is first seen some time after it began, and its moves are aborted a moment after it has ended.
+        life.start < over.map_or(NEVER, |it| it.span.end + 30 * SECOND)
+    };
+    job.other.get("evacuation").is_some_and(|id| !id.is_null())
+        && (job.error.as_ref()).is_some_and(|error| CAUSES.iter().any(|it| error.contains(it)))
+        && (history.rollouts.values().any(was_running)
+            || history.rebalancings.iter().any(|at| *at < life.end))
+}

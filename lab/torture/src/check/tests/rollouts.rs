@@ -1,0 +1,84 @@
+//! Rollouts' limits, and what a host that is handed out must be free of.
+
+use serde_json::json;
+
+use super::*;
+use crate::history::NEVER;
+use crate::rollouts::history::{Patch, RolloutHistory};
+
+impl Scenario {
+    fn rollout(&mut self) -> &mut RolloutHistory {
+        self.history.rollouts.entry("r".into()).or_default()
+    }
+
+    /// Records a rollout in which ash, birch and cedar have these `states`.
+    fn show_rollout(&mut self, max_down: usize, canary: usize, states: [&str; 3]) {
+        let hosts = ["ash", "birch", "cedar"].iter().zip(states);
+        let hosts =
+            Vec::from_iter(hosts.map(|(name, state)| json!({"name": name, "state": state})));
+        let options =
+            json!({"max_out": 2, "max_down": max_down, "canary": canary, "keep_standbys": false});
+        let shown = json!({"id": "r", "state": "running", "options": options, "hosts": hosts});
+        let (span, value) = (self.tick(), serde_json::from_value(shown).unwrap());
+        self.rollout().sightings.push(Seen { span, value });
+    }
+
+    fn take(&mut self, host: &str) {
+        let (host, span) = (host.into(), self.tick().extended(NEVER));
+        self.rollout().patches.push(Patch { host, span });
+    }
+
+    fn give_back(&mut self) {
+        self.rollout().patches.last_mut().unwrap().span.end = self.tick().end;
+    }
+}
+
+#[test]
+fn a_second_host_goes_down_only_if_every_limit_allows_that() {
+    let both = |max_down, canary, has_etcd: bool, is_in_turn, second| {
+        breaches(|scenario| {
+            let members = ["birch", "cedar"].into_iter().filter(|_| has_etcd);
+            scenario.history.registry_hosts = members.map(Into::into).collect();
+            scenario.show_rollout(max_down, canary, ["waiting"; 3]);
+            scenario.take("birch");
+            if is_in_turn {
+                scenario.give_back();
+            }
+            scenario.take(second);
+        })
+    };
+    assert_eq!(both(2, 0, false, false, "cedar"), []);
+    assert_eq!(both(1, 1, true, true, "cedar"), []);
+    assert_eq!(both(1, 0, false, false, "cedar"), [RolloutLimit]);
+    assert_eq!(both(2, 1, false, false, "cedar"), [RolloutLimit]);
+    assert_eq!(both(2, 0, true, false, "cedar"), [RolloutLimit]);
+    assert_eq!(both(2, 0, false, true, "birch"), [RolloutLimit]);
+}
+
+#[test]
+fn a_rollout_shows_no_more_hosts_out_than_may_be_and_none_as_done_that_was_not_patched() {
+    let shown = |states| breaches(|scenario| scenario.show_rollout(1, 0, states));
+    assert_eq!(shown(["draining", "ready", "waiting"]), []);
+    assert_eq!(shown(["draining", "ready", "draining"]), [RolloutLimit]);
+    assert_eq!(shown(["down", "ready", "waiting"]), [RolloutLimit]);
+    assert_eq!(shown(["done", "waiting", "waiting"]), [RolloutFaked]);
+}
+
+#[test]
+fn a_host_that_is_handed_out_has_no_copy_in_use_and_no_guest_from_before() {
+    let taken = |host, has_guest| {
+        breaches(|scenario| {
+            if has_guest {
+                scenario.flush(0);
+            }
+            scenario.show_rollout(1, 0, ["waiting"; 3]);
+            scenario.take(host);
+            scenario.show(1, "ash", 0.0);
+            scenario.flush(0);
+        })
+    };
+    assert_eq!(taken("birch", false), []);
+    assert_eq!(taken("birch", true), [UnsafeHost]);
+    assert_eq!(taken("ash", false), [UnsafeHost]);
+    assert_eq!(taken("cedar", false), [UnsafeHost]);
+}
