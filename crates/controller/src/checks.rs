@@ -105,6 +105,22 @@ pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()>
     expect_up(cluster, host)
 }
 
+/// Fails if a rollout has handed `host` out. It may reboot at any moment, so it must get no guest and no owner.
+pub(crate) fn expect_no_patch(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+    let rollouts = &cluster.catalog.rollouts;
+    match rollouts
+        .holding(host)
+        .filter(|_| rollouts.is_patching(host))
+    {
+        Some(rollout) => Err(ApiError::conflict(format!(
+            "{host} has been handed out to be patched, and may reboot. Wait until `tidewater rollout show {}` has it \
+             as done",
+            rollout.id()
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Fails unless `host` has reported recently.
 pub(crate) fn expect_up(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     if cluster.is_up(host) {

@@ -235,6 +235,7 @@ impl Agent {
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
             addresses: Vec::new(),
+            is_shutting_down: false,
             changed_since: (!is_full).then(|| number - 1),
             copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
             moves: Vec::new(),

@@ -103,6 +103,7 @@ pub(crate) async fn keep_reporting(
             report.addresses.clone_from(&addresses);
         }
         report.standing = *standing.borrow();
+        report.is_shutting_down = is_shutting_down();
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -178,6 +179,14 @@ pub(crate) async fn keep_reporting(
             sleep_until(earliest.into()).await;
         }
     }
+}
+
+/// Whether systemd has a shutdown or a reboot scheduled, or has begun one. Its files are in memory, so this cannot hang.
+fn is_shutting_down() -> bool {
+    // Logins are also refused during a boot, with other words.
+    let refusal = std::fs::read_to_string("/run/nologin").unwrap_or_default();
+    refusal.contains("going down")
+        || std::path::Path::new("/run/systemd/shutdown/scheduled").exists()
 }
 
 /// The addresses at which other machines may reach this one.
@@ -306,6 +315,7 @@ impl Reporter {
             registration: self.registration.clone(),
             agent: self.agent.clone(),
             addresses: Vec::new(),
+            is_shutting_down: false,
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),

@@ -129,6 +129,7 @@ pub(crate) fn new_record(
         .map(str::parse::<DiskName>)
         .transpose()
         .map_err(ApiError::invalid)?;
+    crate::checks::expect_no_patch(cluster, &owner.host)?;
     if crate::roll_call::is_disputed(cluster, &name) {
         return Err(ApiError::conflict(format!(
             "two disks claim the name {name}. `tidewater alerts` says how to give it to one"

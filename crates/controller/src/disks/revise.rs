@@ -4,7 +4,7 @@ use tidewater_ownership::{AttachMode, Change, CopyLocation, DiskRecord, Epoch, O
 use tidewater_version::Version;
 
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
-use crate::checks::expect_settled;
+use crate::checks::{expect_no_patch, expect_settled};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::intents::discard_prepared_copies;
@@ -32,6 +32,7 @@ pub(crate) fn revise(
 /// - A copy that was only prepared is discarded when its move ends.
 /// - There are no successors and no runs until every daemon knows of them.
 /// - A disk of a VM that is being recovered is not attached before all are made.
+/// - No disk is attached to a host that is being patched.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
@@ -42,8 +43,11 @@ pub(crate) fn revise_within(
 ) -> ApiResult<RegistryUpdate> {
     expect_settled(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
-    if changes.iter().any(|it| matches!(it, Change::Attach(..))) {
-        expect_whole_recovery(cluster, record)?;
+    for change in changes {
+        if let Change::Attach(host, _) = change {
+            expect_no_patch(cluster, host)?;
+            expect_whole_recovery(cluster, record)?;
+        }
     }
     let needs_runs = |change: &Change| {
         matches!(

@@ -41,6 +41,7 @@ pub(crate) struct HostStatus {
     pub undated_since: Option<Seconds>,
     pub agent: Option<AgentId>,
     pub addresses: Vec<IpAddr>,
+    pub is_shutting_down: bool,
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
     /// The report's sequence number within that run.
@@ -152,6 +153,7 @@ impl HostStatus {
                 .then(|| undated_since.unwrap_or(received)),
             agent: report.agent,
             addresses,
+            is_shutting_down: report.is_shutting_down,
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,

@@ -31,7 +31,7 @@ pub(crate) enum Obstacle {
     Uninformed,
     /// This leader has never heard another host, so it does not know whether that has such a guest.
     Unheard,
-    /// A retired copy exports a backup that is open.
+    /// A retired copy, or a standby that stays, exports a backup that is open.
     Backup,
     /// A new disk is being copied from a retired copy of its template.
     Template,
@@ -144,7 +144,9 @@ fn standby_obstacle(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -
             || standbys::is_unit_apart(cluster, record));
     let is_released = record.has_excused_standby() && !is_awaited(cluster, record, at);
     match may_stay {
-        true => (!is_released).then_some(Obstacle::KeptStandby),
+        true => {
+            lent_instant(cluster, record, at).or((!is_released).then_some(Obstacle::KeptStandby))
+        }
         false => Some(Obstacle::Standby),
     }
 }
@@ -187,7 +189,7 @@ fn left_behind<'a>(
         .map(|(obstacle, name)| (obstacle, Some(name)))
 }
 
-/// Who still needs an instant that the retired copy `at` took while it was in use. Unless the copy says
+/// Who still needs an instant that the copy `at` took while it was in use. Unless the copy says
 /// that it holds none, the records decide.
 fn lent_instant(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> Option<Obstacle> {
     let copy = cluster.copy_report(at)?;

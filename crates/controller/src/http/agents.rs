@@ -220,6 +220,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             .map(|it| it.cordoned_drives.clone())
             .unwrap_or_default(),
         labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
+        called_safe: known.and_then(|it| it.called_safe),
         has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
         needs_proofs: known.is_some_and(|entry| entry.needs_proofs)

@@ -209,7 +209,7 @@ fn promotion(
     let standby = standbys::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
         let disk = &record.name;
         let advice = match &obstacle {
-            PromotionObstacle::Refused(_) => String::new(),
+            PromotionObstacle::Refused(_) | PromotionObstacle::Patching(_) => String::new(),
             PromotionObstacle::StandbyDown(_) => {
                 ". Start its agent, and check that it can reach a controller".to_owned()
             }

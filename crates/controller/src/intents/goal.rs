@@ -280,7 +280,9 @@ impl<'a> Contest<'a> {
             None => {
                 let mut homes =
                     (mending::unit(cluster, record)).filter_map(|it| home(cluster, intent, it));
-                intent.put().is_none_or(|put| put.standby.is_some())
+                intent
+                    .put()
+                    .is_none_or(|put| put.standby.is_some() || !put.disks.is_empty())
                     && homes.any(|home| home.hosts().any(|host| *host == new.host))
             }
         };

@@ -86,7 +86,11 @@ pub(super) fn home(cluster: &Cluster, intent: &Intent, record: &DiskRecord) -> O
         Wish::Avoid(_) => return None,
         Wish::Put(put) => {
             let (owner, standby) = (put.owner.clone(), put.standby.clone());
-            return Some(Home { owner, standby });
+            return put
+                .disks
+                .get(&record.id)
+                .cloned()
+                .or(Some(Home { owner, standby }));
         }
         Wish::Return { of } => of,
     };

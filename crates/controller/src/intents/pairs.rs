@@ -173,6 +173,7 @@ impl World {
                 group: web(),
                 owner: Some(host(id)),
                 standby: standbys_home.filter(|_| matches!(kind, Scheduled | Rebalance)),
+                disks: Default::default(),
                 leaves_machine: kind == Following,
                 rank: 0,
             }),

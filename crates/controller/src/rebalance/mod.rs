@@ -48,6 +48,7 @@ impl Plan {
                 group: self.survey.groups[order.slot.group].key.clone(),
                 owner: order.slot.is_owner().then(|| self.survey.name(order.to)),
                 standby: (!order.slot.is_owner()).then(|| self.survey.name(order.to)),
+                disks: Default::default(),
                 leaves_machine: false,
                 rank,
             })

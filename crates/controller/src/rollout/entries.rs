@@ -1,14 +1,14 @@
 //! The registry's entries for rollouts. Each step rewrites only a few small ones, however large the fleet is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, TurnTimes};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskId, HostName};
 
-use crate::store::Group;
+use crate::store::{Group, Home};
 
 /// An operator's order to patch some hosts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,6 +161,12 @@ pub(crate) struct JourneyEntry {
     pub standby_home: Option<HostName>,
     /// How many handoffs have been ordered.
     pub handoffs: u8,
+    /// With `--return`, where each disk was before the group first moved with it, and at which revision.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub disks: BTreeMap<DiskId, (u64, Home)>,
+    /// Whether its disks have been sent to their own homes, so that the scheduler must forget the group's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_over: bool,
 }
 
 pub(super) fn turn_id(rollout: &str, host: &HostName) -> String {

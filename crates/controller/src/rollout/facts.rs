@@ -56,6 +56,11 @@ fn lack(
     let before = rollout.turn(host).before.as_ref();
     if !cluster.is_up(host) {
         Some("its agent does not report")
+    } else if cluster
+        .host_status(host)
+        .is_some_and(|it| it.is_shutting_down)
+    {
+        Some("it is about to reboot or shut down")
     } else if rollout.entry.options.expect_reboot
         && before.is_some_and(|before| before.boot == now.boot)
     {

@@ -55,7 +55,7 @@ pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll>
 }
 
 fn journeys(controller: &Controller, source: Source) -> ApiResult<BTreeMap<Group, Journey>> {
-    let mut journeys = Vec::<(Group, Journey)>::new();
+    let mut journeys = Vec::<(Group, Option<Journey>)>::new();
     loop {
         let before = journeys.len();
         let after = journeys
@@ -70,19 +70,22 @@ fn journeys(controller: &Controller, source: Source) -> ApiResult<BTreeMap<Group
             journeys.extend(slice.map(|(group, it)| (group.clone(), journey(it))));
         })?;
         if journeys.len() - before < JOURNEYS_PER_HOLD {
-            return Ok(BTreeMap::from_iter(journeys));
+            let open = journeys
+                .into_iter()
+                .filter_map(|(group, it)| Some((group, it?)));
+            return Ok(open.collect());
         }
     }
 }
 
-fn journey(entry: &JourneyEntry) -> Journey {
-    Journey {
+fn journey(entry: &JourneyEntry) -> Option<Journey> {
+    (!entry.is_over).then(|| Journey {
         home: entry.home.clone(),
         standby_home: entry.standby_home.clone(),
         handoffs: entry.handoffs,
         owner_to: None,
         standby_to: None,
-    }
+    })
 }
 
 fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage {

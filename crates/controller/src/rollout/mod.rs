@@ -6,6 +6,7 @@
 //!   its result.
 //! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
+//! - `strays` returns the disks that the scheduler has no home for.
 //! - `task` runs all of that on the leader. `view` and `alerts` show it, with its `outlook`.
 //!
 //! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
@@ -21,6 +22,7 @@ mod standbys;
 mod start;
 mod steering;
 mod stored;
+mod strays;
 mod task;
 mod update;
 mod view;

@@ -48,11 +48,16 @@ impl Outlook {
         foreseen.extend(source.read(controller, puts::hindrances)?);
         source.read_each_host(controller, |cluster, rollout, host| {
             let stage = rollout.turn(host).stage;
+            let held = held_move(cluster, rollout, host);
             let foreseen = foreseen
                 .remove(host)
+                .filter(|_| held.is_none())
                 .filter(|_| stage == Stage::Done || cluster.is_up(host));
             let is_unforeseen = foreseen.is_none();
-            if let Some(why) = foreseen.or_else(|| trouble(cluster, rollout, host)) {
+            if let Some(why) = foreseen
+                .or(held)
+                .or_else(|| trouble(cluster, rollout, host))
+            {
                 let earlier = cluster
                     .fleet
                     .rollouts
@@ -102,6 +107,22 @@ impl Outlook {
         (self.hindrances.keys())
             .filter_map(move |host| Some((host, self.hindrance(cluster, rollout, host)?)))
     }
+}
+
+/// A move to or from `host` that waits for its operator. The scheduler takes every move to end by itself.
+fn held_move(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String> {
+    matches!(rollout.turn(host).stage, Stage::Waiting | Stage::Draining).then_some(())?;
+    cluster.catalog.on_host(host).find_map(|record| {
+        let job = record.foreground_move()?;
+        let maker = (job.evacuation.as_ref()).and_then(|id| cluster.catalog.intents.get(id));
+        let is_held = job.held && !job.may_fail_over && maker.is_none_or(|it| it.hold);
+        (is_held && [&record.owner.host, &job.to.host].contains(&host)).then(|| {
+            format!(
+                "the move of {} is held. Run `tidewater move complete {}`, or abort it",
+                record.name, job.id
+            )
+        })
+    })
 }
 
 /// What holds `host` up that the scheduler knows nothing of.

@@ -140,6 +140,7 @@ pub(super) fn order(
                 group: group.clone(),
                 owner: None,
                 standby: None,
+                disks: Default::default(),
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
             };
@@ -159,6 +160,8 @@ pub(super) fn order(
             home: journey.home.clone(),
             standby_home: journey.standby_home.clone(),
             handoffs: journey.handoffs,
+            disks: super::strays::note(cluster, draft.stored, group),
+            is_over: false,
         };
         intents::store(cluster, update, &intent).put(&*journey_id(id, group), &journey)
     };
@@ -212,6 +215,12 @@ fn hindrance(
     let sources = records()
         .flat_map(|record| record.hosts())
         .filter(|it| rollout.turn(it).stage.is_out());
-    let host = sources.chain(&put.owner).chain(&put.standby).next()?;
+    let homes = put.disks.values().flat_map(|home| home.hosts());
+    let homes = homes.filter(|it| rollout.parts.roster.contains(*it));
+    let host = sources
+        .chain(&put.owner)
+        .chain(&put.standby)
+        .chain(homes)
+        .next()?;
     Some((host.clone(), format!("{disk} cannot move: {reason}")))
 }

@@ -12,7 +12,7 @@ use super::machine::{Draft, TURNS_PER_STEP_MAX};
 use super::outlook::Outlook;
 use super::stored::{Parts, Source, Stored};
 use super::task::commit;
-use super::{input, puts, update, view};
+use super::{input, puts, strays, update, view};
 use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
 use crate::failure::ApiResult;
@@ -85,8 +85,8 @@ pub(super) async fn steer(
         schedule::Stage::Skipped,
     ]
     .map(seen);
-    edit(controller, id, |cluster, draft| {
-        skip_removed(cluster, draft);
+    step(controller, id, |cluster, mut draft| {
+        skip_removed(cluster, &mut draft);
         // The scheduler must have seen each host as it is now, because one that is back may be due its VMs.
         let is_seen = ended.iter().sum::<usize>() == roll.hosts.len()
             && Stage::ENDED
@@ -94,8 +94,13 @@ pub(super) async fn steer(
                 .map(|it| draft.stored.count(&[*it]))
                 .eq(ended);
         if next.is_settled && is_seen && puts::of(cluster, draft.stored).is_empty() {
+            let is_running = draft.entry.state == RolloutState::Running;
+            if is_running && let Some(update) = strays::send_home(cluster, draft.stored) {
+                return Some(update);
+            }
             draft.complete();
         }
+        (!draft.is_unchanged()).then(|| update::of(cluster, draft))
     })
     .await?;
     let began = Instant::now();

@@ -118,7 +118,9 @@ impl Survey {
         let rack = catalog.rack_of(name).unwrap_or_default().to_owned();
         let uplink = entry.and_then(|it| it.registration.uplink_bytes_per_second);
         // The rollout's own intent ends when the host is back.
-        let mut emptying = catalog.intents.evacuating(name).filter(|it| it.is_active());
+        let emptying = catalog.intents.evacuating(name).filter(|it| it.is_active());
+        // A preparation never ends by itself, and must not keep VMs from coming back.
+        let mut emptying = emptying.filter(|it| !it.is_preparing || stage != Stage::Done);
         let is_closed = emptying.any(|it| it.is_operators() || !stage.is_out());
         self.fleet.hosts.push(pure::Host {
             rack: *racks.entry(rack.clone()).or_insert_with(|| {

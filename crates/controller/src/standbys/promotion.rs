@@ -30,6 +30,8 @@ pub(crate) enum PromotionObstacle {
     Unsettled,
     #[error("{0} is down")]
     StandbyDown(HostName),
+    #[error("{0} has been handed out to be patched, and may reboot")]
+    Patching(HostName),
     #[error("the standby is asynchronous, so it may lack flushed writes")]
     Asynchronous,
     #[error("the standby is not in sync, so it may lack flushed writes")]
@@ -58,6 +60,9 @@ pub(crate) fn check_promotion<'a>(
             let location = &usable_standby(cluster, record)?.location;
             match moving {
                 Some(job) => Err(PromotionObstacle::Refused(Refusal::Moving(job.id))),
+                None if cluster.catalog.rollouts.is_patching(&location.host) => {
+                    Err(PromotionObstacle::Patching(location.host.clone()))
+                }
                 None => Ok(location),
             }
         }

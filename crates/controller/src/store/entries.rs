@@ -231,6 +231,9 @@ pub(crate) struct HostEntry {
     pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: tidewater_api::Labels,
+    /// The last question to which it was called safe to power off, if it runs a controller or a member of etcd.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub called_safe: Option<crate::hosts::control_plane::Question>,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_guests: bool,

@@ -66,6 +66,7 @@ impl EvacuationEntry {
                 group: Group::Vm(vm),
                 owner: Some(to),
                 standby: None,
+                disks: Default::default(),
                 leaves_machine: self.machine_homes.is_empty(),
                 rank: 0,
             }),

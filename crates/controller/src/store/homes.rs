@@ -15,7 +15,7 @@ pub(crate) struct HomesEntry {
 }
 
 /// The hosts on which one disk belongs. A part that is not to move is left out.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Home {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<HostName>,

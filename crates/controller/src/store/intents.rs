@@ -69,6 +69,9 @@ pub(crate) struct Put {
     pub owner: Option<HostName>,
     /// The host for the standbys of the disks that have one.
     pub standby: Option<HostName>,
+    /// The disks that have hosts of their own to go to instead.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub disks: BTreeMap<DiskId, super::Home>,
     /// Whether the disks move without the VM's machine.
     pub leaves_machine: bool,
     /// Of the groups that are queued in one round, those with lower ranks go first.

@@ -177,6 +177,7 @@ fn new_move(cluster: &Cluster, vm: &str, to: &HostName, leaves_machine: bool) ->
         group: Group::Vm(vm.to_owned()),
         owner: Some(to.clone()),
         standby: None,
+        disks: Default::default(),
         leaves_machine,
         rank: 0,
     };

@@ -470,6 +470,7 @@ impl State {
             protocol_version: tidewater_version::Version::CURRENT,
             agent: None,
             addresses: Vec::new(),
+            is_shutting_down: false,
             changed_since: None,
             arrivals: self.arrivals.clone(),
             deletions: self.deletions.clone(),

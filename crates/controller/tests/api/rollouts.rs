@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tidewater_api::*;
+use tidewater_ownership::AttachMode;
 
 use crate::browser::Browser;
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
@@ -262,6 +263,69 @@ async fn the_dashboard_and_the_metrics_show_a_rollout_and_no_failure_becomes_mar
                 .unwrap()
                 .contains(r#"tidewater_rollout_hosts{state="failed"} 1"#)
         );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_gets_no_guest_and_no_owner_until_its_patch_and_its_reboot_are_over() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        let (db, birch) = (name("db"), name("birch"));
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), false).await;
+        cluster
+            .agent("birch")
+            .script(|report| report.is_shutting_down = true);
+        let options = RolloutOptions {
+            keep_standbys: true,
+            ..Default::default()
+        };
+        let id = start(&cluster, &["birch"], options).await;
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+
+        let (client, why) = (&cluster.client, "has been handed out");
+        let recovery = RecoverDisk {
+            new_name: name("copy"),
+            from: None,
+        };
+        assert_refused(
+            client.attach_disk(&db, &birch, AttachMode::Exclusive).await,
+            why,
+        );
+        assert_refused(client.recover_disk(&db, &recovery).await, why);
+        assert_refused(client.promote_standby(&db).await, why);
+        let patched = client
+            .finish_host(&id, &birch, &FinishHost::default())
+            .await;
+        assert_eq!(patched.unwrap().counts[&RolloutHostState::Down], 1);
+
+        cluster.agent("birch").script(|_| {});
+        host_in(&cluster, &id, RolloutHostState::Done).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn behind_a_held_move_the_time_left_is_unknown() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        let held = StartMove {
+            hold: true,
+            ..move_to("db", "birch")
+        };
+        cluster.client.start_move(&held).await.unwrap();
+        let id = start(&cluster, &["ash"], RolloutOptions::default()).await;
+        let shown = until(async || {
+            let shown = cluster.client.rollout(&id).await.ok()?;
+            let is_explained = shown.hosts[0]
+                .blocked_by
+                .as_ref()?
+                .contains("move complete");
+            is_explained.then_some(shown)
+        });
+        assert_eq!(shown.await.seconds_left, None);
     })
     .await;
 }

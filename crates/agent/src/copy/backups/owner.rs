@@ -59,7 +59,9 @@ fn can_use_standbys(disks: &[Begun]) -> bool {
     let shares_points = |disk: &Begun| {
         (disks.iter()).all(|other| disk.record.protected_with.contains(&other.record.id))
     };
-    (disks.iter()).all(|disk| disk.standby().is_some() && (disks.len() == 1 || shares_points(disk)))
+    // An excused standby's host is about to reboot.
+    let is_usable = |disk: &Begun| disk.standby().is_some() && !disk.record.has_excused_standby();
+    (disks.iter()).all(|disk| is_usable(disk) && (disks.len() == 1 || shares_points(disk)))
 }
 
 async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, BackupError> {

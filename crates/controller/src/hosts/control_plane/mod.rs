@@ -8,14 +8,19 @@ mod survey;
 
 use std::collections::BTreeSet;
 
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
 use tidewater_registry::Revision;
+use tidewater_version::Version;
 
 pub(crate) use self::survey::run;
 use super::power_off::{Obstacle, local_obstacles};
+use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::rollout::{Stage, Stored};
+use crate::store::{HostEntry, RegistryUpdate};
 
 /// What the leader has last found out about the controllers and etcd.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -35,6 +40,8 @@ struct Seat {
     address: String,
     /// The host on whose machine it runs, if there is one.
     host: Option<HostName>,
+    /// The hosts that were known to have its address.
+    considered: BTreeSet<HostName>,
     /// Whether it has answered the last probe.
     is_working: bool,
 }
@@ -166,11 +173,12 @@ pub(crate) fn indispensable(
 /// Why the controllers or etcd need `host` now, if they do.
 pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
     let plane = &cluster.fleet.control_plane;
-    if !plane.has_seat(host) {
+    let is_overlooked = survey::has_overlooked(cluster, host);
+    if !plane.has_seat(host) && !is_overlooked {
         return None;
     } else if plane.rests_on(host).is_some() {
         return indispensable(cluster, cluster.catalog.rollouts.holding(host), host);
-    } else if plane.probed.is_none() {
+    } else if plane.probed.is_none() || is_overlooked {
         return Some(
             "it runs a controller or a member of etcd, and the others have yet to be checked"
                 .to_owned(),
@@ -187,7 +195,7 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
             format!("{other} is being patched")
         }
         Some(other) if has_failed(cluster, other) => format!("{other} has failed its patch, and is neither done nor skipped"),
-        Some(other) if seat.is_working && is_asked_about(cluster, other) => format!(
+        Some(other) if seat.is_working && matches!(rank(cluster, other).0, Claim::Answer | Claim::Question) => format!(
             "{other} was called safe first (that holds for ten minutes, or until it is rebooted or uncordoned)"
         ),
         Some(other) if seat.is_working => format!("{other} may be powered off first"),
@@ -214,8 +222,12 @@ fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> 
                 .stopped_without(name, |seat| seat.is_lost_with(&going))
                 .is_none()
         };
+        // A new leader may not have heard yet from a host that the last one has called safe.
+        let is_unheard = claim == Claim::Answer && cluster.host_status(name).is_none();
         if claim == Claim::Place
-            || (other < rank(cluster, host) && can_be_spared() && could_go(cluster, name))
+            || (other < rank(cluster, host)
+                && can_be_spared()
+                && (is_unheard || could_go(cluster, name)))
         {
             going.push(name);
         }
@@ -228,7 +240,9 @@ fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> 
 enum Claim {
     /// A rollout has given it a place, which cannot be taken back.
     Place,
-    /// Somebody has asked whether it is safe, and may be acting on the answer.
+    /// It has been called safe, and somebody may be acting on that. This is stored, so it outlasts the leader.
+    Answer,
+    /// Somebody has asked whether it is safe.
     Question,
     /// A host that stays cordoned for good must not hold the others up.
     Draining,
@@ -241,7 +255,10 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
         Some(turn) if turn.stage.has_place() => Claim::Place,
         Some(_) => Claim::Draining,
         None if has_failed(cluster, host) => Claim::Place,
-        None if is_asked_about(cluster, host) => Claim::Question,
+        None if counts(cluster, host, answered(cluster, host)) => Claim::Answer,
+        None if counts(cluster, host, cluster.fleet.power_off_questions.get(host)) => {
+            Claim::Question
+        }
         None if cluster
             .catalog
             .hosts
@@ -271,40 +288,63 @@ fn has_failed(cluster: &Cluster, host: &HostName) -> bool {
 }
 
 /// That somebody has asked whether one host is safe to power off.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Question {
-    at: Seconds,
+    at: Timestamp,
     incarnation: u64,
     is_cordoned: bool,
 }
 
 impl Question {
     /// How long the asker has to power the host off. It is a judgement of how long a patch takes to install.
-    const SECONDS: Seconds = 600.0;
+    const LIFETIME: SignedDuration = SignedDuration::from_mins(10);
+    /// How often an answer that is given again and again is stored anew.
+    const RENEWAL: SignedDuration = SignedDuration::from_mins(1);
 
     /// The question that is asked about `host` now, if that host has a seat.
     pub(crate) fn about(cluster: &Cluster, host: &HostName) -> Option<Self> {
         cluster.fleet.control_plane.has_seat(host).then_some(Self {
-            at: cluster.now,
+            at: Timestamp::now(),
             incarnation: cluster.host_status(host)?.incarnation,
             is_cordoned: cluster.catalog.hosts.get(host)?.cordoned,
         })
     }
 }
 
-/// Whether the last question about `host` still counts. None does if rebooting the host is a rollout's job.
-fn is_asked_about(cluster: &Cluster, host: &HostName) -> bool {
+fn answered<'a>(cluster: &Cluster<'a>, host: &HostName) -> Option<&'a Question> {
+    cluster.catalog.hosts.get(host)?.called_safe.as_ref()
+}
+
+/// The update that must be stored before `host` is called safe, if one must.
+pub(crate) fn note_answer(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
+    let (question, entry) = (
+        Question::about(cluster, host)?,
+        cluster.catalog.hosts.get(host)?,
+    );
+    let recent = answered(cluster, host).filter(|it| clock::age(it.at) < Question::RENEWAL);
+    let is_due = cluster.catalog.cluster_version() >= Version::ROLLOUTS
+        && cluster.fleet.control_plane.rests_on(host).is_none()
+        && counts(cluster, host, Some(&question))
+        && !counts(cluster, host, recent);
+    let noted = is_due.then(|| HostEntry {
+        called_safe: Some(question),
+        ..entry.value.clone()
+    })?;
+    Some(cluster.new_update().replace(host, Some(entry), &noted))
+}
+
+/// Whether a question that was `asked` about `host` still counts. None does if rebooting the host is a rollout's job.
+fn counts(cluster: &Cluster, host: &HostName, asked: Option<&Question>) -> bool {
     let is_due = |it: Stored| {
         it.parts.roster.contains(host)
             && matches!(it.turn(host).stage, Stage::Waiting | Stage::Done)
     };
-    let asked = cluster.fleet.power_off_questions.get(host);
     asked
-        .zip(Question::about(cluster, host))
-        .is_some_and(|(then, now)| {
-            now.at - then.at < Question::SECONDS
-                && now.incarnation == then.incarnation
-                && (now.is_cordoned || !then.is_cordoned)
+        .zip(cluster.catalog.hosts.get(host))
+        .is_some_and(|(then, entry)| {
+            clock::age(then.at) < Question::LIFETIME
+                && (cluster.host_status(host)).is_none_or(|it| it.incarnation == then.incarnation)
+                && (entry.cordoned || !then.is_cordoned)
                 && !cluster.catalog.rollouts.active().any(is_due)
         })
 }

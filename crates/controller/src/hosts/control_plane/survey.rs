@@ -85,8 +85,10 @@ fn locate(controller: &Controller) -> Vec<Seat> {
         }
     });
     let seat = |((service, address), candidates): (_, [BTreeSet<HostName>; 2])| {
+        let considered = candidates.iter().flatten().cloned().collect();
         let best = candidates.into_iter().find(|hosts| !hosts.is_empty());
         Seat {
+            considered,
             service,
             address,
             host: best
@@ -96,6 +98,15 @@ fn locate(controller: &Controller) -> Vec<Seat> {
         }
     };
     seats.into_iter().map(seat).collect()
+}
+
+/// Whether `host` has the address of a seat, and the last survey did not know that. A new leader makes its first
+/// survey before any host has reported.
+pub(super) fn has_overlooked(cluster: &Cluster, host: &HostName) -> bool {
+    cluster.fleet.control_plane.seats.iter().any(|seat| {
+        let ip = machine_of(&seat.address).parse();
+        ip.is_ok_and(|ip| addresses(cluster, host).contains(&ip)) && !seat.considered.contains(host)
+    })
 }
 
 /// The name or the IP address in `NAME:PORT`.

@@ -91,12 +91,16 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
             )
     };
     let (_, is_surveyed) = tokio::join!(report, survey);
+    let note = |cluster: &Cluster| hosts::control_plane::note_answer(cluster, &host);
+    if let Some(update) = controller.read(|cluster| note(cluster).filter(|_| !is_unsafe(cluster))) {
+        controller.commit_all(vec![update], "power-off").await?;
+    }
     let shown = controller.read_current(|cluster| {
         let listed = hosts::host(cluster, &host, cluster.host_entry(&host)?);
         let mut unsafe_reasons = hosts::unsafe_reasons(cluster, &host);
         let is_current =
             has_reported(cluster) && (is_surveyed || !hosts::has_libvirt(cluster, &host));
-        if unsafe_reasons.is_empty() && !is_current {
+        if unsafe_reasons.is_empty() && (!is_current || note(cluster).is_some()) {
             unsafe_reasons.push("its next report is late".to_owned());
         }
         Ok(Host {

@@ -86,6 +86,35 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
 }
 
 #[test]
+fn a_new_leader_calls_no_second_member_safe_even_in_its_first_moments() -> Result<()> {
+    if !tidewater_rig::have_root() {
+        return Ok(());
+    }
+    let builder = three_hosts()?.store(tidewater_rig::Store::Etcd { members: 3 });
+    run_scenario(builder.namespaces(), |cluster| {
+        for (host, member) in MACHINES {
+            (cluster.node(host).place()).add_alias(cluster.node(member).place())?;
+            cluster.node(host).restart()?;
+        }
+        wait_until("the members to be found", TIMEOUT, || {
+            Ok(hosts_that_are(cluster, "safe_to_power_off")?.len() == 1)
+        })?;
+        cluster.operate("host wait cedar --safe")?;
+        for controller in cluster.with_role(tidewater_rig::Role::Controller) {
+            controller.stop()?;
+            controller.start()?;
+        }
+        let safe = wait_for("a host to be safe", TIMEOUT, || {
+            let safe = hosts_that_are(cluster, "safe_to_power_off")?;
+            ensure!(!safe.is_empty());
+            Ok(safe)
+        })?;
+        ensure!(safe == ["cedar"], "{safe:?}");
+        Ok(())
+    })
+}
+
+#[test]
 fn the_host_of_the_only_controller_is_patched_only_if_that_is_allowed_and_then_last() -> Result<()>
 {
     with_cluster(|cluster| {

@@ -3,6 +3,7 @@
 mod control_plane;
 mod destinations;
 mod guests;
+mod other_orders;
 mod workers;
 
 use std::fs;

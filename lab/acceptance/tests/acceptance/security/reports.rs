@@ -24,6 +24,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         protocol_version: tidewater_version::Version::CURRENT,
         agent: None,
         addresses: Vec::new(),
+        is_shutting_down: false,
         changed_since: None,
         registration: Registration {
             rack: "south".into(),

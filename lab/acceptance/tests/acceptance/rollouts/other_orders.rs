@@ -1,0 +1,55 @@
+//! Rollouts beside preparations, backups and changes of labels.
+
+use super::*;
+use crate::harness::{finish, with_cluster};
+
+#[test]
+fn every_disk_returns_to_its_own_host_even_if_that_is_prepared_or_its_vm_has_changed() -> Result<()>
+{
+    const HOMES: [(&str, &str, &str); 3] = [
+        ("root", "ash", "--vm web"),
+        ("data", "birch", "--vm web"),
+        ("lone", "ash", "--vm old"),
+    ];
+    with_cluster(|cluster| {
+        for (disk, host, vm) in HOMES {
+            cluster.operate(&format!("disk create {disk} --size 4M --host {host} {vm}"))?;
+        }
+        cluster.operate("evacuate --host ash --prepare --wait")?;
+        let patches = Patches::new(cluster)?;
+        let worker = patches.worker("start --host ash --max-out 1 --return")?;
+        let host = patches.nth(0)?;
+        cluster.operate("disk set lone --vm new")?;
+        patches.end(&host, 0)?;
+        ensure!(finish(worker)?.0 == Some(0));
+        for (disk, host, _) in HOMES {
+            let shown = cluster.operate(&format!("disk show {disk}"))?;
+            ensure!(shown["owner"] == host, "{shown}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_kept_standby_exports_no_backup_while_its_host_is_down() -> Result<()> {
+    with_cluster(|cluster| {
+        let exporter = || {
+            anyhow::Ok(cluster.operate("backup begin db --name night")?["disks"][0]["host"].clone())
+        };
+        let abandon = || cluster.operate("backup end db --name night --abandon");
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("standby add db --to birch")?;
+        tidewater_rig::wait_until("the standby to export a backup", TIMEOUT, || {
+            Ok(exporter()? == "birch" || abandon().map(|_| false)?)
+        })?;
+        let patches = Patches::new(cluster)?;
+        let worker = patches.worker("start --host birch --max-out 1 --keep-standbys")?;
+        until_blocked(cluster, "open backup")?;
+        abandon()?;
+        let host = patches.nth(0)?;
+        ensure!(exporter()? == "ash");
+        patches.end(&host, 0)?;
+        ensure!(finish(worker)?.0 == Some(0));
+        Ok(())
+    })
+}
