@@ -35,6 +35,18 @@ pub struct Backup {
     pub unmarked: Vec<Range<u32>>,
 }
 
+const NAMES: [&str; 3] = ["red", "green", "blue"];
+
+/// Gives up every backup that is open. The operators must have been stopped.
+pub(crate) fn abandon_all(harness: &Harness) {
+    for subject in harness.subjects() {
+        for name in NAMES {
+            harness
+                .ask(|cli| cli.run(&["backup", "end", &subject.name, "--name", name, "--abandon"]));
+        }
+    }
+}
+
 /// Takes backups for as long as the disk is in use.
 pub(crate) fn keep_backing_up(harness: &Harness, subject: &Subject, mut random: Rng) {
     let mut base = None;
@@ -45,7 +57,7 @@ pub(crate) fn keep_backing_up(harness: &Harness, subject: &Subject, mut random: 
         }
         // Names are used again, so a record of changes must not be found by its name alone.
         let is_free = |name: &&str| base.is_none_or(|(_, taken)| taken != *name);
-        let names = Vec::from_iter(["red", "green", "blue"].into_iter().filter(is_free));
+        let names = Vec::from_iter(NAMES.into_iter().filter(is_free));
         let name = names[random.usize(..names.len())];
         let end = |flags: &[&str]| {
             let arguments = [&["backup", "end", &subject.name, "--name", name], flags].concat();

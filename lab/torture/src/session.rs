@@ -103,6 +103,12 @@ impl<'a> Session<'a> {
         self.is_broken
     }
 
+    /// Whether guests have left its host for a rollout.
+    pub(crate) fn must_leave(&self) -> bool {
+        let mut doors = self.harness.doors.lock();
+        doors.enter(&self.connection.host).is_err()
+    }
+
     /// Whether this is a successor's connection, and no `disk handover` to its host has exited 0.
     pub(crate) fn awaits_handover(&self) -> bool {
         let Export::Attached(position) = self.connection.export else {

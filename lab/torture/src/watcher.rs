@@ -18,6 +18,7 @@ pub(crate) fn watch(harness: &Harness, subject: &Subject, mut random: Rng) {
     let mut lingering: Option<Session> = None;
     while subject.is_in_use() {
         sleep_ms(random.u64(100..700));
+        lingering.take_if(|session| session.must_leave());
         let Some(standby) = harness
             .view(&subject.name)
             .ok()

@@ -11,7 +11,7 @@ use tidewater_rig::{Cli, Cluster, Evacuation, Role, wait_for};
 
 use self::history::{Patch, Rollout, RolloutHistory};
 use crate::{
-    endings,
+    backups, endings,
     harness::{Harness, Phase, may_fail, sleep_ms},
     history::{NEVER, Order, Outcome, Seen, Span},
     nemesis::Nemesis,
@@ -211,7 +211,7 @@ fn patch(
 }
 
 /// Stops the operators, and waits for the rollout that is under way to complete. It gets no help, except that what
-/// operators have paused, held or cordoned is let go.
+/// operators have paused, held, opened or cordoned is let go.
 pub(crate) fn await_completion(harness: &Harness) {
     endings::await_with_operators_stopped(harness, PATIENCE, || {
         endings::complete_held_moves(harness)?;
@@ -234,6 +234,14 @@ pub(crate) fn await_completion(harness: &Harness) {
             run(harness, &format!("host uncordon {host}"));
         }
         let running = look(harness)?;
+        let turns = running.iter().flat_map(|it| &it.hosts);
+        // A fault may have kept a backup from being ended.
+        if turns
+            .flat_map(|it| &it.blocked_by)
+            .any(|why| why.contains("open backup"))
+        {
+            backups::abandon_all(harness);
+        }
         if let Some(stopped) = running.as_ref().filter(|it| it.state != "running") {
             run(harness, &format!("rollout resume {}", stopped.id));
         }
