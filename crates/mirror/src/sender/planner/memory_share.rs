@@ -13,7 +13,7 @@ const SHARE_BYTES_MIN: u64 = 2 << 20;
 /// A standby that lacks less than this takes no share away from the others.
 const BUSY_LAG_BYTES: u64 = 256 << 10;
 /// A standby's queued writes are sent before the next heartbeat once they cost this much. Longer
-/// recovery points would push the standby's log out of its page cache.
+/// recovery points would not stay in the standby's memory.
 const POINT_BYTES_MAX: u64 = 8 << 20;
 
 impl Outbound {
