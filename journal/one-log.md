@@ -24,6 +24,52 @@ A *commit* is a small write and a flush. It ran at 0.4 of the bare drive's rate 
 | How is a durable write recorded without a change of thread? | The guest's thread submits it to a one-request ring in `/dev/shm`, and its own ring polls that one. | A linked request that clears a mark is cancelled by a kill, so a sound flush would count as failed. Putting the whole ring in shared memory needs a ring of our own. |
 | How do several threads stage at once? | Each claims room under a short lock, copies and checksums without it, and then links its entry. | Publishing a write before its copy lets a read see data that a kill then loses. |
 
+## The figures
+
+These are three alternating runs of `serving --tls --guests vhost --scale 0.25 --size-gib 2 --seconds 1` on the benchmark's box, in requests a second. *Old* is fe35e1ed, and the switches are in cd39c884.
+Its drive is a loop device with no FUA, so a durable write is still a write and a flush there, of about 60 µs each. The first old run was disturbed. No drive with FUA or a slow flush has been measured.
+
+| commits, one at a time | no replica | into holes | async standby | during a move |
+| --- | --- | --- | --- | --- |
+| fio, beside the old | 5771, 8247, 8683 | | | |
+| old | 5272, 5544, 5531 | 1301, 1774, 1770 | 2171, 3150, 3588 | 892, 1561, 1257 |
+| fio, beside the new | 7149, 8438, 8218 | | | |
+| QEMU | 5259, 4528, 2999 | | | |
+| no log: the image is synced on the guest's ring | 6326, 5485, 5238 | 1631, 1712, 1872 (another run) | | |
+| the log | 2092, 3545, 3690 | 3375, 3475, 3298 | 3756, 3414, 3477 | 1922, 1686, 1720 |
+| the log, and polling for 600 µs instead of 150 | 4210, 3812, 3694 | | | |
+| **the log, and a flush that starts before it is asked for** | 4825, 4470, 4022 | | | |
+| the log, and both | 4843, 4502, 3679 | 4510, 4052, 4192 | 4911, 4673, 4180 | 2188, 2130, 2033 |
+
+The early flush is kept. Longer polling adds nothing to it with no replica, and costs CPU time, so it is not. The other columns were not run with the early flush alone.
+In an earlier run, applying batches 25 ms later gave 2851, 3468 and 3984, and leaving the durable write unrecorded gave 4573, 4146 and 5231. Neither is kept, and the second is unsafe.
+
+**The guess that a log speeds up every commit was wrong.** On written blocks of this drive it is a fifth slower than syncing the image, and so than the old engine. It writes 16 KiB for 4, and the image later.
+It is 2.3 times as fast into holes. So a lone disk should start its log only if its image's syncs are dear. That rule has not been built.
+Of the targets, only that for holes is met: commits get about 0.55 of fio instead of 0.8, and a moving disk keeps about half of its commits instead of 0.8.
+
+| before the early flush | old | new | QEMU |
+| --- | --- | --- | --- |
+| 16 committers, no replica, in thousands | 18, 28, 26 | 17, 24, 28 | 18, 20, 17 |
+| 16 committers, async standby | 13, 19, 17 | 23, 23, 21 | |
+| depth 32, async standby | 57, 82, 76 | 100, 105, 124 | 86, 60, 84 (no standby) |
+| the same, beside 15 idle neighbours | 24, 35, 9 | 134, 106, 115 | |
+
+### Where an unflushed write waits
+
+It can wait in shared memory, or be appended to the log at once. The second is in a44090e1, without its recovery. These runs had an async standby and no early flush.
+
+| | shared memory | appended at once |
+| --- | --- | --- |
+| depth 1, in thousands | 20.8, 24.8, 20.7 | 4.5, 8.1, 8.4 |
+| depth 32, in thousands | 100, 105, 124 | 34, 55, 56 |
+| commits | 3756, 3414, 3477 | 3604, 4596, 4763 |
+| 16 committers, in thousands | 23, 23, 21 | 8, 20, 21 |
+| 1 MiB writes | 1779, 1790, 1509 | 1128, 1597, 1497 |
+| bytes that the drive writes for each of those | 1.1 | 2.0 |
+
+Appending wins only for single commits, because the drive starts sooner. The early flush gets the same for shared memory, which is kept.
+
 ## What it keeps of the old logs' lessons
 
 - **A rolled-back log.** One that ends before `state` or the change index is never replayed, and keeps the copy from opening. An image that is in place still holds every flushed write itself.

@@ -1,6 +1,7 @@
 //! Starts a flush before the guest asks for it, if the guest has lately flushed after each of its writes.
 //!
-//! With a sync standby, the drives then work during the write's round trip and the guest's own turn.
+//! The log is then written during the guest's own turn, and during the write's round trip to a sync standby.
+//! `journal/one-log.md` has the figures for a disk without one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -49,7 +50,6 @@ impl Volume {
         } = &self.eager_flush;
         if unflushed_writes.fetch_add(1, Relaxed) == 0
             && streak.load(Relaxed) == STREAK_MIN
-            && self.sync_acks().has_line()
             && let (Some(tracker), Ok(runtime)) = (self.tracker(), Handle::try_current())
         {
             let volume = Arc::clone(self);

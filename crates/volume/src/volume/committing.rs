@@ -2,7 +2,8 @@
 //!
 //! A *commit* is a flush that follows only a little data. Through the log it takes one durable write, whereas
 //! the image needs a write, a sync, and for a hole the file system's journal too. For anything else the image
-//! alone is faster, and needs no space, memory or thread. `journal/one-log.md` has the figures.
+//! alone is faster, and needs no space, memory or thread. It is also faster for commits to written blocks of a
+//! drive whose flushes are cheap, which are not told apart yet. `journal/one-log.md` has the figures.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
