@@ -42,7 +42,7 @@ pub(crate) struct Options {
     /// The link between the owner and its peer; 0 for no limit
     #[arg(long, default_value_t = 25_000)]
     link_mbit: u64,
-    /// The size of the full disk of `serving`. The drives are a quarter larger
+    /// The size of the full disk of `serving`. The drives are a little over twice as large
     #[arg(long, default_value_t = 4.0)]
     size_gib: f64,
     /// Take all the machine's memory but this much, as VMs would
@@ -226,9 +226,10 @@ impl<'a> Comparison<'a> {
         if self.options.shared_disk {
             return Ok(&[]);
         }
+        // A guest can outrun its async standby, whose catch-up then needs room for the whole disk again.
         let drives = self
             .setup
-            .drives(HOSTS.len(), self.options.size_gib * 1.25)?;
+            .drives(HOSTS.len(), self.options.size_gib * 2.25)?;
         drives.emptied(HOSTS.len())
     }
 
