@@ -59,7 +59,7 @@ struct Experiment {
 
 impl Default for Polling {
     fn default() -> Self {
-        Self::for_at_most(POLL_MAX)
+        Self::for_at_most(POLL_MAX.max(Duration::from_micros(knob("K_POLL", 0))))
     }
 }
 
@@ -94,6 +94,9 @@ impl Polling {
     /// Returns whether a thread that has found no work should look again instead of sleeping.
     /// `has_running` says whether any of its requests are running.
     pub fn should_poll(&mut self, now: Instant, has_running: bool) -> bool {
+        if has_running && knob("K_YIELD", 0) == 1 {
+            std::thread::yield_now();
+        }
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
         self.experiment.allows_polling()
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
@@ -198,4 +201,16 @@ mod tests {
         assert!(polled_share(experiment, now, [60, 100]) > 0.9);
         assert!(polled_share(experiment, now, [100, 100]) < 0.1);
     }
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|(k, _)| k.starts_with("K_"))
+            .map(|(k, v)| (k, v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter()
+        .find(|(k, _)| k == name)
+        .map_or(default, |it| it.1)
 }

@@ -39,6 +39,12 @@ use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 /// The file is filled this much at a time, which is what a guest's request may have to wait behind.
 const FILL_BYTES: u64 = 1 << 20;
 
+/// An experiment, which `journal/one-log.md` measures: an unflushed write is appended to the log with direct I/O
+/// before it is answered, and a flush syncs the log. Recovery cannot yet tell its torn records from damage.
+pub(crate) static APPENDS_DIRECTLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+    std::env::var("TIDEWATER_EXPERIMENT").is_ok_and(|name| name == "direct-append")
+});
+
 /// A log that is open for appending.
 #[derive(Debug)]
 pub struct Log {
@@ -124,6 +130,10 @@ impl Log {
         })
     }
 
+    pub(crate) fn file(&self) -> Arc<dyn File> {
+        Arc::clone(&self.file)
+    }
+
     /// Returns the size of the ring.
     pub fn length(&self) -> u64 {
         self.length
@@ -192,10 +202,13 @@ impl Log {
         let write = Operation::Write {
             offset: frame.start,
             parts,
-            durably: true,
+            durably: !*APPENDS_DIRECTLY && knob("K_SPLIT", 0) == 0,
         };
         self.is_broken = true;
         Arc::clone(&self.file).submit(write).await?;
+        if knob("K_SPLIT", 0) == 1 {
+            Arc::clone(&self.file).submit(Operation::Sync).await?;
+        }
         self.is_broken = false;
 
         self.link.previous = checksum;
@@ -240,4 +253,16 @@ fn fill(file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
         let zeroes = frame::zeroes(in_memory(piece.end - piece.start)).freeze();
         block_on(Arc::clone(file).submit(Operation::write(piece.start, zeroes))).map(drop)
     })
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|(k, _)| k.starts_with("K_"))
+            .map(|(k, v)| (k, v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter()
+        .find(|(k, _)| k == name)
+        .map_or(default, |it| it.1)
 }

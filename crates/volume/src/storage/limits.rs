@@ -80,7 +80,11 @@ impl Default for Limits {
         Self {
             batch_bytes: 4 << 20,
             commit_bytes: 1 << 20,
-            log_bytes_min: 128 << 10,
+            log_bytes_min: if *crate::log::APPENDS_DIRECTLY {
+                64 << 20
+            } else {
+                128 << 10
+            },
             log_bytes: 16 << 20,
             log_step_bytes: 256 << 10,
             mirror_queue_bytes: 64 << 20,

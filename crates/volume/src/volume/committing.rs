@@ -71,6 +71,7 @@ impl Volume {
             .fetch_add(1, Relaxed)
             .is_multiple_of(COMMITS_MIN)
             && self.starts_tasks.load(Relaxed)
+            && knob("K_LOG", 1) == 1
             && !self.is_tracked()
             && !self.image.can_part_from_logs()
             && (commits.counted_at.lock().replace(Instant::now()))
@@ -131,4 +132,16 @@ async fn log_while_committing(volume: Weak<Volume>, bulk: Arc<Notify>) -> Option
         stopped
     });
     stopped.await.map(drop)
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|(k, _)| k.starts_with("K_"))
+            .map(|(k, v)| (k, v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter()
+        .find(|(k, _)| k == name)
+        .map_or(default, |it| it.1)
 }

@@ -116,7 +116,8 @@ impl LocalFile {
             }
             // Without direct I/O no image has unsynced writes that a flush could cost it.
             transfer.flusher =
-                (is_synced && self.records_writes && direct.is_direct).then_some(self.flusher);
+                (knob("K_RECORD", 1) == 1 && is_synced && self.records_writes && direct.is_direct)
+                    .then_some(self.flusher);
             let mut result = if transfer.flusher.is_none() && self.is_huge_on_ext4() {
                 Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
             } else {
@@ -464,4 +465,16 @@ mod tests {
         }
         assert_eq!(file.length().unwrap(), expected.len() as u64);
     }
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|(k, _)| k.starts_with("K_"))
+            .map(|(k, v)| (k, v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter()
+        .find(|(k, _)| k == name)
+        .map_or(default, |it| it.1)
 }

@@ -68,11 +68,12 @@ impl Tracker {
         drop(pipeline);
 
         let checksums = checksums(write);
-        let is_buffered = self.buffer.fill(&claim, write);
+        let is_direct = *crate::log::APPENDS_DIRECTLY;
+        let is_buffered = is_direct || self.buffer.fill(&claim, write);
         let is_staged = is_buffered || (may_bypass && patience == Patience::Any);
         let has_sealed = self.update(|pipeline| {
             pipeline.end_write(|batch| {
-                if is_buffered {
+                if is_buffered && !is_direct {
                     self.buffer
                         .publish(&claim, &mut batch.cursor, write, &checksums);
                 }

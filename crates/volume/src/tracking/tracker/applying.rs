@@ -81,6 +81,7 @@ impl Tracker {
     async fn apply(&self, batches: &[Arc<Batch>]) -> io::Result<()> {
         self.check_running()?;
         let last = batches.last().expect("a batch is logged").sequence;
+        self.sync_log(last).await?;
         let peer_trackers = self.peer_trackers();
         for peer_tracker in &peer_trackers {
             peer_tracker

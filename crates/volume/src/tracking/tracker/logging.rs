@@ -52,7 +52,23 @@ impl Tracker {
         if !self.is_flushed(wanted) {
             Box::pin(self.sync_through(wanted)).await?;
         }
+        self.sync_log(wanted).await?;
         self.image.check().map(|()| wanted)
+    }
+
+    /// Makes the direct appends up to batch `wanted` durable.
+    pub(super) async fn sync_log(&self, wanted: Sequence) -> io::Result<()> {
+        if *crate::log::APPENDS_DIRECTLY {
+            let (file, synced) = &mut *self.log_sync.lock().await;
+            if *synced < wanted {
+                let appended = self.pipeline.lock().logged();
+                Arc::clone(file)
+                    .submit(crate::storage::Operation::Sync)
+                    .await?;
+                *synced = appended;
+            }
+        }
+        Ok(())
     }
 
     /// After a fault a flush also tries the image again, so that writes are taken once it succeeds.

@@ -70,6 +70,8 @@ pub struct Tracker {
     pub(crate) interrupted: Mutex<super::recovery::Batches>,
     admission: Admission,
     buffer: WriteBuffer,
+    /// The log's file, and the last batch that a sync of it has covered.
+    log_sync: tokio::sync::Mutex<(Arc<dyn crate::storage::File>, Sequence)>,
     /// It is `None` while the state file names no log.
     log: Arc<tokio::sync::Mutex<Option<Log>>>,
     index: Arc<tokio::sync::Mutex<Index>>,

@@ -168,6 +168,7 @@ impl Tracker {
             interrupted: interrupted.into(),
             admission: Admission::default(),
             buffer,
+            log_sync: (log.file(), sequence).into(),
             log: Arc::new(Some(log).into()),
             index: Arc::new(Index { file, synced }.into()),
             applying: CopyOnWriteImage::new(image).into(),

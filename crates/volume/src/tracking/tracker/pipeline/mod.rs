@@ -237,8 +237,9 @@ impl Pipeline {
         let is_recent = |flushed| self.front().cost_bytes - flushed <= self.commit_bytes_max;
         let is_flushed =
             self.flush_wanted >= batch.sequence || self.flushed_cost_bytes.is_some_and(is_recent);
-        let has_data =
-            batch.writes.is_empty() || (is_flushed && batch.work_bytes() <= self.commit_bytes_max);
+        let has_data = *crate::log::APPENDS_DIRECTLY
+            || batch.writes.is_empty()
+            || (is_flushed && batch.work_bytes() <= self.commit_bytes_max);
         match (has_data, self.is_durable(self.logged)) {
             (false, _) => Contents::Bare,
             (true, false) => Contents::Data,
