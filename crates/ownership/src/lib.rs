@@ -43,6 +43,7 @@ mod roll_call;
 mod rules;
 mod runs;
 mod serial;
+mod tail;
 mod write_session;
 
 pub use attachments::{
@@ -77,4 +78,5 @@ pub use roll_call::{
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
 pub use serial::with_own_serial;
+pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

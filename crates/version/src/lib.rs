@@ -110,6 +110,10 @@ impl Version {
     /// The first version that has rollouts.
     pub const ROLLOUTS: Self = Self(10);
 
+    /// The first version in which an owner and its sync standby sync at the same time. An older standby is sent
+    /// each write only once the owner has applied it.
+    pub const TAILS: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

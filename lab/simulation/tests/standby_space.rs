@@ -75,7 +75,7 @@ impl Directory for Small {
     fn free_bytes(&self) -> io::Result<u64> {
         let mut used_bytes = 0;
         for disk in self.all.lock().unwrap().iter() {
-            for name in ["image", "journal.0", "journal.1", "spill", "undo.0"] {
+            for name in ["image", "standby.0", "standby.1", "spill", "undo.0"] {
                 let file = disk.open(name.as_ref())?;
                 used_bytes += file.map_or(Ok(0), |file| file.allocated_bytes())?;
             }

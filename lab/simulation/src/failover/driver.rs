@@ -129,7 +129,10 @@ impl Cluster {
             Some(Enrolling::CheckingController) => EnrollmentEvent::Finished,
             Some(Enrolling::Confirming(wait)) => match self.pool.poll(wait) {
                 Poll::Pending => return,
-                Poll::Ready(Ok(())) => EnrollmentEvent::Confirmed(self.standby_position),
+                Poll::Ready(Ok(())) => {
+                    owner.host.volume.trust_tails(self.standby_position.epoch);
+                    EnrollmentEvent::Confirmed(self.standby_position)
+                }
                 Poll::Ready(Err(_)) => EnrollmentEvent::Failed,
             },
         };
@@ -246,7 +249,7 @@ impl Cluster {
                 self.link = None;
             }
             Effect::WaitForStandby(standby) => volume.sync_acks().engage(standby),
-            Effect::StopWaitingFor(standby) => volume.sync_acks().disengage(standby),
+            Effect::StopWaitingFor(standby) => volume.stop_awaiting(standby),
             Effect::Enrollment(operation) => {
                 self.nodes[node].enrollment = operation.map(|operation| match operation {
                     EnrollmentOperation::Confirm { .. } => {

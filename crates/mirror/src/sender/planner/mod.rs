@@ -159,6 +159,8 @@ pub struct Outbound {
     sparing: Option<Sparing>,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
+    /// Whether the peer understands [`Message::Tail`] and [`Message::Sync`].
+    knows_tails: bool,
 }
 
 /// How far the preparation for a handoff has come.
@@ -293,6 +295,7 @@ impl Outbound {
             verification: None,
             sparing: None,
             heartbeat_at: now,
+            knows_tails: true,
         };
         let resumes = shared.is_some();
         let size_bytes = volume.size_bytes();
