@@ -78,7 +78,11 @@ impl Polling {
 
     /// Chooses between the default limit, and that for requests which wait for another host.
     pub fn allow_for_round_trips(&mut self, is_remote: bool) {
-        self.poll_max = if is_remote { REMOTE_POLL_MAX } else { POLL_MAX };
+        self.poll_max = if is_remote || knob("K_POLL", 0) > 0 {
+            REMOTE_POLL_MAX
+        } else {
+            POLL_MAX
+        };
     }
 
     /// Records that the server has taken a request.

@@ -49,7 +49,7 @@ impl Volume {
         } = &self.eager_flush;
         if unflushed_writes.fetch_add(1, Relaxed) == 0
             && streak.load(Relaxed) == STREAK_MIN
-            && self.sync_acks().has_line()
+            && (self.sync_acks().has_line() || knob("K_EAGER", 0) == 1)
             && let (Some(tracker), Ok(runtime)) = (self.tracker(), Handle::try_current())
         {
             let volume = Arc::clone(self);
@@ -62,4 +62,16 @@ impl Volume {
             }
         }
     }
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter(|(k, _)| k.starts_with("K_"))
+            .map(|(k, v)| (k, v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter()
+        .find(|(k, _)| k == name)
+        .map_or(default, |it| it.1)
 }

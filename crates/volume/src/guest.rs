@@ -123,17 +123,6 @@ impl Volume {
             Request::Flush => drop(permit),
         }
         drop(queue_guard);
-        if !durably
-            && reply == Reply::Done
-            && knob("K_EAGER", 0) == 1
-            && let Some(tracker) = self.tracker()
-        {
-            let mut flush = Box::pin(async move { tracker.flush().await.is_ok() });
-            if futures_util::FutureExt::now_or_never(&mut flush).is_none() {
-                crate::storage::poll_ring();
-                tokio::spawn(flush);
-            }
-        }
         // After a failed sync the image may return old data. Every later flush fails here, but
         // one would succeed on a replica that has the write and takes the disk over.
         if reply != Reply::Done {
@@ -467,16 +456,4 @@ impl Volume {
         })
         .await
     }
-}
-
-fn knob(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter(|(k, _)| k.starts_with("K_"))
-            .map(|(k, v)| (k, v.parse().unwrap()))
-            .collect()
-    });
-    ALL.iter()
-        .find(|(k, _)| k == name)
-        .map_or(default, |it| it.1)
 }
