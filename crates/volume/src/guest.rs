@@ -13,8 +13,8 @@ use tokio::sync::MutexGuard;
 use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
-use crate::sync_ack::StandbyProgress;
-use crate::tracking::{Front, PIECE_BYTES_MAX, Patience, Staged, Tracker};
+use crate::sync_ack::{Asker, StandbyProgress};
+use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
@@ -79,6 +79,7 @@ impl Volume {
             request,
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
         );
+        let is_write = request.is_write();
         let mut reply = Reply::Done;
         // A read may take effect at any moment after it has arrived, so the standby's sign of life
         // can travel while the drive works.
@@ -130,13 +131,22 @@ impl Volume {
         let mut needed = StandbyProgress::default();
         if durably {
             self.count_flush();
-            needed.durable = self.flush_for_guest().await?;
-            // An empty batch follows the flush, and the standby must receive it: see `mark_flush`.
-            needed.received = self.front().map_or(Sequence::ZERO, |front| front.logged);
+            if let Some(started) = self.eager_flush.take() {
+                let _wait = self.io_wait.begin();
+                started.await;
+            }
+            self.flush_for_guest().await?;
+            // A later batch may be what proves the flush: see `mark_flush`.
+            needed.received = self
+                .tracker()
+                .map_or(Sequence::ZERO, |it| it.front().logged);
+            needed.synced = needed.received;
+        } else if is_write {
+            self.flush_if_expected();
         }
         // Even a read waits until the standby has every write that it may have seen.
         needed.written = self.backpressure.written();
-        self.sync_acks().wait(needed, ticket).await?;
+        self.sync_acks().wait(needed, ticket, Asker::Guest).await?;
         Ok(reply)
     }
 
@@ -177,19 +187,17 @@ impl Volume {
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With
     /// `durably`, the standby must also have synced those writes.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        let newest = self.front().map_or(Sequence::ZERO, |front| front.newest);
+        let newest = self
+            .tracker()
+            .map_or(Sequence::ZERO, |it| it.newest_sequence());
         let needed = StandbyProgress {
             written: self.backpressure.written(),
             received: newest,
             durable: if durably { newest } else { Sequence::ZERO },
-            ticket: 0,
+            ..StandbyProgress::default()
         };
         self.request_apply();
-        self.sync_acks().wait(needed, None).await
-    }
-
-    fn front(&self) -> Option<Front> {
-        self.tracker().map(|tracker| tracker.front())
+        self.sync_acks().wait(needed, None, Asker::Agent).await
     }
 
     /// Whether any of the guests' work is waiting for this copy's own device. Writes that the device
@@ -232,13 +240,17 @@ impl Volume {
                 .map(|()| flushed);
         };
         let _wait = self.io_wait.begin();
-        // The standby can sync as soon as the writes are logged, while this copy finishes its part.
-        self.sync_acks().announce_flush(tracker.newest_sequence());
-        let flushed = tracker.flush().await?;
+        let flushed = self.flush_everywhere(&tracker).await?;
         self.flushed_since_bump.store(true, Ordering::Release);
-        self.sync_acks().wake_stream();
         self.mark_flush(&tracker, flushed, writes).await?;
         Ok(flushed)
+    }
+
+    /// Flushes the staged writes, and has the sync standbys sync them meanwhile.
+    pub(crate) async fn flush_everywhere(&self, tracker: &Arc<Tracker>) -> io::Result<Sequence> {
+        tracker
+            .flush_beside(|sealed| self.sync_acks().announce_flush(sealed))
+            .await
     }
 
     /// Flushes a disk that was not tracked when the flush came, and so has every acknowledged write in its image.

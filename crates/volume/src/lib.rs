@@ -19,6 +19,7 @@ pub mod crash;
 mod differences;
 mod doubt;
 mod drive_queue;
+mod eager_flush;
 mod error;
 mod extents;
 mod fingerprint;
@@ -51,11 +52,11 @@ pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
     CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
-    StandbyChanges, StandbyGroup, is_unreadable, pin_files,
+    StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
-pub use sync_ack::{StandbyProgress, SyncAckWaiter};
+pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
     Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, Tracker,

@@ -80,16 +80,20 @@ impl Standby {
         self.apply(Message::Point { point, durably }, Vec::new())
     }
 
-    /// Kills the agent, damages every byte of the sectors that hold the end of the last recovery point in
-    /// `journal.0`, and returns the point that the copy then has.
-    fn point_after_damage_at(self, end: u64) -> Option<RecoveryPoint> {
-        self.disk.crash(Fault::Kill);
-        self.disk.restart();
-        for offset in (end - 1) / 512 * 512..(end + 64).next_multiple_of(512) {
-            self.disk.damage("journal.0".as_ref(), offset);
+    fn damage_log(&self, blocks: &[u64]) {
+        for block in blocks {
+            self.disk.damage("standby.0".as_ref(), block * BLOCK_BYTES);
         }
+    }
+
+    /// Crashes the host, damages `blocks` of the first segment, and returns the point that the copy then has.
+    fn point_after(self, fault: Fault, blocks: &[u64]) -> Option<RecoveryPoint> {
+        self.disk.crash(fault);
+        self.disk.restart();
+        self.damage_log(blocks);
         let volume = Volume::open(Arc::new(self.disk)).unwrap().unwrap();
-        volume.replica().point()
+        let rest = volume.image().read(BLOCK_BYTES..SIZE_BYTES).unwrap();
+        (volume.replica().point()).inspect(|_| assert!(rest.iter().all(|byte| *byte == 1)))
     }
 
     /// Checks that the standby offers nothing that it lacks, and that it takes a new stream.
@@ -126,10 +130,10 @@ fn a_block_of_the_spill_that_cannot_be_read_does_not_end_the_stream() {
 }
 
 #[test]
-fn a_cutover_is_refused_if_the_journal_is_damaged() {
+fn a_cutover_is_refused_if_the_log_is_damaged() {
     let mut standby = Standby::catching_up();
     standby.seal(1).unwrap();
-    standby.disk.damage("journal.0".as_ref(), BLOCK_BYTES);
+    standby.damage_log(&[1, 2]);
     let cutover = CutoverMessage {
         id: MoveId(1),
         frames: standby.frames,
@@ -143,10 +147,10 @@ fn a_cutover_is_refused_if_the_journal_is_damaged() {
 }
 
 #[test]
-fn no_checkpoint_is_saved_once_a_reader_has_found_the_journal_damaged() {
+fn no_checkpoint_is_saved_once_a_reader_has_found_the_log_damaged() {
     let mut standby = Standby::catching_up();
     standby.seal(1).unwrap();
-    standby.disk.damage("journal.0".as_ref(), BLOCK_BYTES);
+    standby.damage_log(&[1, 2]);
     // The first reader meets the damage, and the second makes the standby give up its point.
     let replica = standby.volume.replica();
     replica.open_snapshot(0).unwrap_err();
@@ -155,18 +159,30 @@ fn no_checkpoint_is_saved_once_a_reader_has_found_the_journal_damaged() {
     standby.assert_starts_over();
 }
 
-/// The catch-up's one record has the whole disk, and its point follows within a sector.
-const FIRST_POINT_END: u64 = SIZE_BYTES + 128;
+/// The catch-up and its point share one frame, whose blocks are a head, the disk, the parity and this head.
+const LAST_HEAD: u64 = 18;
 
 #[test]
-fn a_damaged_sector_at_the_end_of_the_journal_does_not_pass_for_a_torn_write() {
-    let mut standby = Standby::catching_up();
-    standby.seal(1).unwrap();
-    assert_eq!(standby.point_after_damage_at(FIRST_POINT_END), None);
+fn any_one_damaged_block_at_the_end_of_the_log_is_repaired() {
+    for block in 0..=LAST_HEAD {
+        let mut standby = Standby::catching_up();
+        standby.seal(1).unwrap();
+        let point = standby.point_after(Fault::PowerCut, &[block]);
+        assert_eq!(point.map(|point| point.position), Some(position(1)));
+    }
 }
 
 #[test]
-fn a_damaged_sector_at_the_end_of_an_older_segment_does_not_pass_for_its_end() {
+fn more_damage_at_the_end_of_the_log_does_not_pass_for_a_torn_write() {
+    for blocks in [[0, LAST_HEAD], [1, 2]] {
+        let mut standby = Standby::catching_up();
+        standby.seal(1).unwrap();
+        assert_eq!(standby.point_after(Fault::Kill, &blocks), None);
+    }
+}
+
+#[test]
+fn more_damage_at_the_end_of_an_older_segment_does_not_pass_for_its_end() {
     let mut standby = Standby::catching_up_within(Limits {
         segment_bytes: SIZE_BYTES,
         ..Limits::default()
@@ -178,5 +194,5 @@ fn a_damaged_sector_at_the_end_of_an_older_segment_does_not_pass_for_its_end() {
     }]);
     standby.apply(blocks, vec![2; 4096]).unwrap();
     standby.seal(2).unwrap();
-    assert_eq!(standby.point_after_damage_at(FIRST_POINT_END), None);
+    assert_eq!(standby.point_after(Fault::PowerCut, &[0, LAST_HEAD]), None);
 }

@@ -276,11 +276,12 @@ fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
 
 /// Makes one block of each of a standby's files unreadable in turn. `go_on` must then read that block.
 fn with_each_file_unreadable(go_on: impl Fn(Disk, Arc<Volume>)) {
-    for (name, block) in [("image", 1), ("journal.0", 0), ("undo.0.index", 0)] {
-        println!("block {block} of {name} is unreadable");
+    // The log repairs any one block.
+    for (name, blocks) in [("image", 1..2), ("standby.0", 1..3), ("undo.0.index", 0..1)] {
+        println!("the blocks {blocks:?} of {name} are unreadable");
         let (disk, volume) = standby_about_to_save();
         disk.set_unreadable_time(Duration::MAX);
-        disk.spoil(Path::new(name), block, BadSector::Unreadable);
+        blocks.for_each(|block| disk.spoil(Path::new(name), block, BadSector::Unreadable));
         go_on(disk, volume);
     }
 }

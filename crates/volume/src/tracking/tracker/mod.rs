@@ -38,7 +38,7 @@ use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::StateFile;
 use crate::storage::{Directory, block_on, unblock};
-use crate::units::{ByteRange, Runs};
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 /// Stages a guest's writes, and applies them in batches to the image and to every peer's backlog.
@@ -143,16 +143,13 @@ impl Tracker {
         }
     }
 
-    /// Queues the staged writes that a sync standby's `backlog` lacks, and returns their blocks. The
-    /// standby must be told those: see [`crate::EarlyWrites`].
-    pub fn queue_early(&self, backlog: &mut Backlog) -> Runs {
+    /// Queues the staged writes that a sync standby's `backlog` lacks. They become its [`crate::Tail`].
+    pub fn queue_early(&self, backlog: &mut Backlog) {
         let pipeline = self.pipeline.lock();
         let writes = pipeline.writes_after(backlog.front().cost_bytes);
         let front = pipeline.front();
         drop(pipeline);
-        let blocks = writes.iter().map(WriteOp::blocks).collect();
         backlog.queue_early(writes, front);
-        blocks
     }
 
     /// Returns an instant such that every write that was acknowledged before it is in the backlogs.

@@ -12,7 +12,7 @@ use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
 use crate::tracking::change_index::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
-use crate::units::{BlockBitmap, BlockRange, PackedBlocks, block_count};
+use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
 
 impl Tracker {
     /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
@@ -45,7 +45,7 @@ impl Tracker {
     }
 
     /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.
-    pub(crate) fn record_change(&self, blocks: BlockRange) -> io::Result<()> {
+    pub(crate) fn record_changes(&self, blocks: &Runs) -> io::Result<()> {
         let mut index = block_on(self.lock_index());
         let _image = block_on(self.lock_between_batches())?;
         let peer_trackers = self.peer_trackers();
@@ -53,13 +53,22 @@ impl Tracker {
             .iter()
             .map(|peer_tracker| Entry::Unreplicated {
                 peer: peer_tracker.peer(),
-                blocks: vec![blocks].into(),
+                blocks: blocks.clone().into(),
             });
         self.record(&mut index, || entries)?;
         for peer_tracker in &peer_trackers {
-            peer_tracker.backlog().mark_changed(blocks);
+            blocks
+                .iter()
+                .for_each(|run| peer_tracker.backlog().mark_changed(*run));
         }
         Ok(())
+    }
+
+    /// Durably forgets the samples that recovery has found, so that the image may change without a batch.
+    pub(crate) fn withdraw_samples(&self) -> io::Result<()> {
+        self.record(&mut block_on(self.lock_index()), || {
+            [Entry::Samples(Vec::new())]
+        })
     }
 
     /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.
