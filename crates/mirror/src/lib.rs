@@ -41,9 +41,7 @@ pub use receiver::inbound::{Inbound, Step};
 pub use receiver::lanes::{IncomingLane, LaneTable};
 pub use receiver::order::{Clearance, Order};
 pub use sender::compressor::Compression;
-pub use sender::cutover::{
-    Cutover, OtherCopies, StandbyBacklogs, StandbySeed, export_standby_state,
-};
+pub use sender::cutover::{Cutover, OtherCopies, StandbySeed};
 pub use sender::cutter::{CUT_INTERVAL, Cutter};
 pub use sender::driver::{LaneDialer, OutgoingLane, Route, poll_lines};
 pub use sender::error::{CommandError, Error};

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_mirror::wire::FRAME_BYTES_MAX;
-use tidewater_mirror::{CutoverMessage, OtherCopies, export_standby_state};
+use tidewater_mirror::{CutoverMessage, OtherCopies};
 use tidewater_ownership::{CopyId, DiskId, MoveId, MoveStats, Position};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BlockRange, Checkpoint, Identity, ResumeState, Runs, Volume, block_count};
+use tidewater_volume::{
+    BlockRange, Checkpoint, Identity, ResumeState, Runs, SentAhead, Volume, block_count,
+};
 
 #[test]
 fn a_cutover_carries_half_a_minute_of_scattered_writes_to_a_2_tib_disk() {
@@ -38,7 +40,7 @@ fn a_cutover_carries_half_a_minute_of_scattered_writes_to_a_2_tib_disk() {
         standbys: vec![CopyId(2)],
         ..OtherCopies::default()
     };
-    let (standbys, _) = export_standby_state(&volume, CopyId(3), &others, 0).unwrap();
+    let standbys = others.backlogs(&volume.tracker().unwrap(), CopyId(3), &SentAhead::default());
     let sent = postcard::to_stdvec(&CutoverMessage {
         id: MoveId(1),
         frames: 0,

@@ -114,6 +114,9 @@ impl Version {
     /// each write only once the owner has applied it.
     pub const TAILS: Self = Self(10);
 
+    /// The first version in which backlogs are sent, and a standby's log is folded, in the rounds before a cutover.
+    pub const BACKLOGS_AHEAD: Self = Self(10);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

@@ -59,8 +59,8 @@ pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
-    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, Tracker,
-    TrackerTask, take_cut,
+    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ReceivedAhead, ResumeState, SentAhead,
+    Staged, Tracker, TrackerTask, take_cut,
 };
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,

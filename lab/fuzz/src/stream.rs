@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
     Codec, Content, CpuShare, Cutover, DriveShare, Error, HandoffTarget, LaneTable, Message,
-    Outbound, ReceiverHello, Span, VerifyMode, receive,
+    OtherCopies, Outbound, ReceiverHello, Span, VerifyMode, receive,
 };
 use tidewater_ownership::{Attempt, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Runs, WriteOp};
@@ -203,7 +203,7 @@ fn hear_replies(
                 volume.write_blocking(&WriteOp::zero(data(sector).bytes()))?
             }
             ReceiverStep::Verify => drop(outbound.verify(VerifyMode::Repair, now, 0, &PACE)?),
-            ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
+            ReceiverStep::Prepare => outbound.prepare(Epoch(1), &OtherCopies::default()),
             ReceiverStep::Go => {
                 volume.apply_staged()?;
                 let cutover = Cutover {
@@ -213,7 +213,8 @@ fn hear_replies(
                         from: volume.epochs().won,
                     },
                     move_stats: MoveStats::default(),
-                    standbys: Vec::new(),
+                    others: OtherCopies::default(),
+                    seed: None,
                 };
                 outbound.send_cutover(now, 0, &PACE, cutover)?;
             }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tidewater_mirror::{Cutover, OtherCopies, StandbySeed, export_standby_state};
+use tidewater_mirror::{Cutover, OtherCopies, StandbySeed};
 use tidewater_ownership::{
     Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Epoch, Event, HandoffAbort,
     HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
@@ -125,16 +125,19 @@ pub(crate) fn cutover_for(
     record: &DiskRecord,
     attempt: Attempt,
 ) -> Result<(Cutover, Option<StandbySeed>), HandoffAbort> {
-    let job = attempt.move_in(record).ok_or(HandoffAbort::Superseded)?;
-    let others = OtherCopies::of(record, job);
-    let (standbys, standby_seed) =
-        export_standby_state(volume, attempt.to, &others, 0).ok_or(HandoffAbort::StreamEnded)?;
-    let cutover = Cutover {
-        attempt,
-        move_stats: MoveStats::default(),
-        standbys,
-    };
+    let others = other_copies(record, attempt)?;
+    let tracker = volume.tracker().ok_or(HandoffAbort::StreamEnded)?;
+    let cutover = Cutover::new(&tracker, attempt, MoveStats::default(), others, 0);
+    let standby_seed = cutover.seed;
     Ok((cutover, standby_seed))
+}
+
+pub(crate) fn other_copies(
+    record: &DiskRecord,
+    attempt: Attempt,
+) -> Result<OtherCopies, HandoffAbort> {
+    let job = attempt.move_in(record).ok_or(HandoffAbort::Superseded)?;
+    Ok(OtherCopies::of(record, job))
 }
 
 /// Carries out [`Action::Persist`].

@@ -52,8 +52,8 @@ pub use drives::Drives;
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{
-    explore, explore_backups, explore_early_writes, explore_growth, explore_owner_rollback,
-    explore_pipelining, explore_preparation, explore_returns,
+    explore, explore_backlogs_ahead, explore_backups, explore_early_writes, explore_growth,
+    explore_owner_rollback, explore_pipelining, explore_preparation, explore_returns,
 };
 pub use seeds::seeds;
 pub use vm::explore_common_points;

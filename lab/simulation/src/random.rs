@@ -53,6 +53,8 @@ pub(crate) enum Action {
     TimeOut,
     CutOver,
     OrderCutover,
+    StepHandoff,
+    ForgetBackup,
     TakeCommand,
     GiveUp,
     Arm,
@@ -170,7 +172,19 @@ pub fn explore_owner_rollback() {
 /// Like [`explore_returns`], with backups from the owner and from the standby. It ends with a
 /// failover, or with the owner's device being reverted to an earlier moment.
 pub fn explore_backups() {
+    explore_backups_with(Vec::new());
+}
+
+/// Like [`explore_backups`], where anything may happen while backlogs are sent ahead of a cutover.
+pub fn explore_backlogs_ahead() {
+    let mut more = [Action::StepHandoff].repeat(any(&[40, 200]));
+    more.extend([Action::ForgetBackup, Action::ReturnStandby]);
+    explore_backups_with(more);
+}
+
+fn explore_backups_with(more: Vec<Action>) {
     let more = [
+        more,
         [Action::StepBackup].repeat(any(&[8, 40])),
         [
             Action::StepSharing,
@@ -424,6 +438,8 @@ impl World {
                 self.take_command(peer);
             }
             Action::OrderCutover => self.order_cutover_amid_writes(peer),
+            Action::StepHandoff => self.step_handoff_amid_writes(peer),
+            Action::ForgetBackup => self.forget_backup(),
             Action::TakeCommand => self.take_command(peer),
             Action::GiveUp => self.give_up(),
             Action::Arm => self
@@ -471,6 +487,17 @@ impl World {
             self.step(peer);
         }
         self.run_agents();
+    }
+
+    /// Takes the handoff that is under way, or else one to `peer`, a step further. The other stream goes on too.
+    fn step_handoff_amid_writes(&mut self, peer: Peer) {
+        let moving = self.registry.record().moving.as_ref();
+        let to = moving.and_then(|job| self.peer_with(job.to.copy));
+        self.step_handoff(to.unwrap_or(peer));
+        for _ in 0..any(&[0, 1, 4]) {
+            self.submit_write(&self.guest.random_write());
+            self.step(peer);
+        }
     }
 
     /// Takes one small step of a stream. None of these locks the log, so they can run while

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_mirror::{
-    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Reply, SendAllowance, Step,
-    StepReader,
+    Content, Cutover, Error, Frame, Inbound, Item, Message, OtherCopies, Outbound, Reply,
+    SendAllowance, Step, StepReader,
 };
 use tidewater_ownership::{Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, Runs, Volume};
@@ -19,8 +19,15 @@ use crate::lanes::Lanes;
 /// What one of a handoff's operations asks of the stream's thread.
 #[derive(Debug)]
 pub(crate) enum Command {
-    Prepare { operation: u64, from: Epoch },
-    CutOver { operation: u64, cutover: Cutover },
+    Prepare {
+        operation: u64,
+        from: Epoch,
+        others: OtherCopies,
+    },
+    CutOver {
+        operation: u64,
+        cutover: Cutover,
+    },
 }
 
 /// What the receiver asks of its copy's task.
@@ -206,8 +213,13 @@ impl Stream {
             {
                 return Ok(Some(operation));
             }
-            Some(Command::Prepare { operation, from }) => {
-                self.outbound.prepare(from);
+            Some(Command::Prepare {
+                operation,
+                from,
+                others,
+            }) => {
+                self.outbound.prepare(from, &others);
+                self.outbound.expect_cutover(true);
                 self.preparing = Some(operation);
             }
             Some(Command::CutOver { operation, cutover }) => {

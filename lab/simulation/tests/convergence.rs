@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
+use tidewater_mirror::{Inbound, Item, Message, OtherCopies, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Epoch};
 use tidewater_simulation::{Disk, new_identity};
 use tidewater_volume::{BlockRange, ByteRange, Runs, Volume, WriteOp, pieces};
@@ -180,7 +180,7 @@ fn a_large_write_goes_in_frames_that_are_short_on_its_link() {
 #[test]
 fn time_spent_waiting_for_the_link_is_not_taken_for_a_slow_sync() {
     let mut job = Move::converging();
-    job.outbound.prepare(Epoch(1));
+    job.outbound.prepare(Epoch(1), &OtherCopies::default());
     job.exchange();
     job.checkpoints = 0;
     while !job.outbound.is_prepared() {

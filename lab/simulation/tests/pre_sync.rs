@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
+use tidewater_mirror::{Inbound, Item, Message, OtherCopies, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Epoch};
 use tidewater_simulation::{Disk, new_identity};
 use tidewater_volume::{Runs, Volume, WriteOp};
@@ -45,7 +45,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
             .unwrap();
         source.apply_staged().unwrap();
         if tick == 50 {
-            outbound.prepare(Epoch(1));
+            outbound.prepare(Epoch(1), &OtherCopies::default());
         }
         outbound.plan_frames(now, 0, &allowance).unwrap();
         while let Some(item) = outbound.next_item() {

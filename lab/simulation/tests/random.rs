@@ -5,9 +5,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_simulation::{
-    Drives, explore, explore_backups, explore_common_points, explore_early_writes,
-    explore_failover, explore_growth, explore_owner_rollback, explore_pipelining,
-    explore_preparation, explore_returns, seeds,
+    Drives, explore, explore_backlogs_ahead, explore_backups, explore_common_points,
+    explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
+    explore_pipelining, explore_preparation, explore_returns, seeds,
 };
 
 #[test]
@@ -53,6 +53,11 @@ fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
 #[test]
 fn incremental_backups_restore_the_disk_through_random_faults() {
     seeds(0..1500, explore_backups);
+}
+
+#[test]
+fn backlogs_that_are_sent_ahead_amid_random_faults_lack_no_block() {
+    seeds(0..1000, explore_backlogs_ahead);
 }
 
 /// In this history a disk grows by less than a block while a cut waits to be sent.

@@ -174,10 +174,8 @@ impl HandoffTarget for Receiver {
             return Err(CopyError::LostFence.into());
         }
         let is_current = cached_record.record.epoch == from;
-        let record = Arc::clone(&cached_record.record);
         self.0.record_cache.learn(cached_record);
         if is_current {
-            self.0.prepare_change_record(&record).await;
             self.0.raise(Event::Prepare(from)).await;
         }
         Ok(())

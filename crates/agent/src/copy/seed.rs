@@ -10,8 +10,7 @@ use tidewater_ownership::Epoch;
 
 /// Holds the seed of the latest cutover, with the epoch that this cutover was to end.
 ///
-/// The thread that sends a cutover cannot be cancelled, so it may store a seed after its attempt
-/// was abandoned. That is harmless. A source that has begun a cutover serves again only at a later
+/// A seed stays after its attempt was abandoned. That is harmless. A source that has begun a cutover serves again only at a later
 /// epoch, and a seed is given out only for the epoch that it was stored under.
 #[derive(Debug, Default)]
 pub(super) struct SeedSlot(Mutex<Option<(Epoch, StandbySeed)>>);

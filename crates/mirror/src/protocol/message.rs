@@ -8,7 +8,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position, Sequence};
+use tidewater_ownership::{
+    CopyId, Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position, Sequence,
+};
 use tidewater_volume::{
     ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
@@ -122,6 +124,10 @@ pub enum Message {
     },
     /// Asks a standby to sync the writes of its recovery points, and only then to acknowledge this frame.
     Sync,
+    /// Parts of the backlogs that the next cutover will complete. A [`Message::Prepare`] voids all earlier parts.
+    Backlogs(Vec<(CopyId, PackedBlocks)>),
+    /// Asks a standby to make its durable recovery points durable in its image, so that a cutover need not.
+    Fold,
 }
 
 impl Message {
@@ -210,8 +216,8 @@ pub struct CutoverMessage {
     pub checkpoint: Checkpoint,
     /// What the move has cost so far.
     pub move_stats: MoveStats,
-    /// The blocks that each of the disk's standbys lacks, so that the new owner can resume their
-    /// streams.
+    /// The backlogs of the disk's standbys and backups, for the new owner to carry on. Each also has the blocks
+    /// that [`Message::Backlogs`] has brought for its peer.
     pub standbys: Vec<(ResumeState, PackedBlocks)>,
 }
 

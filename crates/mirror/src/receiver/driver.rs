@@ -272,6 +272,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::Repair { .. }
                 | Message::Reached(_)
                 | Message::Prepare(_)
+                | Message::Backlogs(_)
+                | Message::Fold
                 | Message::Cutover(_) => false,
             };
             let apply =

@@ -5,10 +5,10 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ownership::{BACKUPS_MAX, Epoch, UNIT_DISKS_MAX};
+use tidewater_ownership::{BACKUPS_MAX, CopyId, Epoch, UNIT_DISKS_MAX};
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ResumeState, Runs, Volume,
-    WriteOp, block_count, crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ReceivedAhead, ResumeState, Runs,
+    Volume, WriteOp, block_count, crash,
 };
 
 use crate::protocol::compression::decompress_frame;
@@ -67,6 +67,7 @@ pub struct Inbound {
     turns: CopyQueue,
     /// Whether there has been a [`Message::CatchUp`] since the last recovery point.
     is_catching_up: bool,
+    ahead: ReceivedAhead,
 }
 
 /// Writes from one or more frames, which will be given to the drive together.
@@ -120,6 +121,7 @@ impl Inbound {
                 has_sealed_point: false,
                 turns: CopyQueue::default(),
                 is_catching_up: false,
+                ahead: ReceivedAhead::default(),
             },
             hello,
         ))
@@ -368,7 +370,12 @@ impl Inbound {
                 return Ok(Step::Done { differing });
             }
             Message::Reached(position) => replica.note_reached(position)?,
-            Message::Prepare(epoch) => return replica.fold_all().map(|()| Step::Prepare(epoch)),
+            Message::Prepare(epoch) => {
+                self.ahead = ReceivedAhead::default();
+                return replica.fold_all().map(|()| Step::Prepare(epoch));
+            }
+            Message::Backlogs(parts) => self.apply_backlogs(parts)?,
+            Message::Fold => replica.fold_all()?,
             Message::Cutover(cutover)
                 if cutover.frames == frames_before && cutover.checkpoint.lineage == lineage =>
             {
@@ -382,8 +389,18 @@ impl Inbound {
         })
     }
 
-    /// Makes the source's final position durable, and takes over its standbys' backlogs.
-    fn apply_cutover(&self, cutover: &CutoverMessage) -> io::Result<()> {
+    fn apply_backlogs(&mut self, parts: Vec<(CopyId, PackedBlocks)>) -> io::Result<()> {
+        let blocks = block_count(self.volume.size_bytes());
+        if parts.len().max(self.ahead.count()) > INHERITED_BACKLOGS_MAX
+            || !parts.iter().all(|(_, part)| part.fits(blocks))
+        {
+            return Err(ProtocolError::InvalidStandbyBacklogs.into());
+        }
+        self.ahead.add(&self.volume, parts)
+    }
+
+    /// Makes the source's final position durable, and takes over its backlogs.
+    fn apply_cutover(&mut self, cutover: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = block_count(self.volume.size_bytes());
         let is_possible = |(resume_state, unreplicated): &(ResumeState, PackedBlocks)| {
@@ -404,21 +421,7 @@ impl Inbound {
         }
         replica.save_cutover(cutover.checkpoint)?;
         crash::point("destination-after-sync");
-
-        for (resume_state, unreplicated) in &cutover.standbys {
-            self.volume.track(|tracker| {
-                tracker.sync_image()?;
-                tracker.reset_peer_tracker(*resume_state, unreplicated.clone())
-            })?;
-        }
-        // Backlogs from an earlier cutover message, whose handoff failed, are out of date.
-        self.volume.track_only(
-            &cutover
-                .standbys
-                .iter()
-                .map(|(resume_state, _)| resume_state.peer)
-                .collect::<Vec<_>>(),
-        )
+        std::mem::take(&mut self.ahead).complete(&self.volume, &cutover.standbys)
     }
 
     /// Applies one frame, and returns the blocks that differ. Its last writes may stay in

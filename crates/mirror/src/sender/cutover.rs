@@ -1,13 +1,13 @@
 //! Gathers what the source passes on in a handoff, so that standbys need no new first pass.
 
 use tidewater_ownership::{Attempt, CopyId, DiskRecord, Move, MoveStats};
-use tidewater_volume::{Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Volume, block_count};
+use tidewater_volume::{Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, SentAhead, Tracker};
 
 use crate::protocol::wire::FRAME_BYTES_MAX;
 
 /// How much of the cutover message's frame the backlogs may take. That is over 2.7 million scattered
-/// blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move, and a backup
-/// whose changes do not fit is followed by a full one.
+/// blocks of a 2 TiB disk, beyond those that were sent ahead. A standby that lacks more is compared by hash
+/// after the move, and a backup whose changes do not fit is followed by a full one.
 const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
 
 /// The copies, besides the destination, that a new owner should know about.
@@ -19,6 +19,8 @@ pub struct OtherCopies {
     pub backups: Vec<CopyId>,
     /// In a promotion, the standby that the source's image becomes.
     pub successor: Option<CopyId>,
+    /// Whether the destination may take the disk alone if the handoff is late.
+    pub may_fail_over: bool,
 }
 
 impl OtherCopies {
@@ -30,7 +32,39 @@ impl OtherCopies {
             standbys: standbys.map(|standby| standby.copy).collect(),
             backups: backups.map(|backup| backup.id.as_peer()).collect(),
             successor: record.is_promotion(job).then_some(job.successor),
+            may_fail_over: job.may_fail_over,
         }
+    }
+
+    /// Returns the peers whose backlogs go to `destination`, the most important first.
+    pub(crate) fn peers(&self, destination: CopyId) -> impl Iterator<Item = CopyId> {
+        let peers = self.standbys.iter().chain(&self.backups).copied();
+        peers.filter(move |peer| *peer != destination)
+    }
+
+    /// Returns what the cutover message must carry of those peers' backlogs, after what has been sent `ahead`.
+    ///
+    /// The gate must be drained, and all staged writes applied.
+    pub fn backlogs(
+        &self,
+        tracker: &Tracker,
+        destination: CopyId,
+        ahead: &SentAhead,
+    ) -> Vec<(ResumeState, PackedBlocks)> {
+        let mut bytes_left = EXPORTED_BYTES_MAX;
+        let export = |peer| {
+            let rest = ahead.rest(&*tracker.peer_tracker(peer)?, bytes_left);
+            match &rest {
+                Some((_, blocks)) => bytes_left -= blocks.len_bytes(),
+                None if self.standbys.contains(&peer) => tracing::warn!(
+                    standby = %peer,
+                    "a standby lacks too many blocks to list, so it will be compared by hash after the move"
+                ),
+                None => tracing::warn!("a backup's change record is too large to pass on"),
+            }
+            rest
+        };
+        self.peers(destination).filter_map(export).collect()
     }
 }
 
@@ -45,8 +79,34 @@ pub struct StandbySeed {
     pub point: RecoveryPoint,
 }
 
-/// For each standby, where its stream resumes and which blocks it lacks.
-pub type StandbyBacklogs = Vec<(ResumeState, PackedBlocks)>;
+impl StandbySeed {
+    /// Returns the seed for `successor`. The gate must be drained, and all staged writes applied.
+    fn new(tracker: &Tracker, successor: CopyId, unix_millis: u64) -> Self {
+        let position = tracker.position(tracker.applied_sequence());
+        Self {
+            successor,
+            checkpoint: Checkpoint {
+                lineage: fastrand::u64(..),
+                number: 1,
+                position,
+            },
+            point: RecoveryPoint {
+                position,
+                taken_at: unix_millis,
+            },
+        }
+    }
+
+    /// Returns the matching empty backlog, for a disk of `blocks` blocks.
+    pub(crate) fn backlog(&self, blocks: u64) -> (ResumeState, PackedBlocks) {
+        let resume_state = ResumeState {
+            durable_checkpoint: self.checkpoint.number,
+            durable_cursor: blocks,
+            ..ResumeState::new(self.successor, self.checkpoint.lineage, false)
+        };
+        (resume_state, PackedBlocks::default())
+    }
+}
 
 /// An order to a stream to send the cutover message. It is made while the source's gate is closed
 /// and drained.
@@ -58,73 +118,26 @@ pub struct Cutover {
     pub attempt: Attempt,
     /// What the move has cost so far.
     pub move_stats: MoveStats,
-    /// What the disk's standbys still lack, for the new owner to carry on from.
-    pub standbys: StandbyBacklogs,
+    /// Whose backlogs the new owner is to carry on.
+    pub others: OtherCopies,
+    /// Present if there is a successor.
+    pub seed: Option<StandbySeed>,
 }
 
-/// Returns the backlogs of all peers but `destination`, for the cutover message.
-///
-/// The successor, if there is one, gets a [`StandbySeed`] and a matching empty backlog.
-///
-/// The gate must be drained, and all staged writes applied. Returns `None` if the volume tracks no
-/// writes.
-pub fn export_standby_state(
-    volume: &Volume,
-    destination: CopyId,
-    others: &OtherCopies,
-    unix_millis: u64,
-) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
-    let tracker = volume.tracker()?;
-    let blocks = block_count(volume.size_bytes());
-    let mut standbys = Vec::new();
-    let mut bytes_left = EXPORTED_BYTES_MAX;
-    let live = (tracker.peer_trackers().into_iter())
-        .filter(|peer_tracker| peer_tracker.peer() != destination)
-        .filter(|peer_tracker| others.standbys.contains(&peer_tracker.peer()));
-    for peer_tracker in live {
-        let backlog = peer_tracker.backlog();
-        if let Some(unreplicated) = backlog.unreplicated(bytes_left) {
-            bytes_left -= unreplicated.len_bytes();
-            standbys.push((backlog.resume_state(), unreplicated));
-        } else {
-            tracing::warn!(
-                standby = %peer_tracker.peer(),
-                "a standby lacks too many blocks to list, so it will be compared by hash after the move"
-            );
+impl Cutover {
+    /// Makes the order. The gate must be drained, and all staged writes applied.
+    pub fn new(
+        tracker: &Tracker,
+        attempt: Attempt,
+        move_stats: MoveStats,
+        others: OtherCopies,
+        unix_millis: u64,
+    ) -> Self {
+        Self {
+            attempt,
+            move_stats,
+            seed: (others.successor).map(|copy| StandbySeed::new(tracker, copy, unix_millis)),
+            others,
         }
     }
-    for peer_tracker in (others.backups.iter()).filter_map(|id| tracker.peer_tracker(*id)) {
-        let backlog = peer_tracker.backlog();
-        // An older backup has at least as many changes as this one.
-        let Some(changed) = backlog.unreplicated(bytes_left) else {
-            tracing::warn!("a backup's change record is too large to pass on");
-            break;
-        };
-        bytes_left -= changed.len_bytes();
-        standbys.push((backlog.resume_state(), changed));
-    }
-    let standby_seed = others.successor.map(|copy| {
-        let lineage = fastrand::u64(..);
-        let position = tracker.position(tracker.applied_sequence());
-        let resume_state = ResumeState {
-            durable_checkpoint: 1,
-            durable_cursor: blocks,
-            ..ResumeState::new(copy, lineage, false)
-        };
-        standbys.push((resume_state, PackedBlocks::default()));
-        let point = RecoveryPoint {
-            position,
-            taken_at: unix_millis,
-        };
-        StandbySeed {
-            successor: copy,
-            checkpoint: Checkpoint {
-                lineage,
-                number: 1,
-                position,
-            },
-            point,
-        }
-    });
-    Some((standbys, standby_seed))
 }

@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::pacing::drive_share::DriveShare;
 use crate::pacing::token_bucket::{BACKGROUND_RANKS, PriorityTokenBucket};
 use crate::sender::compressor::Compression;
-use crate::sender::cutover::{Cutover, OtherCopies, StandbySeed, export_standby_state};
+use crate::sender::cutover::{Cutover, OtherCopies, StandbySeed};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep, VerifyMode};
@@ -112,7 +112,7 @@ pub struct MirrorStats {
 #[derive(Debug)]
 pub(crate) enum Command {
     /// See [`Mirror::prepare`].
-    Prepare(Epoch, oneshot::Sender<()>),
+    Prepare(Epoch, OtherCopies, oneshot::Sender<()>),
     /// See [`Mirror::final_throttle`]. The value becomes true once the lag is small, and the
     /// throttle ends when its receiver is dropped.
     FinalThrottle(watch::Sender<bool>),
@@ -279,10 +279,11 @@ impl Mirror {
         }
     }
 
-    /// Has the peer get ready for a handoff from `epoch`, and waits for the pre-sync, which syncs
-    /// both ends in advance so that the guest's pause is short.
-    pub async fn prepare(&self, epoch: Epoch) -> Result<(), CommandError> {
-        self.request(|done| Command::Prepare(epoch, done)).await
+    /// Has the peer get ready for a handoff from `epoch`, sends it the backlogs of the `others`, and
+    /// waits for the pre-sync, which syncs both ends in advance so that the guest's pause is short.
+    pub async fn prepare(&self, epoch: Epoch, others: OtherCopies) -> Result<(), CommandError> {
+        self.request(|done| Command::Prepare(epoch, others, done))
+            .await
     }
 
     /// Slows the guest until the writes that the peer lacks would take only a few milliseconds to
@@ -309,17 +310,12 @@ impl Mirror {
         &self,
         attempt: Attempt,
         move_stats: MoveStats,
-        others: &OtherCopies,
+        others: OtherCopies,
     ) -> Result<(Option<StandbySeed>, oneshot::Receiver<DiskRecord>), CommandError> {
-        let (standbys, standby_seed) =
-            export_standby_state(&self.volume, self.peer, others, unix_millis())
-                .ok_or(CommandError::NotTracking)?;
+        let tracker = self.volume.tracker().ok_or(CommandError::NotTracking)?;
+        let cutover = Cutover::new(&tracker, attempt, move_stats, others, unix_millis());
+        let standby_seed = cutover.seed;
         let (cas_result, result) = oneshot::channel();
-        let cutover = Cutover {
-            attempt,
-            move_stats,
-            standbys,
-        };
         self.submit(Command::Cutover(cutover, cas_result))?;
         Ok((standby_seed, result))
     }

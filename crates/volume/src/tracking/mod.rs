@@ -24,6 +24,7 @@
 //! boundary between two batches is an instant of the disk that respects the order of flushes.
 //! `journal/one-log.md` compares this design with the others that were tried.
 
+mod ahead;
 mod backlog;
 mod backpressure;
 mod batch;
@@ -40,6 +41,7 @@ mod samples;
 mod tracker;
 mod write_buffer;
 
+pub use ahead::{ReceivedAhead, SentAhead};
 pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use batch::Staged;

@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use tidewater_ownership::{Event, HandoffAbort, HandoffEvent, HandoffOperation};
 
 use super::{Cluster, FIRST_OWNER, STANDBY};
-use crate::agent::{Message, Operation, cutover_for};
+use crate::agent::{Message, Operation, cutover_for, other_copies};
 use crate::stream::{Command, ReceiverCall};
 
 impl Cluster {
@@ -44,6 +44,7 @@ impl Cluster {
                 return stream.commands.push_back(Command::Prepare {
                     operation: id,
                     from: attempt.from,
+                    others: other_copies(&owner.record, attempt).unwrap_or_default(),
                 });
             }
             (HandoffOperation::CutOver { attempt, .. }, Some(stream)) => {

@@ -146,6 +146,17 @@ impl World {
         };
     }
 
+    /// Has the operator abandon the oldest backup that has been taken.
+    pub fn forget_backup(&mut self) {
+        if !self.backups.taken.is_empty() {
+            let id = self.backups.taken.remove(0).id;
+            // A full list may have forgotten it already.
+            self.registry
+                .compare_and_swap(&Change::Backup(BackupChange::Forget(id)));
+            self.send(None, Event::RecordReceived(self.registry.record().clone()));
+        }
+    }
+
     fn begin_backup(&mut self) -> Option<UnderWay> {
         let id = BackupId(fastrand::u64(..));
         self.registry.order(&Change::Backup(BackupChange::Begin {

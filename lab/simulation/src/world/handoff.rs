@@ -1,18 +1,24 @@
 //! Runs the operations that the source's machine asks for, and gives the orders that start a move.
 
 use tidewater_ownership::{Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation};
+use tidewater_volume::block_count;
 
 use super::{PEERS, Peer, World, new_copy};
-use crate::agent::{Message, Operation, cutover_for};
+use crate::agent::{Message, Operation, cutover_for, other_copies};
 use crate::stream::Command;
 
 /// A caught-up stream is prepared after a few exchanges. This leaves room for a pause and a retry.
-const PREPARATION_EXCHANGES_MAX: usize = 10;
+const PREPARATION_EXCHANGES_MAX: u64 = 10;
 
 impl World {
     /// Hands the disk to `peer`. The old owner's image takes that peer's part.
     pub fn hand_over(&mut self, peer: Peer) {
         self.converge(peer);
+        self.finish_handoff(peer);
+    }
+
+    /// Like [`World::hand_over`], for a peer that lacks only the latest writes. The handoff may have begun.
+    pub fn finish_handoff(&mut self, peer: Peer) {
         let destination = self.peers[peer as usize].copy();
         self.order_cutover(peer);
         self.exchange(peer);
@@ -33,12 +39,13 @@ impl World {
 
     /// Runs a handoff to `to` until the stream is prepared, if it gets that far. The source's
     /// machine has yet to hear of that, so the guest still runs.
-    pub(crate) fn prepare_handoff(&mut self, to: Peer) {
+    pub fn prepare_handoff(&mut self, to: Peer) {
         if self.is_guest_paused() || self.stream(to).is_none() {
             return;
         }
         self.start_move(to);
-        for _ in 0..PREPARATION_EXCHANGES_MAX {
+        // With the smallest slices, each block of each backlog is sent ahead in a part of its own.
+        for _ in 0..PREPARATION_EXCHANGES_MAX + block_count(self.owner.volume.size_bytes()) {
             self.run_agents();
             let Some(Operation {
                 id,
@@ -55,6 +62,15 @@ impl World {
             {
                 return;
             }
+        }
+    }
+
+    /// Takes a handoff to `to` one exchange further, and starts it if need be.
+    pub fn step_handoff(&mut self, to: Peer) {
+        if !self.is_guest_paused() && self.stream(to).is_some() {
+            self.start_move(to);
+            self.run_agents();
+            self.exchange(to);
         }
     }
 
@@ -131,6 +147,7 @@ impl World {
                 let command = Command::Prepare {
                     operation: id,
                     from: attempt.from,
+                    others: other_copies(&self.known_record, attempt).unwrap_or_default(),
                 };
                 self.queue_command(attempt, command)
                     .err()
@@ -173,7 +190,7 @@ impl World {
         self.owner.agent.inbox.push_back(Message::Result(id, event));
     }
 
-    pub(super) fn peer_with(&self, copy: CopyId) -> Option<Peer> {
+    pub(crate) fn peer_with(&self, copy: CopyId) -> Option<Peer> {
         PEERS
             .into_iter()
             .find(|peer| self.peers[*peer as usize].copy() == copy)

@@ -232,7 +232,14 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     let mirror = outgoing_move(copy, attempt)?.mirror;
-    mirror.prepare(attempt.from).await.map_err(command_failed)
+    let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
+    prepared.await.map_err(command_failed)
+}
+
+fn other_copies(copy: &LocalCopy, attempt: Attempt) -> Result<OtherCopies, HandoffAbort> {
+    let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
+    let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
+    Ok(OtherCopies::of(&record, job))
 }
 
 /// Waits for the requests that are inside the closed gate, and applies the staged writes.
@@ -246,30 +253,19 @@ async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
 }
 
 /// Sends the cutover message, and waits for the record that the destination answers with.
-async fn cut_over(copy: &Arc<LocalCopy>, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
+async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
     let outgoing_move = outgoing_move(copy, attempt)?;
-    let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
-    let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
-    let others = OtherCopies::of(&record, job);
+    let others = other_copies(copy, attempt)?;
     let move_stats = outgoing_move.move_stats(
         outgoing_move
             .switching_since
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
-    // Listing what the standbys lack takes locks that another thread may hold during I/O.
-    let source = Arc::clone(copy);
-    let sent = unblock(move || {
-        let (seed, answer) = outgoing_move
-            .mirror
-            .send_cutover(attempt, move_stats, &others)?;
-        // The new owner's record can cancel this operation before the thread returns, so the seed
-        // is stored here. If the image is taken over even sooner, it is compared by hash instead.
-        if let Some(seed) = seed {
-            source.standby_seed.store(attempt.from, seed);
-        }
-        Ok(answer)
-    });
-    let answer = sent.await.map_err(command_failed)?;
+    let sent = (outgoing_move.mirror).send_cutover(attempt, move_stats, others);
+    let (seed, answer) = sent.map_err(command_failed)?;
+    if let Some(seed) = seed {
+        copy.standby_seed.store(attempt.from, seed);
+    }
     let claimed = answer.await.map_err(|_| HandoffAbort::StreamEnded)?;
     let known = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     Ok(HandoffEvent::Answered {

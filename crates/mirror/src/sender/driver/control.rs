@@ -189,9 +189,9 @@ impl<'a> ControlLoop<'a> {
             None => {}
             // The cutover message is a stream's last. A handoff that is retried needs a new stream.
             Some(_) if self.has_sent_cutover => {}
-            Some(Command::Prepare(epoch, done)) => {
+            Some(Command::Prepare(epoch, others, done)) => {
                 crash::point("stream-before-prepare");
-                outbound.prepare(epoch);
+                outbound.prepare(epoch, &others);
                 self.prepared = Some((done, now + BUSY_DEVICE_TIMEOUT));
             }
             Some(Command::FinalThrottle(is_lag_small)) => {
@@ -234,6 +234,7 @@ impl<'a> ControlLoop<'a> {
                     respond(done, ());
                 }
             }
+            outbound.expect_cutover(self.prepared.is_some() || self.final_throttle.is_some());
             outbound.expect_cuts(self.stream.mirror.is_cut_regularly());
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }

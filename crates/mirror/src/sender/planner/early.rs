@@ -15,6 +15,7 @@ impl Outbound {
     /// Keeps the stream to what an agent of `version` understands. Call this before the first planning round.
     pub fn limit_to(&mut self, version: Version) {
         self.knows_tails = version >= Version::TAILS;
+        self.run_up.has_old_peer = version < Version::BACKLOGS_AHEAD;
     }
 
     /// Returns whether guests wait for this stream, and it has nothing to do but to carry their writes.

@@ -4,20 +4,87 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::Epoch;
+use tidewater_volume::{SentAhead, block_count};
 
 use super::in_flight::AckAction;
 use super::pre_sync::PreSync;
 use crate::protocol::message::{CutoverMessage, Message};
-use crate::sender::cutover::Cutover;
+use crate::sender::cutover::{Cutover, OtherCopies};
 
 use super::{Outbound, Preparation, SendAllowance};
 
+/// How many parts of backlogs are sent in one round trip. The guest's writes queue behind them, so a standby that
+/// guests wait for gets only one. The value is a judgement.
+const PARTS_MAX: usize = 8;
+/// A handoff that may turn into a failover sends backlogs ahead for only this long, and leaves the others to its
+/// cutover. It is a small part of [`tidewater_ownership::Timing::promotion`].
+const HURRIED_TIME: Duration = Duration::from_secs(1);
+
+/// What a stream does ahead of a cutover, so that the guest's pause has little left to do.
+#[derive(Debug, Default)]
+pub(super) struct RunUp {
+    /// Whether the peer knows neither [`Message::Backlogs`] nor [`Message::Fold`].
+    pub has_old_peer: bool,
+    /// See [`Outbound::expect_cutover`].
+    pub expects_cutover: bool,
+    backlogs: SentAhead,
+    /// How many frames had been planned after the latest parts of those.
+    frames: u64,
+    is_hurried: bool,
+    /// When the first parts were due.
+    since: Option<Instant>,
+}
+
 impl Outbound {
-    /// Begins to prepare a handoff from `epoch`. The peer gets ready to ask for the next epoch, and
-    /// then the pre-sync has it sync what it has received.
-    pub fn prepare(&mut self, epoch: Epoch) {
+    /// Begins to prepare a handoff from `epoch`. The peer gets ready to ask for the next epoch, and is sent
+    /// the backlogs of the `others`. Then the pre-sync has it sync what it has received.
+    pub fn prepare(&mut self, epoch: Epoch, others: &OtherCopies) {
         self.preparation = Preparation::Requested;
         self.plan(Message::Prepare(epoch).into(), AckAction::Prepared);
+        if self.run_up.has_old_peer {
+            return;
+        }
+        let mut peers = others.peers(self.peer_tracker.peer()).peekable();
+        if peers.peek().is_some() || others.successor.is_some() {
+            // This has the peer start its change index, even if every backlog is empty.
+            self.plan(Message::Backlogs(Vec::new()).into(), AckAction::Nothing);
+            self.run_up.frames = self.in_flight.planned();
+        }
+        self.run_up.backlogs = SentAhead::begin(&self.tracker, peers);
+        (self.run_up.is_hurried, self.run_up.since) = (others.may_fail_over, None);
+    }
+
+    /// Says whether the gate is about to close. A standby's writes then do not wait for its next heartbeat.
+    pub fn expect_cutover(&mut self, expects_cutover: bool) {
+        self.run_up.expects_cutover = expects_cutover;
+    }
+
+    /// Plans the next parts of the backlogs if they are due, and returns whether the peer has yet to store any.
+    fn is_sending_backlogs(&mut self, now: Instant) -> bool {
+        if self.run_up.is_hurried && now > *self.run_up.since.get_or_insert(now) + HURRIED_TIME {
+            return false;
+        }
+        let is_waiting = |this: &Self| this.in_flight.applied() < this.run_up.frames;
+        let is_awaited = self.volume.sync_acks().awaits(self.peer_tracker.peer());
+        while !is_waiting(self) && !self.run_up.backlogs.has_covered_disk() {
+            (0..if is_awaited { 1 } else { PARTS_MAX }).for_each(|_| self.plan_backlogs());
+        }
+        is_waiting(self)
+    }
+
+    fn plan_backlogs(&mut self) {
+        let parts = self.run_up.backlogs.take_parts(&self.tracker);
+        if !parts.is_empty() {
+            self.plan(Message::Backlogs(parts).into(), AckAction::Nothing);
+            self.run_up.frames = self.in_flight.planned();
+        }
+    }
+
+    /// Makes a round of the pre-sync cover a standby's image. Its checkpoint covers only the log.
+    pub(super) fn plan_fold(&mut self) {
+        if self.standby.is_some() && !self.is_prepared() && !self.run_up.has_old_peer {
+            self.plan(Message::Fold.into(), AckAction::Nothing);
+        }
     }
 
     /// Returns whether no preparation is under way.
@@ -27,7 +94,8 @@ impl Outbound {
 
     /// Advances the pre-sync, and returns whether its next round starts now.
     pub(super) fn is_time_to_sync(&mut self, now: Instant, allowance: &SendAllowance) -> bool {
-        if self.is_prepared() {
+        let is_acknowledged = matches!(self.preparation, Preparation::Acknowledged);
+        if self.is_prepared() || (is_acknowledged && self.is_sending_backlogs(now)) {
             return false;
         }
         let written = self.volume.backpressure().written();
@@ -48,6 +116,9 @@ impl Outbound {
                 }
             }
             _ => return false,
+        }
+        if !self.is_prepared() {
+            self.plan_backlogs();
         }
         !self.is_prepared()
     }
@@ -80,8 +151,11 @@ impl Outbound {
         let Cutover {
             attempt,
             move_stats,
-            standbys,
+            others,
+            seed,
         } = cutover;
+        let mut standbys = others.backlogs(&self.tracker, attempt.to, &self.run_up.backlogs);
+        standbys.extend(seed.map(|seed| seed.backlog(block_count(self.volume.size_bytes()))));
         let cutover = CutoverMessage {
             id: attempt.id,
             frames: self.in_flight.planned(),

@@ -38,6 +38,7 @@ use tidewater_volume::{
 use self::checkpoints::{Checkpoints, highest_used_number};
 use self::convergence::{Convergence, Mode};
 use self::first_pass::{FirstPass, Measurement};
+use self::handoff::RunUp;
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
 use self::outrun::Pace;
@@ -154,6 +155,7 @@ pub struct Outbound {
     /// Whether the peer has been silent for [`STALL_TIMEOUT`].
     is_stalled: bool,
     preparation: Preparation,
+    run_up: RunUp,
     verification: Option<Verification>,
     /// Set while the peer is known to differ.
     sparing: Option<Sparing>,
@@ -292,6 +294,7 @@ impl Outbound {
             announced: None,
             is_stalled: false,
             preparation: Preparation::Done,
+            run_up: RunUp::default(),
             verification: None,
             sparing: None,
             heartbeat_at: now,

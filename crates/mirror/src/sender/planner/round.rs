@@ -159,7 +159,11 @@ impl Outbound {
         let unplanned_bytes =
             (backlog.applied_cost_bytes()).saturating_sub(self.planned_cost_bytes);
         let is_window_closing = sync_window.is_some_and(|window| unplanned_bytes >= window / 4);
+        // Each point costs the standby a sync, so the next one gathers writes until the last has been acknowledged.
+        let holds_up_cutover =
+            self.run_up.expects_cutover && unplanned_bytes > 0 && self.in_flight.is_empty();
         is_awaited
+            || holds_up_cutover
             || can_end_catch_up
             || is_point_full
             || is_window_closing
@@ -441,6 +445,9 @@ impl Outbound {
         let is_due = !matches!(self.preparation, Preparation::Syncing(_))
             && self.checkpoints.is_due(backlog.has_blocks_to_copy());
         if backlog.needs_checkpoint() && (is_forced || is_due) {
+            if is_forced {
+                self.plan_fold();
+            }
             let number = self.checkpoints.begin(now);
             backlog.begin_checkpoint(number);
             self.plan(

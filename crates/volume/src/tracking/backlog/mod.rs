@@ -1,15 +1,18 @@
 //! The backlog of one peer: the blocks and writes that it may still lack. Nothing here does I/O.
 
+mod additions;
 mod cuts;
 mod early;
 mod instant;
 mod packing;
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, Sequence};
 
+pub(super) use self::additions::Additions;
 pub use self::early::Front;
 use self::instant::Instant;
 pub(crate) use self::packing::CheckpointDelta;
@@ -18,7 +21,7 @@ use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
 use crate::state::{COUNT_MAX, Checkpoint};
 use crate::storage::Limits;
-use crate::units::{BlockBitmap, BlockRange, BlockSet};
+use crate::units::{BlockBitmap, BlockRange, BlockSet, PackedBlocks};
 use crate::write_op::WriteOp;
 
 /// What the change index keeps of a backlog, apart from its blocks, so that a stream can resume.
@@ -130,6 +133,7 @@ pub struct Backlog {
     /// The block that the current later pass has reached.
     cursor: u64,
     dirty: BlockBitmap,
+    additions: Weak<Additions>,
     /// The blocks that were taken or queued since the last checkpoint began.
     sent: BlockSet,
     pending_checkpoints: VecDeque<PendingCheckpoint>,
@@ -185,6 +189,7 @@ impl Backlog {
             scan_cursor: resume_state.durable_cursor,
             cursor: 0,
             dirty,
+            additions: Weak::new(),
             sent: BlockSet::default(),
             pending_checkpoints: VecDeque::new(),
             last_checkpoint_number: 0,
@@ -366,7 +371,7 @@ impl Backlog {
     /// anyway.
     pub fn mark(&mut self, blocks: BlockRange) {
         if let Some(scanned) = blocks.before(self.scan_cursor) {
-            self.dirty.set(scanned);
+            self.set_dirty(scanned);
         }
     }
 
@@ -456,10 +461,18 @@ impl Backlog {
         self.scan_cursor = self.resume_state.durable_cursor;
         self.dirty
             .clear(BlockRange::new(self.scan_cursor, self.blocks));
-        self.in_flight_in(BlockRange::new(0, self.scan_cursor))
-            .for_each(|run| self.dirty.set(run));
+        for run in Vec::from_iter(self.in_flight_in(BlockRange::new(0, self.scan_cursor))) {
+            self.set_dirty(run);
+        }
         self.pending_checkpoints.clear();
         self.sent = BlockSet::default();
+    }
+
+    /// Adds `blocks`, and goes on from `resume_state`. No stream may have run yet.
+    pub(crate) fn extend(&mut self, resume_state: ResumeState, blocks: &PackedBlocks) {
+        self.dirty.set_packed(blocks, resume_state.durable_cursor);
+        self.resume_state = resume_state;
+        self.rewind();
     }
 
     /// Extends the disk to `blocks`. The new blocks are past the scan cursor, so they will be
@@ -472,7 +485,7 @@ impl Backlog {
     /// Marks `blocks` as dirty, unless the scan has yet to reach them.
     pub(crate) fn mark_changed(&mut self, blocks: BlockRange) {
         if let Some(blocks) = blocks.before(self.scan_cursor) {
-            self.dirty.set(blocks);
+            self.set_dirty(blocks);
         }
     }
 
@@ -512,7 +525,7 @@ impl Backlog {
                 self.rewrites.note(blocks.start, blocks.len());
             }
             let Some(queue) = &mut self.mirror_queue else {
-                self.dirty.set(blocks);
+                self.set_dirty(blocks);
                 continue;
             };
             queue.push(write.clone());

@@ -75,7 +75,7 @@ impl Backlog {
     }
 
     /// Packs slices from the start of `blocks`, and stops once the result is longer than `bytes`.
-    fn pack_up_to(
+    pub(super) fn pack_up_to(
         &self,
         bytes: usize,
         blocks: &mut BlockRange,
@@ -99,7 +99,7 @@ impl Backlog {
     }
 
     /// See [`crate::storage::Limits::slice_blocks`].
-    fn record_bytes(&self) -> usize {
+    pub(super) fn record_bytes(&self) -> usize {
         in_memory(self.slice_blocks / 4)
     }
 }

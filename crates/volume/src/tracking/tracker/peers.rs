@@ -8,8 +8,9 @@ use tidewater_ownership::CopyId;
 
 use super::Tracker;
 use crate::crash;
+use crate::error::VolumeError;
 use crate::storage::block_on;
-use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
+use crate::tracking::backlog::{AppliedBatch, Backlog, CheckpointDelta, ResumeState};
 use crate::tracking::change_index::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
 use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
@@ -22,26 +23,63 @@ impl Tracker {
         resume_state: ResumeState,
         unreplicated: impl Into<PackedBlocks>,
     ) -> io::Result<Arc<PeerTracker>> {
-        let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
-        let unreplicated = unreplicated.into();
-        dirty.set_packed(&unreplicated, resume_state.durable_cursor);
+        let new = self.store_backlogs(&[], &[(resume_state, unreplicated.into())]);
+        Ok(new?.pop().expect("the backlog is new"))
+    }
+
+    /// Makes `backlogs` durable with one sync. Each adds to its peer's tracker in `begun`, or else is like
+    /// [`Tracker::reset_peer_tracker`]. Returns the new trackers, and fails if one that was begun is gone.
+    pub(in crate::tracking) fn store_backlogs(
+        &self,
+        begun: &[Arc<PeerTracker>],
+        backlogs: &[(ResumeState, PackedBlocks)],
+    ) -> io::Result<Vec<Arc<PeerTracker>>> {
+        let (mut entries, mut extended, mut new) = (Vec::new(), Vec::new(), Vec::new());
+        for &(resume_state, ref blocks) in backlogs {
+            if let Some(begun) = begun.iter().find(|it| it.peer() == resume_state.peer) {
+                extended.push((begun, resume_state, blocks));
+                entries.push(Entry::CheckpointCompleted(CheckpointDelta {
+                    resume_state,
+                    forget: PackedBlocks::default(),
+                    keep: blocks.clone(),
+                }));
+            } else {
+                let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
+                dirty.set_packed(blocks, resume_state.durable_cursor);
+                new.push((resume_state, dirty));
+                entries.push(Entry::PeerTracker {
+                    resume_state,
+                    unreplicated: blocks.clone(),
+                });
+            }
+        }
         let mut index = block_on(self.lock_index());
         let _image = block_on(self.lock_between_batches())?;
-        let entry = Entry::PeerTracker {
-            resume_state,
-            unreplicated,
-        };
-        self.record(&mut index, || [entry])?;
+        if !begun.iter().all(|begun| self.is_live(begun)) {
+            return Err(VolumeError::TrackingStopped.into());
+        }
+        self.record(&mut index, || entries)?;
+        for (begun, resume_state, blocks) in extended {
+            begun.backlog().extend(resume_state, blocks);
+        }
         let applied = self.update(|pipeline| AppliedBatch {
             sequence: pipeline.applied(),
             cost_bytes: pipeline.applied_cost_bytes(),
         });
-        let backlog = Backlog::new(resume_state, dirty, applied, self.directory.limits());
-        let peer_tracker = PeerTracker::new(backlog, &self.image);
         let mut peer_trackers = self.peer_trackers.lock();
-        peer_trackers.retain(|old| old.peer() != resume_state.peer);
-        peer_trackers.push(Arc::clone(&peer_tracker));
-        Ok(peer_tracker)
+        let add = |(resume_state, dirty)| {
+            let backlog = Backlog::new(resume_state, dirty, applied, self.directory.limits());
+            let peer_tracker = PeerTracker::new(backlog, &self.image);
+            peer_trackers.retain(|old| old.peer() != peer_tracker.peer());
+            peer_trackers.push(Arc::clone(&peer_tracker));
+            peer_tracker
+        };
+        Ok(new.into_iter().map(add).collect())
+    }
+
+    /// Whether `peer_tracker` has been neither dropped nor replaced.
+    fn is_live(&self, peer_tracker: &Arc<PeerTracker>) -> bool {
+        (self.peer_tracker(peer_tracker.peer())).is_some_and(|it| Arc::ptr_eq(&it, peer_tracker))
     }
 
     /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.
@@ -117,8 +155,7 @@ impl Tracker {
         while peer_tracker.backlog().has_checkpoint_up_to(number) {
             let mut index = block_on(self.lock_index());
             let complete = || peer_tracker.backlog().complete_checkpoint(number);
-            let live = self.peer_tracker(peer_tracker.peer());
-            if !live.is_some_and(|live| Arc::ptr_eq(&live, peer_tracker)) {
+            if !self.is_live(peer_tracker) {
                 complete();
                 continue;
             }

@@ -13,6 +13,12 @@ impl Tracker {
         block_on(self.sync())
     }
 
+    /// Makes the tracker's first sync, if that is still to come. A crash before it invalidates every backlog. It blocks.
+    pub(in crate::tracking) fn sync_image_once(&self) -> io::Result<()> {
+        let synced = self.pipeline.lock().synced();
+        synced.map_or_else(|| self.sync_image(), |_| Ok(()))
+    }
+
     /// Settles every batch that has been logged, so that recovery repeats none of them. It blocks.
     pub fn record_sync(self: &Arc<Self>) -> io::Result<()> {
         block_on(self.settle())
