@@ -12,7 +12,12 @@ fn sectors(block: u64) -> Range<u64> {
     8 * block..8 * block + 8
 }
 
-/// Returns a world in which the first 40 blocks have changed since a backup, and a peer that has caught up.
+/// Returns 20 blocks that are scattered, and so take many parts.
+fn changed() -> impl Iterator<Item = u64> {
+    (0..40).step_by(2)
+}
+
+/// Returns a world in which those blocks have changed since a backup, and a peer that has caught up.
 fn changed_world(slice_blocks: u64) -> (World, Peer) {
     let limits = Limits {
         slice_blocks,
@@ -21,7 +26,7 @@ fn changed_world(slice_blocks: u64) -> (World, Peer) {
     let mut world = World::new(8 * BLOCKS, 0..0, limits);
     world.write(0..8 * BLOCKS);
     world.back_up(false);
-    world.write(0..8 * 40);
+    changed().for_each(|block| write(&mut world, block));
     let to = [Peer::Destination, Peer::Standby][fastrand::usize(..2)];
     world.converge(to);
     (world, to)
@@ -40,7 +45,7 @@ fn blocks_listed_on(world: &World, peer: Peer) -> u64 {
 
 /// Checks the changes on the new owner, also after it has lost power.
 fn expect_changes(world: &mut World, later: impl IntoIterator<Item = u64>) {
-    let expected = Some(Vec::from_iter((0..40).chain(later)));
+    let expected = Some(Vec::from_iter(changed().chain(later)));
     for _ in 0..2 {
         let changes = world.changes_since_backup();
         assert_eq!(changes, expected, "a record is exact after a handoff");
@@ -53,10 +58,10 @@ fn the_next_owner_has_a_record_before_the_gate_closes_and_the_cutover_completes_
     seeds(0..40, || {
         let (mut world, to) = changed_world(1);
         (0..2).for_each(|_| world.step_handoff(to));
-        assert!((1..40).contains(&blocks_listed_on(&world, to)));
+        assert!((1..20).contains(&blocks_listed_on(&world, to)));
         write(&mut world, 50);
         world.prepare_handoff(to);
-        assert_eq!(blocks_listed_on(&world, to), 41);
+        assert_eq!(blocks_listed_on(&world, to), 21);
         write(&mut world, 60);
         world.finish_handoff(to);
         expect_changes(&mut world, [50, 60]);

@@ -85,7 +85,8 @@ fn the_standbys_of_a_vm_keep_a_point_in_common() {
 /// Every other history may drop a drive's cache, and draws from its seed to decide that.
 #[test]
 fn every_promise_holds_on_drives_that_keep_their_caches() {
-    let histories: [(u64, fn()); 10] = [
+    let histories: [(u64, fn()); 11] = [
+        (300, explore_backlogs_ahead),
         (3000, explore),
         (1500, explore_pipelining),
         (1500, explore_early_writes),

@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_device::ChangeExtent;
-use tidewater_ownership::{BackupId, Position};
+use tidewater_ownership::{BackupId, CopyId, Position};
 
 use super::Volume;
 use crate::error::VolumeError;
@@ -80,6 +80,24 @@ impl Volume {
             parts.push(record.backlog().snapshot_part(&mut rest));
         }
         Some(parts)
+    }
+
+    /// Like [`Volume::changes_since`], for the record that `standby` has begun. It fails until a comparison by hash
+    /// is durably over, because that hides from the standby each write which leaves a block as it was. It blocks.
+    pub fn changes_to_share(
+        &self,
+        id: BackupId,
+        standby: CopyId,
+    ) -> io::Result<Option<Vec<PackedBlocks>>> {
+        let peer_tracker = self.tracker().and_then(|it| it.peer_tracker(standby));
+        let resume_state = peer_tracker.map(|it| it.backlog().resume_state());
+        let blocks = block_count(self.size_bytes());
+        if resume_state.is_none_or(|it| it.compare && it.durable_cursor < blocks) {
+            return Err(VolumeError::StandbyElsewhere.into());
+        }
+        // The standby may have folded writes that have only been staged here.
+        self.apply_staged()?;
+        Ok(self.changes_since(id))
     }
 
     /// Returns whether [`Volume::changes_since`] knows the changes since backup `id`. It blocks.

@@ -214,7 +214,9 @@ impl World {
             if let Some(listed) = earlier.expect_differences_listed(&volume, &content) {
                 assert!(
                     listed.is_superset(&earlier.written),
-                    "an incremental backup marks every written block"
+                    "an incremental backup marks every written block, but {} lacks {:?}",
+                    earlier.id,
+                    &earlier.written - &listed
                 );
             }
         }
@@ -252,16 +254,14 @@ impl World {
                 return tolerate(replica.confirm_change_record(&sharing.record));
             }
             Some(sharing) => {
-                let applied = owner.volume.apply_staged().ok();
-                applied
-                    .and_then(|()| owner.volume.changes_since(sharing.id))
-                    .map(|parts| {
-                        parts.iter().for_each(|part| sharing.record.add(part));
-                        Sharing {
-                            has_owners_blocks: true,
-                            ..sharing
-                        }
-                    })
+                let changes = owner.volume.changes_to_share(sharing.id, standby.copy());
+                changes.ok().flatten().map(|parts| {
+                    parts.iter().for_each(|part| sharing.record.add(part));
+                    Sharing {
+                        has_owners_blocks: true,
+                        ..sharing
+                    }
+                })
             }
         };
     }

@@ -122,9 +122,8 @@ async fn share(copy: &LocalCopy, standby: &CopyLocation, id: BackupId) -> Result
     if !exchange.receive::<bool>().await? {
         return Ok(());
     }
-    let volume = Arc::clone(&copy.volume);
-    // The standby may have folded writes that have only been staged here.
-    let changes = unblock(move || volume.apply_staged().map(|()| volume.changes_since(id)));
+    let (volume, standby) = (Arc::clone(&copy.volume), standby.copy);
+    let changes = unblock(move || volume.changes_to_share(id, standby));
     if let Some(parts) = changes.await? {
         exchange.send_blocks(&parts).await?;
         exchange.receive::<()>().await?;
