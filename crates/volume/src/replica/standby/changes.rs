@@ -5,11 +5,21 @@ use std::sync::Arc;
 
 use tidewater_ownership::{BackupId, Position};
 
-use super::Replica;
+use super::{Folder, Replica};
 use crate::error::VolumeError;
 use crate::replica::change_log::StandbyChanges;
 use crate::units::block_count;
 use crate::write_op::WriteOp;
+
+impl Folder {
+    /// Lists the trims among `writes`, which are bound for the spill. That forgets a trim of a hole, so no fold would.
+    pub(super) fn record_trims(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+        let trims = writes
+            .iter()
+            .filter(|it| matches!(it, WriteOp::Zero { .. }));
+        self.changes.prepare_for(&Vec::from_iter(trims.cloned()))
+    }
+}
 
 impl Replica {
     /// Begins this standby's change record for backup `id`, unless it has one. `position` must cover every

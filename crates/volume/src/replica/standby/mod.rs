@@ -335,6 +335,9 @@ impl Replica {
             return Ok(());
         }
         self.wait_for_folding()?;
+        if matches!(self.inner.lock().area, StagingArea::Spill(_)) {
+            self.folder.lock().record_trims(&writes)?;
+        }
         let must_spill = self.run_step(|inner| {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
             match &mut inner.area {

@@ -137,6 +137,7 @@ impl Replica {
         while !records.is_empty() {
             let bytes_max = self.directory.limits().fold_bytes;
             let writes = segment.read(&mut records, bytes_max, size_bytes)?;
+            folder.record_trims(&writes)?;
             spill.push_all(&writes, &self.image)?;
         }
         let staging = spill.sync(false)?;
