@@ -83,6 +83,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
+| [records ahead](records-ahead.md) | backlogs are sent and a standby is folded before a handoff, so its pause carries only the last additions |
 | [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
 
 ## Guests and VMs

@@ -74,8 +74,8 @@ These figures are from a debug build on a busy machine, so they show only the si
 | the same, with a million blocks | | 173 to 411 ms |
 | random writes of 4 KiB a second, while the owner exports a backup and each block must first be saved | 21,000 to 36,000 | 10,000 to 14,000 |
 
-`backup begin` took 0.2 s for the million blocks. The longer pause is the main weakness of this design: the records are packed, sent and unpacked while the gate is closed. They could be sent
-ahead, with only the latest changes in the cutover. That would also lift the limit of 8 MiB, but needs another exchange inside the handoff, and has not been built.
+`backup begin` took 0.2 s for the million blocks. The longer pause was the main weakness of this design: the records were packed, sent and unpacked while the gate was closed. They are now
+[sent ahead](records-ahead.md).
 
 ## Results
 
