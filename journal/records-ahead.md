@@ -36,10 +36,20 @@ A sync standby takes the disk alone if an operator's promotion needs more than 4
 
 ## Results
 
-RESULTS
+These are milliseconds, as the median (and the worst) of three alternating rounds of 12 handoffs, on a busy machine with its files on tmpfs. The options were
+`--tls --guests vhost --disks 1 --hold --guest-mb-s 100 --changed-blocks 500000`. The guest's own writes stay within 32 MiB.
+
+| case | median stall, before | after | longest stall, before | after | median pause, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| a plain move | 11 (15) | 19 (19) | 33 (41) | 25 (34) | 5.8 (7.5) | 6.5 (7.6) |
+| 2 TiB with backups | 124 (580) | 15 (16) | 186 (1,189) | 26 (34) | 123 (523) | 6.8 (7.3) |
+| to an async standby | 204 (213) | 13 (14) | 226 (249) | 20 (24) | 6.8 (11) | 6.2 (7.8) |
+
+The plain move's difference did not repeat: in three more rounds both builds stalled for 17 ms. Syncs cost nothing on tmpfs, and a standby makes three more of them in the pause
+than a plain destination does: of its log, its state and its change index. That was not timed on a slow drive.
 
 Change 1 accounts for the gain with backups, since their tracker was started early before. Changes 2 to 4 were not timed one by one. But only change 4 acts outside the gate, so it
-accounts for the fall of the difference between the stall and the pause.
+accounts for the fall of the difference between the stall and the pause, which here is all of the gain.
 
 ## What the simulation found
 
