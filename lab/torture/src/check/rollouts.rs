@@ -83,13 +83,17 @@ fn broken_limit(
 fn copy_on(history: &History, limits: Limits, patch: &Patch) -> Option<String> {
     let mut views = history.disks.values().flat_map(|disk| &disk.views);
     let view = views.find(|view| {
-        let mut copies = view.value.copies.iter().filter(|it| it.host == patch.host);
+        let (disk, host) = (&view.value, &patch.host);
+        let has = |role| {
+            disk.copies
+                .iter()
+                .any(|it| it.host == *host && it.role == role)
+        };
+        let has_standby = has(CopyRole::Standby) || disk.standby.iter().any(|it| it.host == *host);
         patch.span.contains(view.span)
-            && copies.any(|copy| match copy.role {
-                CopyRole::Owner | CopyRole::Incoming => true,
-                CopyRole::Standby => !limits.keep_standbys,
-                _ => false,
-            })
+            && (disk.owner == *host
+                || has(CopyRole::Incoming)
+                || (has_standby && !limits.keep_standbys))
     })?;
     Some(format!("a copy: {view:?}"))
 }

@@ -1,0 +1,27 @@
+# Torture runs rollouts
+
+Date: 2027-01-08.
+
+## The problem
+
+A rollout's limits were tested only by scripted scenarios. In the torture rig's usual mix no host could ever be handed out: guests connect to every host, rivals never end their runs, and each disk is moved several times a second.
+
+## The options
+
+- **Add rollouts to the usual mix.** That would have changed the workload of every existing run.
+- **A rig of its own.** It would have lacked the checks of every write, owner and standby.
+- **A mix of its own,** with the same guests, storms and checks. This was chosen. Guests leave a host about 2 s after it goes out, so that the rollout has to wait for them, and operators act in one step of 25.
+
+A host counts as down from the exit of `rollout take` to the start of `rollout done`, so the limits are checked without the product's own account. The reboot is not recorded as a fault. A guest on another host that it disturbs thus fails the run.
+Two excuses were added, and apply only to a history with a rollout or a rebalancing: those may withdraw a move that no operator has started, and a kept standby raises no alert until it has caught up.
+
+## What failed
+
+- The first run took two of etcd's three members down. The rig had given each host its member's address once, and a power cut replaces the namespace. So the product could not know of the members, and the run showed that the check works.
+- The second never completed, because the reader of a standby kept an idle connection to the last host. `blocked_by` said just that.
+
+Neither was the product's fault. The defects in [bugs/](bugs) from review 1060 on were found by reading.
+
+## What it leaves out
+
+Controllers have machines of their own, and there is no `--exec`, libvirt, failed patch, or storage that fails or goes back.
