@@ -196,6 +196,17 @@ fn a_commit_waits_for_one_sync_and_adds_no_batch() {
 }
 
 #[test]
+fn no_flush_rests_on_the_tail_of_a_standby_that_is_known_to_differ() {
+    let mut pair = Pair::new(Limits::default(), Version::CURRENT);
+    pair.outbound.spare_peers_blocks(0);
+    for mark in 1..4 {
+        pair.write(0, mark);
+        pair.execute(Request::Flush);
+        assert_eq!(pair.standby.durable_position(), pair.owner.sent_position());
+    }
+}
+
+#[test]
 fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_for_one() {
     seeds(0..1500, || {
         let limits = Limits {

@@ -50,10 +50,13 @@ const SLOW_AFTER: Duration = Duration::from_secs(5);
 pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
     const WORK: &str =
         "read its last writes back from the standby, which it needs before it serves";
+    // Blocks are read whole, and a write may have covered only part of one.
+    let is_sound = |at: &CopyLocation| {
+        !record.differs(at.copy) && !copy.volume.differences().get().contains(&at.copy)
+    };
     // A standby that is in sync is told of each flush before the guest is, so the roll call has been exact.
     let standby = (record.standby.as_ref().map(|standby| &standby.location))
-        .filter(|at| record.in_sync().is_none() && !record.differs(at.copy))
-        .filter(|at| !copy.volume.differences().get().contains(&at.copy))
+        .filter(|at| record.in_sync().is_none() && is_sound(at))
         .filter(|_| copy.volume.has_interrupted_writes());
     let won = copy.volume.epochs().won;
     let is_overruled = record.gaps.has_overruled_since(won);
@@ -77,7 +80,7 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         let mut reading = pin!(async {
             let mut position = copy.volume.durable_position();
             let for_point = standby.map(|at| (at, Wanted::Interrupted, true));
-            let holders = record.tail_holders().filter(|_| may_lack_tail);
+            let holders = (record.tail_holders()).filter(|(at, _)| may_lack_tail && is_sound(at));
             let for_tails = holders.map(|(at, must_answer)| (at, Wanted::Tail, must_answer));
             let sources = Vec::from_iter(for_point.into_iter().chain(for_tails));
             for &(at, wanted, must_answer) in &sources {

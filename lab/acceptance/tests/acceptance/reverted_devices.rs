@@ -3,6 +3,7 @@
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_device::Request;
@@ -15,6 +16,7 @@ use crate::rollbacks::{
     NEW, OLD, add_standby, alert, connect, create_disk, ensure_owner_waits_for_birch, read, write,
     write_and_flush,
 };
+use crate::verifying::{damage, damaged_byte};
 use crate::waits::{Wait, ensure_served};
 
 /// Runs a scenario on hosts whose devices can lose power, or be reverted to a snapshot.
@@ -129,6 +131,34 @@ fn a_sync_standby_that_has_restarted_still_protects_the_last_flush() -> Result<(
         birch.start()?;
         ash.start()?;
         ensure_served(cluster, "ash", NEW)
+    })
+}
+
+#[test]
+fn an_owner_takes_no_block_from_a_sync_standby_that_is_known_to_differ() -> Result<()> {
+    const POINT: &str = "batch-before-intent";
+    with_faulty_devices(|cluster| {
+        let [ash, birch] = ["ash", "birch"].map(|host| cluster.node(host));
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        damage(cluster, "birch")?.sync_all()?;
+        ensure!(cluster.refusal("disk verify db")?.contains("differ"));
+        alert(cluster, "copy_differs")?;
+        let guest = connect(cluster, "ash", "db")?;
+        ash.stall_at(POINT, Duration::from_secs(600))?;
+        std::thread::scope(|scope| {
+            // This shares a block with the damage, and may get no answer.
+            scope.spawn(move || guest.write((1 << 20) + 512, &[NEW; 512]));
+            let stalled = wait_until("the stall", TIMEOUT, || Ok(!ash.is_stall_pending(POINT)));
+            // A power cut alone would leave the guest waiting.
+            ash.kill();
+            ash.cut_power(PowerLoss::Total).and(stalled)
+        })?;
+        birch.restart()?;
+        ash.start()?;
+        ensure_served(cluster, "ash", OLD)?;
+        assert_eq!(damaged_byte(cluster, "db", "ash")?, 0);
+        Ok(())
     })
 }
 

@@ -27,7 +27,7 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
 }
 
 /// Changes a byte of the image on `host` that no guest writes, and returns the image.
-fn damage(cluster: &Cluster, host: &str) -> Result<File> {
+pub(crate) fn damage(cluster: &Cluster, host: &str) -> Result<File> {
     let path = cluster.image("db", host)?;
     let image = File::options().read(true).write(true).open(path)?;
     image.write_all_at(&[1], 1 << 20)?;
@@ -35,7 +35,7 @@ fn damage(cluster: &Cluster, host: &str) -> Result<File> {
 }
 
 /// Reads the byte that [`damage`] changes, as a guest would.
-fn damaged_byte(cluster: &Cluster, disk: &str, host: &str) -> Result<u8> {
+pub(crate) fn damaged_byte(cluster: &Cluster, disk: &str, host: &str) -> Result<u8> {
     read_mark(cluster, disk, host)?;
     Ok(Connection::open(&cluster.node(host).copy_uri(disk))?.read(1 << 20, 512)?[0])
 }

@@ -56,11 +56,16 @@ impl Outbound {
         self.volume.sync_acks().wanted(self.peer_tracker.peer())
     }
 
+    /// An owner takes no tail over from a peer that is known to differ, so no flush may rest on one there.
+    pub(super) fn may_have_tail(&self) -> bool {
+        self.knows_tails && self.sparing.is_none()
+    }
+
     /// A verification compares the standby with the owner's image, so it keeps the two in step.
     fn may_send_early(&self, backlog: &Backlog) -> bool {
         let standby = self.standby.as_ref();
         standby.is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up)
-            && self.knows_tails
+            && self.may_have_tail()
             && self.verification.is_none()
             && backlog.may_queue_early()
             && self.wanted().is_some()

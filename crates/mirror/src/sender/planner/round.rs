@@ -372,6 +372,7 @@ impl Outbound {
         is_forced: bool,
     ) {
         let epoch = self.sent_position(backlog).epoch;
+        let may_have_tail = self.may_have_tail();
         let Some(standby) = &mut self.standby else {
             return;
         };
@@ -385,7 +386,7 @@ impl Outbound {
         let must_sync = wanted.is_some_and(|wanted| wanted.synced.min(whole) > standby.sent.synced);
         let must_store = wanted
             .is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable)
-            || (must_sync && !self.knows_tails);
+            || (must_sync && !may_have_tail);
         let durably = is_forced || must_store || now >= self.heartbeat_at;
         let mut progress = StandbyProgress {
             written: cost_bytes,
