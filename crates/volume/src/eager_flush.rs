@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::thread::{self, ThreadId};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
@@ -21,12 +22,14 @@ type Flush = BoxFuture<'static, ()>;
 pub(crate) struct EagerFlush {
     unflushed_writes: AtomicU32,
     streak: AtomicU32,
-    running: Mutex<Option<WeakShared<Flush>>>,
+    running: Mutex<Option<(ThreadId, WeakShared<Flush>)>>,
 }
 
 impl EagerFlush {
     /// Counts a guest's flush, and returns the one that was started for it. The guest's request should drive that,
     /// because a thread that polls for its guest seldom runs its other tasks.
+    ///
+    /// A flush of another thread's is left alone. That thread ends with its connection, and cancels the flush's I/O.
     pub(crate) fn take(&self) -> Option<Shared<Flush>> {
         match self.unflushed_writes.swap(0, Relaxed) {
             0 => {}
@@ -35,7 +38,12 @@ impl EagerFlush {
                 .store(STREAK_MIN.min(self.streak.load(Relaxed) + 1), Relaxed),
             _ => self.streak.store(0, Relaxed),
         }
-        self.running.lock().take()?.upgrade()
+        let (starter, flush) = self.running.lock().take()?;
+        (starter == thread::current().id()).then(|| flush.upgrade())?
+    }
+
+    fn note_started(&self, flush: &Shared<Flush>) {
+        *self.running.lock() = Some(thread::current().id()).zip(flush.downgrade());
     }
 }
 
@@ -45,7 +53,7 @@ impl Volume {
         let EagerFlush {
             unflushed_writes,
             streak,
-            running,
+            ..
         } = &self.eager_flush;
         if unflushed_writes.fetch_add(1, Relaxed) == 0
             && streak.load(Relaxed) == STREAK_MIN
@@ -56,10 +64,25 @@ impl Volume {
             // The tracker keeps a failure for the guest's own flush.
             let flush = async move { drop(volume.flush_everywhere(&tracker).await) };
             let flush = flush.boxed().shared();
-            *running.lock() = flush.downgrade();
+            self.eager_flush.note_started(&flush);
             if flush.clone().now_or_never().is_none() {
                 runtime.spawn(flush);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_waits_only_for_a_flush_that_its_own_thread_has_started() {
+        let eager = EagerFlush::default();
+        let flush = std::future::pending().boxed().shared();
+        eager.note_started(&flush);
+        assert!(eager.take().is_some());
+        thread::scope(|scope| drop(scope.spawn(|| eager.note_started(&flush))));
+        assert!(eager.take().is_none());
     }
 }
