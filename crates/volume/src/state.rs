@@ -8,7 +8,9 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
-use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence};
+use tidewater_ownership::{
+    CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence, Validity,
+};
 
 use crate::error::{Corruption, VolumeError};
 use crate::storage::{Directory, Slot, reuse_or_create};
@@ -147,6 +149,16 @@ pub(crate) struct JournalOffset {
 }
 
 impl State {
+    /// Marks a copy whose image may lack flushed writes. Its staged writes are given up, because
+    /// applying them to an older image would make one that matches no point of the disk.
+    pub(crate) fn quarantine(&mut self) {
+        self.intents = None;
+        self.commits = None;
+        if self.epochs.validity == Validity::Live {
+            self.epochs.validity = Validity::Quarantined;
+        }
+    }
+
     /// Panics if an epoch, the sequence number or the size is lower than in `earlier`.
     ///
     /// The positions of the checkpoint and of the recovery point are not checked, because a replica

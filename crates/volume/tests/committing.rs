@@ -152,3 +152,37 @@ fn a_buffer_is_freed_when_its_copy_is_deleted_unopened() {
 
     assert!(!buffer.exists());
 }
+
+#[test]
+fn files_that_were_copied_without_their_log_are_quarantined() {
+    let folder = tempfile::tempdir().unwrap();
+    killed_owner(folder.path());
+    fs::remove_file(folder.path().join("log")).unwrap();
+
+    assert_eq!(validity_once_copied(folder.path()), Validity::Quarantined);
+}
+
+#[test]
+fn files_whose_log_was_copied_while_in_use_are_quarantined() {
+    let folder = tempfile::tempdir().unwrap();
+    let (volume, log) = (owner(folder.path()), folder.path().join("log"));
+    volume.track(|_| Ok(())).unwrap();
+    commit(&volume, 0, 1);
+    commit(&volume, 1, 2);
+    drop(volume);
+    let mut bytes = fs::read(&log).unwrap();
+    let last_data = bytes.chunks(4096).position(|it| it == [2; 4096]).unwrap();
+    bytes[..(last_data - 1) * 4096].fill(0);
+    fs::write(log, bytes).unwrap();
+
+    assert_eq!(validity_once_copied(folder.path()), Validity::Quarantined);
+}
+
+fn validity_once_copied(folder: &Path) -> Validity {
+    let other = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), other.path().join(file.file_name())).unwrap();
+    }
+    Volume::erase_identity(&LocalDirectory(folder.into())).unwrap();
+    open(other.path()).epochs().validity
+}

@@ -92,10 +92,11 @@ pub(super) fn read_log(
 fn replay_log(
     directory: &dyn Directory,
     image: &Arc<Image>,
-    state: &State,
+    state_file: &StateFile,
     index: Option<&Replay>,
     files: FileEvidence,
 ) -> io::Result<Vec<Record>> {
+    let state = &state_file.get();
     let (settled, reached) = index.map_or_else(Default::default, |it| (it.settled(), it.sequence));
     let replayed = read_log(directory, state, settled, reached).and_then(|records| {
         let writes = Vec::from_iter(
@@ -111,8 +112,21 @@ fn replay_log(
         }
         Ok(records)
     });
+    let is_lost = match &replayed {
+        Ok(Some(_)) => false,
+        Ok(None) => index.is_some() && directory.open(Path::new(LOG_FILE))?.is_none(),
+        Err(error) => matches!(
+            error.get_ref().and_then(|it| it.downcast_ref()),
+            Some(VolumeError::LogDamaged)
+        ),
+    };
     match replayed {
         Ok(Some(records)) => Ok(records),
+        // No later attempt would do better with such files, and their operator may have no others.
+        _ if is_lost && files == FileEvidence::Replaced => {
+            state_file.update(State::quarantine)?;
+            Err(Corruption::LogOutOfStep.into())
+        }
         // Files that were copied while in use are of different ages, and a roll call judges them.
         Ok(None) if files == FileEvidence::Replaced => Err(Corruption::LogOutOfStep.into()),
         Err(error) if !is_corrupt(&error) => Err(error),
@@ -185,7 +199,7 @@ pub(crate) fn recover(
         index => index,
     };
     let replay = index.as_ref().ok().map(|(replay, _)| replay);
-    let mut records = replay_log(directory, image, &state.get(), replay, files)?;
+    let mut records = replay_log(directory, image, state, replay, files)?;
     let (mut replay, mut index) = index?;
     records.retain(|record| record.header.sequence > replay.sequence);
     if let Some(first) = records.first().map(|record| record.header.sequence) {

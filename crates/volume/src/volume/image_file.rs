@@ -19,7 +19,7 @@ use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::replica::remove_pins;
-use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
+use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, StateFile};
 use crate::storage::{Directory, File};
 use crate::tracking::{discard_logs, lacks_durable_write};
 
@@ -91,7 +91,7 @@ pub(super) fn open(
     if is_rolled_back {
         tracing::error!(image = %identity.image.display(), "the image was rolled back or overwritten");
         state.update(|state| {
-            quarantine(state);
+            state.quarantine();
             if lacks_write {
                 state.sync_counter = ROLLED_BACK;
             }
@@ -205,16 +205,6 @@ fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
 /// Whether the drive under `file` has failed a flush since this process began.
 pub(super) fn has_drive_failed(file: &dyn File) -> bool {
     (file.unsynced_writes()).is_some_and(|unsynced| unsynced.cache().failures() > 0)
-}
-
-/// Changes the state of a copy whose image was rolled back. Its staged writes are given up, because
-/// applying them to an older image would make one that matches no point of the disk.
-fn quarantine(state: &mut State) {
-    state.intents = None;
-    state.commits = None;
-    if state.epochs.validity == Validity::Live {
-        state.epochs.validity = Validity::Quarantined;
-    }
 }
 
 /// Combines the identities of the page caches that hold the image and the other files. They differ
