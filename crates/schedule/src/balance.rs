@@ -17,6 +17,8 @@ const TOLERANCE: f64 = 0.05;
 const TOLERANCE_SHARE: f64 = 0.2;
 /// A rollout copies disks a second time only for a host that it would leave further than this from the mean.
 const ROLLOUT_TOLERANCE: f64 = 0.15;
+/// A move's slope must be this share of the fill that it adds. Otherwise its two hosts would only trade places.
+const SLOPE_SHARE_MIN: f64 = 0.05;
 /// How many hosts are considered for the other end of one move.
 const PARTNERS_MAX: usize = 24;
 
@@ -198,7 +200,10 @@ impl Layout {
                 let worth = (gain(from, -bytes) + gain(to, bytes)) / (sent + fixed_cost)
                     * (1.0 + slope)
                     / (1.0 + 0.05 * rivals);
-                if slope > 0.0 && worth > best.0 && self.may_go_now(rules, slot, to, Effort::Prompt)
+                let added_fill = self.books[to].fill_with(bytes) - self.books[to].fill_with(0);
+                if slope > SLOPE_SHARE_MIN * added_fill
+                    && worth > best.0
+                    && self.may_go_now(rules, slot, to, Effort::Prompt)
                 {
                     best = (worth, Some(Move { slot, to }));
                 }

@@ -102,3 +102,11 @@ fn a_rule_that_cannot_be_mended_is_reported() {
         [0, 1].map(|group| Slot { group, place: 0 })
     );
 }
+
+#[test]
+fn two_hosts_do_not_merely_trade_places() {
+    let mut fleet = hosts(2, 1);
+    (fleet.hosts[0].room_bytes, fleet.hosts[1].room_bytes) = (100_000, 101_000);
+    add(&mut fleet, 40_000, &[0]);
+    assert!(rebalanced(&fleet, &Apart::default()).moves.is_empty());
+}
