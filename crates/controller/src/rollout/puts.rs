@@ -138,8 +138,9 @@ pub(super) fn order(
         let (intent, latest) = changed.entry(group).or_insert_with(|| {
             let put = Put {
                 group: group.clone(),
-                owner: None,
-                standby: None,
+                // A new intent is dated after its destination's evacuations, whatever the clock says.
+                owner: matches!(role, Role::Owner).then(|| to.clone()),
+                standby: matches!(role, Role::Standby).then(|| to.clone()),
                 disks: Default::default(),
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
