@@ -84,6 +84,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
+| [records ahead](records-ahead.md) | backlogs are sent and a standby is folded before a handoff, so its pause carries only the last additions |
 | [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
 
 ## Guests and VMs
@@ -151,6 +152,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
 | [torture-rollbacks](torture-rollbacks.md) | a mix in which whole machines go back; an operator who follows the alerts; a bound on a guest's wait |
 | [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |
+| [torture-rollouts](torture-rollouts.md) | a mix in which rollouts reboot the hosts, and how their limits are checked |
 | [checking-handovers](checking-handovers.md) | how torture, the trials and the stories check runs and handovers; a hole that they found in the design |
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
 | [writes-after-a-forced-start](writes-after-a-forced-start.md) | the checker does not take a new guest's write for part of the point that a disk was started from |

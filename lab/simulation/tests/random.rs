@@ -5,9 +5,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_simulation::{
-    Drives, explore, explore_backups, explore_common_points, explore_early_writes,
-    explore_failover, explore_growth, explore_owner_rollback, explore_pipelining,
-    explore_preparation, explore_returns, seeds,
+    Drives, explore, explore_backlogs_ahead, explore_backups, explore_common_points,
+    explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
+    explore_pipelining, explore_preparation, explore_returns, seeds,
 };
 
 #[test]
@@ -55,6 +55,11 @@ fn incremental_backups_restore_the_disk_through_random_faults() {
     seeds(0..1500, explore_backups);
 }
 
+#[test]
+fn backlogs_that_are_sent_ahead_amid_random_faults_lack_no_block() {
+    seeds(0..1000, explore_backlogs_ahead);
+}
+
 /// In this history a disk grows by less than a block while a cut waits to be sent.
 #[test]
 fn a_cut_from_before_a_disk_grew_is_not_shown_with_the_new_size() {
@@ -80,7 +85,8 @@ fn the_standbys_of_a_vm_keep_a_point_in_common() {
 /// Every other history may drop a drive's cache, and draws from its seed to decide that.
 #[test]
 fn every_promise_holds_on_drives_that_keep_their_caches() {
-    let histories: [(u64, fn()); 10] = [
+    let histories: [(u64, fn()); 11] = [
+        (300, explore_backlogs_ahead),
         (3000, explore),
         (1500, explore_pipelining),
         (1500, explore_early_writes),

@@ -146,6 +146,17 @@ impl World {
         };
     }
 
+    /// Has the operator abandon the oldest backup that has been taken.
+    pub fn forget_backup(&mut self) {
+        if !self.backups.taken.is_empty() {
+            let id = self.backups.taken.remove(0).id;
+            // A full list may have forgotten it already.
+            self.registry
+                .compare_and_swap(&Change::Backup(BackupChange::Forget(id)));
+            self.send(None, Event::RecordReceived(self.registry.record().clone()));
+        }
+    }
+
     fn begin_backup(&mut self) -> Option<UnderWay> {
         let id = BackupId(fastrand::u64(..));
         self.registry.order(&Change::Backup(BackupChange::Begin {
@@ -203,7 +214,9 @@ impl World {
             if let Some(listed) = earlier.expect_differences_listed(&volume, &content) {
                 assert!(
                     listed.is_superset(&earlier.written),
-                    "an incremental backup marks every written block"
+                    "an incremental backup marks every written block, but {} lacks {:?}",
+                    earlier.id,
+                    &earlier.written - &listed
                 );
             }
         }
@@ -241,16 +254,14 @@ impl World {
                 return tolerate(replica.confirm_change_record(&sharing.record));
             }
             Some(sharing) => {
-                let applied = owner.volume.apply_staged().ok();
-                applied
-                    .and_then(|()| owner.volume.changes_since(sharing.id))
-                    .map(|parts| {
-                        parts.iter().for_each(|part| sharing.record.add(part));
-                        Sharing {
-                            has_owners_blocks: true,
-                            ..sharing
-                        }
-                    })
+                let changes = owner.volume.changes_to_share(sharing.id, standby.copy());
+                changes.ok().flatten().map(|parts| {
+                    parts.iter().for_each(|part| sharing.record.add(part));
+                    Sharing {
+                        has_owners_blocks: true,
+                        ..sharing
+                    }
+                })
             }
         };
     }

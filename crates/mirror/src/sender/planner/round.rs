@@ -159,7 +159,11 @@ impl Outbound {
         let unplanned_bytes =
             (backlog.applied_cost_bytes()).saturating_sub(self.planned_cost_bytes);
         let is_window_closing = sync_window.is_some_and(|window| unplanned_bytes >= window / 4);
+        // Each point costs the standby a sync, so the next one gathers writes until the last has been acknowledged.
+        let holds_up_cutover =
+            self.run_up.expects_cutover && unplanned_bytes > 0 && self.in_flight.is_empty();
         is_awaited
+            || holds_up_cutover
             || can_end_catch_up
             || is_point_full
             || is_window_closing
@@ -372,6 +376,7 @@ impl Outbound {
         is_forced: bool,
     ) {
         let epoch = self.sent_position(backlog).epoch;
+        let may_have_tail = self.may_have_tail();
         let Some(standby) = &mut self.standby else {
             return;
         };
@@ -385,7 +390,7 @@ impl Outbound {
         let must_sync = wanted.is_some_and(|wanted| wanted.synced.min(whole) > standby.sent.synced);
         let must_store = wanted
             .is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable)
-            || (must_sync && !self.knows_tails);
+            || (must_sync && !may_have_tail);
         let durably = is_forced || must_store || now >= self.heartbeat_at;
         let mut progress = StandbyProgress {
             written: cost_bytes,
@@ -441,6 +446,9 @@ impl Outbound {
         let is_due = !matches!(self.preparation, Preparation::Syncing(_))
             && self.checkpoints.is_due(backlog.has_blocks_to_copy());
         if backlog.needs_checkpoint() && (is_forced || is_due) {
+            if is_forced {
+                self.plan_fold();
+            }
             let number = self.checkpoints.begin(now);
             backlog.begin_checkpoint(number);
             self.plan(
