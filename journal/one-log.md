@@ -20,7 +20,7 @@ A *commit* is a small write and a flush. It ran at 0.4 of the bare drive's rate 
 | What keeps a replay from undoing a bare write? | A bare record may overlap no unsettled record with data. Otherwise the log is settled first. | Settling before every bare record would cost a mixed guest two more syncs for each burst. |
 | Where does the log start? | Each record says which are settled, and recovery scans the ring. | A pointer in `state` costs a sync at each turn of the ring. |
 | How does the last record survive damage? | Its head is written twice, and its data has one block of parity. A commit of 4 KiB takes 16 KiB as before, and one of 1 MiB takes 1% more. | Two whole copies double large commits. One parity block for head and data saves 4 KiB, but then a lost head has to be searched for. |
-| Does a disk with no replica always have a log? | Only while its guest commits. | Its bulk would pay for a copy and a second thread, and every idle disk for a file. |
+| Does a disk with no replica always have a log? | Only while its guest commits, and only with `--log-commits`. | Its bulk would pay for a copy and a second thread, and every idle disk for a file. |
 | How is a durable write recorded without a change of thread? | The guest's thread submits it to a one-request ring in `/dev/shm`, and its own ring polls that one. | A linked request that clears a mark is cancelled by a kill, so a sound flush would count as failed. Putting the whole ring in shared memory needs a ring of our own. |
 | How do several threads stage at once? | Each claims room under a short lock, copies and checksums without it, and then links its entry. | Publishing a write before its copy lets a read see data that a kill then loses. |
 
@@ -46,9 +46,11 @@ In an earlier run, applying batches 25 ms later gave 2851, 3468 and 3984, and le
 
 **The guess that a log speeds up every commit was wrong.** On written blocks of this drive it is a fifth slower than syncing the image, and so than the old engine. It writes 16 KiB for 4, and the image later.
 It is 2.3 times as fast into holes. So a lone disk should start its log only if its image's syncs are dear. That rule has not been built.
-Of the targets, only that for holes is met: commits get about 0.55 of fio instead of 0.8, and a moving disk keeps about half of its commits instead of 0.8.
+A log also lets one bad sector stop the disk (review 1045), and makes copied files depend on it (1046). So **a lone disk's log is off by default**, and `--log-commits` turns it on.
+By default the targets for commits are all missed. They get 0.65 of fio with no replica and about 0.55 with an async standby, instead of 0.8. Holes get 0.3 of written blocks, or 0.9 with the switch.
+A moving disk keeps about 0.4 of its commits instead of 0.8.
 
-| before the early flush | old | new | QEMU |
+| with the log, before the early flush | old | new | QEMU |
 | --- | --- | --- | --- |
 | 16 committers, no replica, in thousands | 18, 28, 26 | 17, 24, 28 | 18, 20, 17 |
 | 16 committers, async standby | 13, 19, 17 | 23, 23, 21 | |
@@ -89,7 +91,7 @@ Appending wins only for single commits, because the drive starts sooner. The ear
 
 ## What it costs
 
-- After a crash, the raw image of a disk with no replica may lack flushed writes until the agent has opened it.
+- With `--log-commits`, after a crash, the raw image of a disk with no replica may lack flushed writes until the agent has opened it.
 - Two bad blocks in one record keep a copy from opening. Before, that was so only while the commit log was open.
 - An agent whose `/dev/shm` or mounts do not outlast it, as in a container, loses its unflushed writes when it is killed. Its guests were disconnected in that case before, too.
 - With 20 busy disks, the source of `tidewater-bench footprint --scale 0.5` peaked at 425 MiB, of which 117 were shared memory and page cache. That is one run, on a busy machine.

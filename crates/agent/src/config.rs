@@ -70,6 +70,13 @@ pub struct Config {
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
+    // Off by default. Commits into holes are then 2.3 times as fast. It is off because those to written blocks were
+    // a fifth slower, and because one bad sector then stops the disk (review 1045). Turn it on if guests mostly
+    // commit into the holes of thin disks. See journal/one-log.md.
+    /// Give a disk with no replica a log while its guest keeps flushing small writes. That speeds up writes to
+    /// holes, but after a crash its image may lack flushed writes until the agent has started
+    #[arg(long, env = "TIDEWATER_LOG_COMMITS")]
+    pub log_commits: bool,
     // Off by default. Existing images can then become disks. The gain was not measured. It is off because an
     // operator could otherwise make the agent serve any file that it can open. Name only the directories whose
     // images are to be imported. See journal/import.md.

@@ -1,5 +1,5 @@
 """A disk has no replica and no backup, and its guest commits, so it has a log. One write meets a sector that the drive cannot write. Writes
-to other blocks must go on, as they do in `control`, where the guest has not been committing."""
+to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` the agent lacks --log-commits."""
 
 import sys
 
@@ -7,6 +7,8 @@ import buffers
 import drive
 import rig
 
+if sys.argv[1:] == ["default"]:
+    del rig.ENV["TIDEWATER_LOG_COMMITS"]
 ash = drive.Drive("ash")
 rig.start()
 directory = buffers.create_disk()
@@ -15,7 +17,11 @@ assert drive.write(guest, 1, 5)
 assert drive.flush(guest)
 ash["bad_start"] = ash.place(f"{directory}/image.raw", 5 * 4096)
 ash["bad_end"] = ash["bad_start"] + 4096
-if sys.argv[1:] != ["control"]:
+if sys.argv[1:] == ["default"]:
+    for block in range(1000, 1200):
+        assert drive.write(guest, 2, block)
+        assert drive.flush(guest)
+elif sys.argv[1:] != ["control"]:
     buffers.commit_until_logged(guest, directory, 2)
 drive.write(guest, 3, 5)
 assert rig.until(lambda: ash["hits"] > 0, 30)

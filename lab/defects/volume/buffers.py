@@ -8,6 +8,7 @@ import drive
 import rig
 
 FILLER = "/dev/shm/filler"
+rig.ENV["TIDEWATER_LOG_COMMITS"] = "true"
 
 
 def use_own_memory(size: str = "32M") -> None:

@@ -1,4 +1,4 @@
-//! Gives a disk that has no replica a log, for as long as its guest commits.
+//! Gives a disk that has no replica a log, for as long as its guest commits. This is off by default.
 //!
 //! A *commit* is a flush that follows only a little data. Through the log it takes one durable write, whereas
 //! the image needs a write, a sync, and for a hole the file system's journal too. For anything else the image
@@ -28,6 +28,7 @@ const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
 /// What a volume knows of its guest's commits.
 #[derive(Debug, Default)]
 pub(super) struct Commits {
+    may_log: AtomicBool,
     count: AtomicU64,
     /// When the count was last a multiple of [`COMMITS_MIN`], while the disk had no log.
     counted_at: Mutex<Option<Instant>>,
@@ -52,6 +53,11 @@ impl Commits {
 }
 
 impl Volume {
+    /// Lets the guest's commits start a log from now on.
+    pub fn log_commits(&self) {
+        self.commits.may_log.store(true, Relaxed);
+    }
+
     /// Whether tracking must go on for the sake of the guest's commits.
     pub(super) fn is_committing(&self) -> bool {
         self.commits.keeps_log.load(Relaxed) && !self.gate.is_refusing()
@@ -60,6 +66,9 @@ impl Volume {
     /// Counts a guest's flush, and has the log started if that is due. This waits for no drive.
     pub(crate) fn count_flush(self: &Arc<Self>) {
         self.flushes.fetch_add(1, Relaxed);
+        if !self.commits.may_log.load(Relaxed) {
+            return;
+        }
         let (commits, written_bytes) = (&self.commits, self.written_bytes.load(Relaxed));
         let new_bytes =
             written_bytes.saturating_sub(commits.flushed_bytes.fetch_max(written_bytes, Relaxed));
