@@ -148,11 +148,6 @@ impl SyncAckWaiter {
         lines.extend(line.map(|line| (standby, line)));
     }
 
-    /// Whether any stream is being driven by guests' threads.
-    pub(crate) fn has_line(&self) -> bool {
-        !self.state.lock().lines.is_empty()
-    }
-
     /// Stops waiting for one of several standbys, while `newest` is the newest batch.
     pub(crate) fn disengage(&self, standby: CopyId, newest: Sequence) {
         let mut state = self.state.lock();
