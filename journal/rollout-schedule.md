@@ -77,3 +77,46 @@ The first real run of `fleet-mixed` took 54.8 s against the model's 47.8, on a b
 On hosts of 80 MiB, the reserve and the copies' own files take 4% of the drive. That is a fifth of the free space at 82% full, and it made the fleets with huge VMs take 1.35 instead of 1.21 in the model.
 At 90% it is two fifths, and none of four such fleets could begin. So the generator gives those file systems 4% more than their hosts' capacity. On real drives the overhead is 0.3%.
 
+## Results with real agents
+
+**No run has had a quiet machine.** Alone or beside one other fleet, on a shared machine of 32 cores, `fleet-mixed` took these times. They are of successive builds, and the last was unoptimized.
+
+| the machine's load | 24 | 129 | 103 | 125 |
+| --- | --- | --- | --- | --- |
+| seconds | 54.8 | 62.9 | 54.7 | 59.9 |
+| time over the best schedule | 1.18 | 1.35 | 1.18 | 1.29 |
+| bytes over the best schedule | 0.98 | 0.96 | 1.03 | 0.96 |
+| the dry run's error | 13% | 22% | 12% | 16% |
+
+Its hosts began 34 to 74% full, and ended 54 to 82% full. Without `--keep-standbys` it took 56.9 s at a load of 61, and reported 1.23 times the bytes.
+
+The last measurement was a mistake. It ran twelve fleets at once on 32 cores, which took the load to between 98 and 134, and made every handoff slow. So its times say how a starved machine does, and
+the build from before the fixes above did no worse in it (1.54 to 1.78 on `fleet-mixed`). Its bytes and its broken rules do count. These are three runs of each fleet. The generated ones have the seed 101, which nothing was tuned to.
+
+| fleet | time over the best | the dry run's time over the best | bytes over the best |
+| --- | --- | --- | --- |
+| `fleet-mixed` | 1.61 to 1.68 | 1.08 | 0.97 to 0.99 |
+| the same, moving standbys | 1.65 to 1.89 | 1.15 | 1.28 to 1.31 |
+| mixed | 1.68 to 1.73 | 1.19 | 1.00 to 1.02 |
+| uneven | 1.63 to 1.85 | 1.23 | 0.98 to 1.01 |
+| slow | 1.69 to 1.84 | 1.13 | 1.02 to 1.07 |
+| giants | 1.66 to 1.81 | 1.35 | 1.00 to 1.05 |
+| uplink | 1.75 to 2.07 | 1.37 | 0.93 to 0.98 |
+| standbys | 2.26 to 2.72 | 1.21 | 1.11 to 1.28 |
+| the same, moving standbys | 4.25 to 4.73 | 2.28 | 6.7 to 7.2 |
+| full | 1.43, 1.82, and **stuck** | 1.20 | 1.03 to 1.04 |
+
+Every run that ended had every byte right. The full fleet handed one VM over three times in one run. In another it sent 70 MiB, and had patched no host after 130 s. No log of that was kept. The likely cause is
+that its first hosts' berths fitted only just, and were lost when the copies took more room than was counted. A host that is out never goes back in, so its own free space cannot help the others.
+
+## At full size
+
+The model has 2,000 hosts with 22 TB each, 80% full, links of 25 Gb/s, racks of 40 behind 200 Gb/s, and reboots of 15 minutes. It assumes that a host compares 4 GB/s, and that 2% of a disk changes while it is away.
+
+| | 30 out | 300 out and 30 down |
+| --- | --- | --- |
+| one VM in eight has a standby, which stays | 5.5 days | 21 hours |
+| the standbys move | 6.1 days | 22 hours |
+| no standbys | 6.9 days | 25 hours |
+
+A real controller with 2,000 light agents and 40,000 disks answered a rollout's dry run in 4 s, and that of `rebalance` in 0.4 s.
