@@ -17,12 +17,13 @@ def python(script, *arguments): return [sys.executable, '-u', str(script), *map(
 def jobs():
     "The part, the name, the seconds and the command of each cluster. The longest come first."
     def scaled(seconds): return round(seconds * OPTIONS.scale)
+    yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():
         yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
-        if trial.stem != 'common': yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+        if trial.stem not in ('common', 'fleet'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)
     for drill in DRILLS:
@@ -93,7 +94,7 @@ parser = argparse.ArgumentParser(prog='scripts/check-promises', description='Hol
 parser.add_argument('parts', nargs='*', metavar='PART', help=f'{", ".join(READERS)}, or one cluster such as trial-guests or drill-moves; the default is all')
 parser.add_argument('--seed', type=int, default=1)
 parser.add_argument('--scale', type=float, default=1, help='how many times longer than usual each cluster runs')
-parser.add_argument('--jobs', type=int, default=3, help='how many clusters run at once; each may take 4 GiB of memory')
+parser.add_argument('--jobs', type=int, default=4, help='how many clusters run at once; each may take 4 GiB of memory')
 parser.add_argument('--out', type=Path, help='where the output of each cluster is kept, with the logs of those that broke a promise')
 parser.add_argument('--record', action='store_true', help='add the results to journal/promise-checks.md')
 parser.add_argument('--commit', default=git('describe --always --dirty --abbrev=8 --exclude=*'), help='the commit of the binary, if it is not that of this checkout')
