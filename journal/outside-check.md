@@ -99,3 +99,21 @@ The controller was corrected in bfb146f6 and 19f49f14, and the checker was not c
 On the build of 7da652d4, or on that of 50b9f8d2 soon after, they reported P3, P4, P8, P10, P15, P35, P54, P56, P58, P60, P71, P72, P81, P82, P84, P86, P87, P94, P95, P98, P100, P101, P102, P109, P119 and P120
 as broken, each by a real defect. A wrapper that changed the binary's arguments, for example to give a viewer an operator's certificate, also made them report P77, P93, P96 and P97.
 **Their other judgements have never been seen to fail,** and nor has the storm's test of a fence.
+
+## Rollouts
+
+Rollouts could have joined the storm. But its guests and operators use every host all the time, so none would ever be handed out, and changing that would change the storm's workload. They have the trial `fleet` instead.
+Its guests all connect through one host that is not patched, so it does not show that a rollout waits for a guest. It has one controller and no etcd. Torture's mix of rollouts has both guests that leave and etcd.
+Its patch is a power cut, because a host that is ready must be safe to power off.
+
+To see that it can fail, it was run on 23378d75 with a wrapper that changed the binary's arguments.
+
+| the wrapper | broke |
+| --- | --- |
+| added `--keep-standbys` | P153 |
+| raised `--max-out`, and dropped `--max-down` and the canary | P154 |
+| dropped `--return` | P159 |
+| dropped `--thick` | P168 |
+| ignored `vm set` | P169 |
+
+Its other judgements have not been seen to fail. Four clusters now run at once instead of three, so that the whole check takes no longer than before.
