@@ -1,6 +1,6 @@
 # One stream over several connections
 
-Date: 2027-01-05. Status: in force.
+Date: 2027-01-05. Status: partly replaced by [lanes that write](lanes-that-write.md).
 
 ## The problem
 

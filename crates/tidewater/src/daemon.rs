@@ -51,7 +51,7 @@ impl<Config: Args> Daemon<Config> {
 }
 
 /// Makes the kernel's table of descriptors large enough for a busy host now. Whenever a process with threads
-/// outgrows that table, all of them that open anything wait for tens of milliseconds (`journal/lanes.md`).
+/// outgrows that table, all of them that open anything wait for tens of milliseconds (`journal/lanes-that-write.md`).
 fn grow_descriptor_table() {
     let can_open = |number| rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), number).is_ok();
     if ![8191, 1023].into_iter().any(can_open) {

@@ -40,7 +40,7 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    // aws-lc uses vector AES only together with AVX-512, and ring only needs AVX2 (`journal/tls.md`).
+    // aws-lc uses vector AES only together with AVX-512, and ring only needs AVX2 (`journal/lanes-that-write.md`).
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
         provider.cipher_suites[0] = rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;

@@ -38,7 +38,7 @@ impl WriteOp {
     pub fn sparse(offset: u64, data: &Bytes) -> impl Iterator<Item = Self> {
         const ZEROES: [u8; 4096] = [0; 4096];
         // Data that a drive has just delivered is in no cache of this processor. Looking at the first word of
-        // every block, with no branch in between, lets those loads overlap (`journal/lanes.md`).
+        // every block, with no branch in between, lets those loads overlap (`journal/lanes-that-write.md`).
         let first_word = |block: &[u8]| block.first_chunk().map_or(0, |it| u64::from_ne_bytes(*it));
         let first_words = Vec::from_iter(data.chunks(ZEROES.len()).map(first_word));
         let is_zero =

@@ -18,7 +18,7 @@ const BOOKED_MAX: Duration = Duration::from_millis(12);
 /// Everything counts as this much larger, so that a queue which forms anyway soon drains.
 const COST_FACTOR: f64 = 1.02;
 /// The same while a queue has just been seen. TCP sends up to 2% twice on a link with a queue, which would
-/// keep that queue there for good (`journal/lanes.md`).
+/// keep that queue there for good (`journal/lanes-that-write.md`).
 const DRAINING_COST_FACTOR: f64 = 1.05;
 const DRAINS_FOR: Duration = Duration::from_millis(10);
 

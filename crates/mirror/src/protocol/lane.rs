@@ -6,7 +6,7 @@
 //! read, so the receiver usually knows what to do with a frame by the time that it arrives.
 //!
 //! A lane carries frames in one direction only. Each has as its value the number of its placeholder, and
-//! its message. `journal/lanes.md` has the measurements.
+//! its message. `journal/lanes-that-write.md` has the measurements.
 
 use serde::{Deserialize, Serialize};
 use tidewater_volume::{ByteRange, CopyBatch};

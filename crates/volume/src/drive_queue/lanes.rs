@@ -9,7 +9,7 @@ use super::{DriveQueue, discount};
 use crate::storage::Access;
 
 /// A lane's frame counts as this many times smaller than a queued request. The lane sleeps while it waits, and
-/// spends about half of its turn on waking up (`journal/lanes.md`).
+/// spends about half of its turn on waking up (`journal/lanes-that-write.md`).
 const LANE_DISCOUNT: u64 = 2;
 
 /// The frames that the lanes of one stream have on a drive, each on a thread of its own.

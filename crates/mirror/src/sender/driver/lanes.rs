@@ -2,7 +2,7 @@
 //!
 //! Lanes are opened as the stream becomes fast, and closed when it has been slow for a while. So a
 //! slow or idle stream has only its own connection and thread. The constants are judgements, except where
-//! they name `journal/lanes.md`.
+//! they name `journal/lanes-that-write.md`.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -27,7 +27,7 @@ const PAYLOAD_BYTES_MIN: u64 = 64 << 10;
 const FAST_BYTES: u64 = 16 << 20;
 const FAST_PERIOD: Duration = Duration::from_millis(50);
 /// A fast stream has a lane for this much of its rate. That is about half of what one can read and send, so
-/// a stream that its lanes hold back gets more (`journal/lanes.md`).
+/// a stream that its lanes hold back gets more (`journal/lanes-that-write.md`).
 const LANE_BYTES_PER_SECOND: u64 = 400_000_000;
 const LANES_MIN: u8 = 4;
 /// A stream gets no more than this many for its link's rate alone, because its drive may be slower.
