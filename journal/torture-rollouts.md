@@ -26,8 +26,8 @@ Neither was the product's fault. The defects in [bugs/](bugs) from review 1060 o
 
 Five short runs passed. Three clusters then ran for 8 minutes with seed 3006408323: 637 faults, 56 patches, 12 completed rollouts and 2 million writes. No limit was broken and no write was lost, but the last rollout of each cluster did not complete.
 
-- In two, a fault had interrupted `disk create`. A roll call then left the disk "at epoch 1" although its copy's directory was gone, so it has `copy_missing` for good. The rollout waits for it, and says so.
-- In the third, the rollout's intent for one disk failed again and again with no fault in force, because its destination was "no longer to be filled". It was dated before it had a destination, and so probably before the end of an evacuation that a jumped clock had stamped. That is changed, but no run has confirmed it.
+- In two, a fault had interrupted `disk create`. A roll call then left the disk "at epoch 1" although its copy's directory was gone, so it has `copy_missing` for good. The rollout waits for it, and says so. That is review 1110.
+- In the third, the rollout's intent for one disk failed again and again with no fault in force, because its destination was "no longer to be filled". That was [review 1112](bugs/review-1112-rollout-after-the-clock-goes-back.md), which is fixed.
 
 The short test is ignored until both are settled, since it could meet either.
 

@@ -18,16 +18,12 @@ impl Intent {
         let (catalog, intents) = (cluster.catalog, &cluster.catalog.intents);
         let started_at = match &wish {
             Wish::Put(put) => {
-                let destinations = put.owner.iter().chain(&put.standby);
-                let evacuations = destinations.flat_map(|host| intents.avoiding(host));
                 let moves = (put.group.records(catalog)).flat_map(|it| arrivals(cluster, it.id));
-                now_but_after(
-                    (evacuations.filter_map(|it| it.ended_at)).chain(moves.map(|it| it.1)),
-                )
+                now_but_after(moves.map(|it| it.1))
             }
             _ => now_but_after(intents.all().filter_map(|it| it.avoid().and(it.ended_at))),
         };
-        Self {
+        let mut intent = Self {
             id: new_evacuation_id(),
             started_at,
             wish,
@@ -41,15 +37,33 @@ impl Intent {
             error: None,
             returned_by: None,
             bytes_seeded: None,
-        }
+        };
+        intent.date_after_evacuations(cluster);
+        intent
+    }
+
+    /// Dates a put after the ended evacuations of all its destinations, whatever the clock says. Whoever gives it
+    /// another destination must call this, or that host may count as not to be filled.
+    pub(crate) fn date_after_evacuations(&mut self, cluster: &Cluster) {
+        let destinations = self.put().into_iter().flat_map(|put| {
+            let homes = put.disks.values().flat_map(|home| home.hosts());
+            put.owner.iter().chain(&put.standby).chain(homes)
+        });
+        let evacuations = destinations.flat_map(|host| cluster.catalog.intents.avoiding(host));
+        self.started_at = after(self.started_at, evacuations.filter_map(|it| it.ended_at));
     }
 }
 
 /// Keeps stored times in the order of their events, whatever the clock has done. They tell whether a host was
 /// evacuated before or after something was sent to it.
 pub(super) fn now_but_after(times: impl Iterator<Item = Timestamp>) -> Timestamp {
+    after(Timestamp::now(), times)
+}
+
+/// The first moment, from `earliest` on, that is later than all `times`.
+fn after(earliest: Timestamp, times: impl Iterator<Item = Timestamp>) -> Timestamp {
     let later = times.filter_map(|at| at.checked_add(SignedDuration::from_micros(1)).ok());
-    later.fold(Timestamp::now(), Timestamp::max)
+    later.fold(earliest, Timestamp::max)
 }
 
 /// Makes `update` require that the intent `id` is as the catalog has it, or is still absent.

@@ -101,6 +101,13 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
             standby.host
         );
     }
+    if record.has_no_known_owner() && record.copies().count() == 1 {
+        return format!(
+            "No host has reported any data of it. Its creation was cut short, or the registry has \
+             forgotten what became of it. Unless a host that is down may have it, run `tidewater \
+             disk delete {disk}`"
+        );
+    }
     let recover = format!("`tidewater disk recover {disk} --as NEW");
     let mut ways = Vec::new();
     if record.standby.is_some() || disks::forgotten_standby(cluster, record, None).is_some() {

@@ -138,9 +138,8 @@ pub(super) fn order(
         let (intent, latest) = changed.entry(group).or_insert_with(|| {
             let put = Put {
                 group: group.clone(),
-                // A new intent is dated after its destination's evacuations, whatever the clock says.
-                owner: matches!(role, Role::Owner).then(|| to.clone()),
-                standby: matches!(role, Role::Standby).then(|| to.clone()),
+                owner: None,
+                standby: None,
                 disks: Default::default(),
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
@@ -154,6 +153,7 @@ pub(super) fn order(
             (Wish::Put(put), Role::Standby) => put.standby = Some(to.clone()),
             _ => unreachable!("only intents for groups are looked up"),
         }
+        intent.date_after_evacuations(cluster);
     }
     changed.first_key_value()?;
     let store = |update, (group, (intent, journey)): (_, (_, &Journey))| {

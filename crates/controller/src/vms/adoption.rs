@@ -197,7 +197,7 @@ pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Re
         if record.epoch == Epoch::UNINITIALIZED || !cluster.catalog.is_settled(record) {
             return None;
         } else if record.attachments.on(host).is_none() {
-            if record.is_written_off() && record.last_known_owner().0 == Epoch::UNINITIALIZED {
+            if record.has_no_known_owner() {
                 return match is_certainly_unused(cluster, vm, entry, target, record)? {
                     true => create_anew(cluster, vm, entry, target, record),
                     false => fail(format!(

@@ -385,6 +385,8 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_
     cluster.until_settled().await;
     let record = cluster.record("db").await;
     assert!(record.is_written_off(), "{record:?}");
+    let alert = until(async || cluster.alert(AlertKind::CopyMissing).await).await;
+    assert!(alert.message.contains("disk delete db"), "{alert:?}");
 }
 
 /// A roll call that happens to be open hides the flaw, so this deletes many disks.

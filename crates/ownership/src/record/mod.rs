@@ -399,6 +399,12 @@ impl DiskRecord {
         self.owner_since > self.epoch
     }
 
+    /// Returns whether a roll call has found no host that has ever owned the disk. Either its creation was cut short,
+    /// or it was used after the registry's state was saved, and is now lost or out of reach.
+    pub fn has_no_known_owner(&self) -> bool {
+        self.is_written_off() && self.last_known_owner().0 == Epoch::UNINITIALIZED
+    }
+
     /// Returns the last epoch that a host is known to have won, and that host. If no host is known
     /// to have owned the disk, the epoch is 0, which nobody ever wins.
     ///

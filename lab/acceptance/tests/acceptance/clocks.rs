@@ -166,6 +166,35 @@ fn a_vm_moves_to_a_host_that_was_evacuated_before_the_controllers_clock_was_set_
     })
 }
 
+#[test]
+fn a_rollout_fills_hosts_that_were_evacuated_before_the_controllers_clock_was_set_back()
+-> Result<()> {
+    const HOMES: [(&str, &str); 2] = [("root", "ash"), ("data", "birch")];
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
+        for host in ["ash", "birch", "cedar"] {
+            cluster.operate(&format!("evacuate --host {host} --wait"))?;
+            cluster.operate(&format!("host uncordon {host}"))?;
+        }
+        restart_with_clock(cluster, "controller-0", -3600)?;
+        cluster.wait_until_up()?;
+        for (disk, host) in HOMES {
+            cluster.operate(&format!(
+                "disk create {disk} --size 4M --host {host} --vm web"
+            ))?;
+        }
+
+        cluster.operate("rollout start --host ash --max-out 1 --return --exec true")?;
+
+        for (disk, host) in HOMES {
+            assert_eq!(
+                cluster.operate(&format!("disk show {disk}"))?["owner"],
+                host
+            );
+        }
+        Ok(())
+    })
+}
+
 /// After a restore, the disk with the higher id keeps a name that two disks have had.
 #[test]
 fn a_disk_has_a_higher_id_than_its_deleted_namesake_although_the_clock_was_set_back() -> Result<()>
