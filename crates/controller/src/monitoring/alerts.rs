@@ -101,7 +101,7 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
             standby.host
         );
     }
-    if record.has_no_known_owner() && record.copies().count() == 1 {
+    if roll_call::has_found_no_copy(cluster, record) {
         return format!(
             "No host has reported any data of it. Its creation was cut short, or the registry has \
              forgotten what became of it. Unless a host that is down may have it, run `tidewater \

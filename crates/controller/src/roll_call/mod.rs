@@ -84,6 +84,18 @@ pub(crate) fn reported_copies<'a>(
         .filter(move |(_, copy)| copy.disk == disk)
 }
 
+/// Returns whether a roll call has ended with no trace of the disk, and none has turned up since. Its record then
+/// names a single copy, which does not exist.
+pub(crate) fn has_found_no_copy(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let has_every_drive =
+        || (hosts::drives(cluster, &record.owner.host).iter()).all(|it| it.problem.is_none());
+    record.has_no_known_owner()
+        && record.copies().count() == 1
+        && cluster.catalog.is_settled(record)
+        && reported_copies(cluster, record.id).all(|(at, _)| *at == record.owner)
+        && has_every_drive()
+}
+
 /// Returns the hosts that `record` names, that have a copy of the disk, or that some copy has noted.
 pub(crate) fn hosts_concerned<'a>(
     cluster: &'a Cluster,
