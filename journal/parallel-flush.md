@@ -68,6 +68,24 @@ These are single runs of `tidewater-bench serving --tls --guests vhost --scale 0
 
 The first version was hardly faster for running to completion, because its waits were just too long for any thread to poll.
 
+## The result
+
+The same command ran fe35e1ed and 1624c672 alternately, three times each, for 2 s a pattern. The later commit also has the owner's new log. These are requests a second.
+
+| pattern | before | after | share | target |
+| --- | --- | --- | --- | --- |
+| commits | 935, 1,151, 949 | 2,196, 2,521, 2,316 | 0.27 to 0.34 of the bare drive | 0.6 |
+| commits with a flush of 1 ms | 224, 247, 240 | 451, 424, 399 | 0.80 to 0.93 | 0.8 |
+| writes at depth 32 | 22,500, 24,000, 21,700 | 38,300, 43,800, 45,500 | 0.27 to 0.32 | 0.55 |
+| 1 MiB writes | 707, 763, 724 | 1,011, 952, 846 | 0.28 to 0.34 of a link of 25 Gb/s | 0.9 |
+| commits during a move | not measured | 1,282, 1,318, 1,174 | 0.51 to 0.58 of the rate without one | 0.8 |
+| writes at depth 32 during a move | not measured | 25,800, 29,900, 26,000 | 0.57 to 0.68 | 0.8 |
+
+Only the second meets its target, and it is flattered, because the bare file took about 1.5 flushes for each commit.
+Folding in larger steps, the shared packet for a sync's and a position's replies, and the overlap of large writes were not measured by themselves. Together they gain no more than the noise.
+
+What remains to be tried: the standby has one batch at a time with its drive and writes bulk twice, and the guest's thread spends about 0.4 ms on each MiB before any lane sees it.
+
 ## The limit
 
 On that machine a bare write and a bare flush take 60 µs each, and a read with a sync standby takes 126 µs, which bounds the round trip. A commit needs the standby's write and two round trips, of
