@@ -188,7 +188,11 @@ mod tests {
     #[test]
     fn every_shipped_workload_can_be_read() {
         for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads")).unwrap() {
-            Workload::read(&entry.unwrap().path()).unwrap();
+            let entry = entry.unwrap();
+            // The fleets are for `tidewater-fleet rollout`.
+            if !entry.file_name().to_string_lossy().starts_with("fleet-") {
+                Workload::read(&entry.path()).unwrap();
+            }
         }
     }
 }

@@ -178,7 +178,7 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
         return None;
     } else if plane.rests_on(host).is_some() {
         return indispensable(cluster, cluster.catalog.rollouts.holding(host), host);
-    } else if plane.probed.is_none() || is_overlooked {
+    } else if plane.probed.is_none() || is_overlooked || has_unlocated_answer(cluster) {
         return Some(
             "it runs a controller or a member of etcd, and the others have yet to be checked"
                 .to_owned(),
@@ -208,6 +208,15 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
             "it runs the last controller. Start another".to_owned()
         }
         Service::Controller => format!("it runs the last controller, since {causes}"),
+    })
+}
+
+/// Whether a host has been called safe, and this leader has yet to find its seat. That may take a report of its addresses.
+fn has_unlocated_answer(cluster: &Cluster) -> bool {
+    cluster.catalog.hosts.iter().any(|(host, entry)| {
+        counts(cluster, host, entry.called_safe.as_ref())
+            && !cluster.fleet.control_plane.has_seat(host)
+            && (cluster.host_status(host).is_none() || survey::has_overlooked(cluster, host))
     })
 }
 
