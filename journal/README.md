@@ -173,6 +173,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
 | [evacuations-measured-again](evacuations-measured-again.md) | every run of the life-size evacuations once imports had no digest, beside earlier releases |
+| [write-path-measured](write-path-measured.md) | every run of the new write path beside 14f354d1, QEMU and the bare drive |
 | [earlier-performance](earlier-performance.md) | the benchmarks of earlier versions |
 | [earlier-scale](earlier-scale.md) | every run at scale, with the failed ones; why 2,000 agents no longer fit on one machine |
 | [earlier-runs](earlier-runs.md) | the long runs from before roll calls and direct I/O |

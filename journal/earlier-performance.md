@@ -139,7 +139,7 @@ These are requests a second over vhost-user-blk, at 8023a96 on Zen 3, as medians
 | 4 KiB writes, each flushed | 7,800 | 4,200 | **6,600** | **3,900** | **1,300** |
 | 1 MiB sequential writes | 6,200 | 6,800 | 7,000 | **1,240** | **870** |
 
-In these runs Tidewater was at least as fast as QEMU in every pattern, which [no longer holds](../docs/performance.md#with-no-move). It gives 59 to 84% of the bare drive in the 4 KiB patterns, where the target is 85%. With an async standby, flushed writes keep 59% of that, where the target is 85%.
+In these runs Tidewater was at least as fast as QEMU in every pattern, which [no longer holds](../docs/performance.md#serving-guests). It gives 59 to 84% of the bare drive in the 4 KiB patterns, where the target is 85%. With an async standby, flushed writes keep 59% of that, where the target is 85%.
 With a sync standby, writes get 16 to 36% of the bare drive, where the target is 40%. Large writes get 42% of the link with an async standby and 29% with a sync one, where the target is half.
 A disk that has been evacuated records its changes for the way back, and then serves about as it does with an async standby: 3,800 flushed writes, and 1,900 large ones. [The journal](serving.md) has the causes, and figures for NBD.
 
@@ -355,3 +355,18 @@ crash of the source, which may flatter those figures a little.
 - 6 GiB scattered over 2 TiB, with a kill and both kinds of power cut on each side, at 9fa7246 on a loaded machine: at most 48 MiB and
   21 MiB. Five of the six came out below the undisturbed run, by up to 158 MiB, so that run's own noise is about as large as the bound
   on resending. It does show that nothing like the whole disk is sent or read again.
+
+## Serving at 14f354d1
+
+    tidewater-bench serving --tls --guests vhost
+
+These are requests a second on a disk of 4 GiB, at 14f354d1, on twelve cores of a busy Zen 5 machine. They are medians, and another run differed by up to 30%. QEMU is qemu-storage-daemon with native AIO.
+
+| pattern | bare drive | QEMU | Tidewater | with an async standby | with a sync standby |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB reads, depth 1 | 12,100 | 5,300 | 12,000 | 9,600 | 10,200 |
+| 4 KiB reads, depth 32 | 174,000 | 112,000 | **129,000** | 131,000 | 120,000 |
+| 4 KiB writes, depth 1 | 12,700 | 5,800 | **10,400** | 34,300 | **3,800** |
+| 4 KiB writes, depth 32 | 186,000 | 99,000 | **104,000** | 118,000 | **26,900** |
+| 4 KiB writes, each flushed | 5,400 | 2,760 | **2,180** | **955** | **510** |
+| 1 MiB sequential writes | 6,500 | 7,700 | 9,400 | 1,530 | **759** |

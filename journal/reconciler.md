@@ -44,6 +44,8 @@ One further run of the earlier build failed while its disks were being created.
 The fastest answer spent about 0.27 s on the check, 0.09 s on cordons and homes, 0.29 s on the round, and 0.22 s on storing 6,000 moves. Using the check's plan as the first round would save about a sixth.
 It was left out, because a check lets returns stand back, so its plan is not always the real one.
 
+On an idle machine with 32 cores of Zen 3, the command `evacuate` of 77d8728d took **1.24 and 1.41 s** for the same 6,000 disks, from its start to its exit. The figure of a third run was lost. So the load does not explain the miss.
+
 ## What went wrong
 
 - **The first version answered in 2.0 to 3.6 s,** partly under a profiler. The loop began a round as soon as the intent was stored, and the request waited for that round and then ran its own. A request now takes its turn first.

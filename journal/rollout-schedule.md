@@ -79,7 +79,7 @@ At 90% it is two fifths, and none of four such fleets could begin. So the genera
 
 ## Results with real agents
 
-**No run has had a quiet machine.** Alone or beside one other fleet, on a shared machine of 32 cores, `fleet-mixed` took these times. They are of successive builds, and the last was unoptimized.
+**These first runs had no quiet machine.** Alone or beside one other fleet, on a shared machine of 32 cores, `fleet-mixed` took these times. They are of successive builds, and the last was unoptimized.
 
 | the machine's load | 24 | 129 | 103 | 125 |
 | --- | --- | --- | --- | --- |
@@ -108,6 +108,27 @@ the build from before the fixes above did no worse in it (1.54 to 1.78 on `fleet
 
 Every run that ended had every byte right. The full fleet handed one VM over three times in one run. In another it sent 70 MiB, and had patched no host after 130 s. No log of that was kept. The likely cause is
 that its first hosts' berths fitted only just, and were lost when the copies took more room than was counted. A host that is out never goes back in, so its own free space cannot help the others.
+
+## On a quiet machine
+
+These runs of 77d8728d had an idle virtual machine with 32 cores of Zen 3, and ran one at a time, in this order. The command was `tidewater-fleet rollout run FILE --under /dev/shm`.
+
+| fleet | s | over the best | MiB | over the best | the dry run, s | worst error of `seconds_left` | handoffs a VM | fills before; after, % | a guest's longest wait, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fleet-mixed`, moving standbys | 53.9 | 1.16 | 1,271 | 1.26 | 53.5 | 9% | 1.83 | 34 to 74; 56 to 86 | 119 |
+| `fleet-mixed` | 49.8 | 1.07 | 999 | 0.99 | 48.9 | 9% | 1.81 | 34 to 74; 58 to 77 | 151 |
+| full, seed 211 | 72.1 | 1.18 | 1,006 | 1.07 | 68.4 | 14% | 1.64 | 90; 76 to 94 | 360 |
+| `fleet-mixed` | 48.3 | 1.04 | 953 | 0.95 | 50.0 | **72%** | 1.78 | 34 to 74; 54 to 84 | 133 |
+| giants, seed 212 | 53.3 | **1.28** | 1.1 GiB | 1.02 to 1.12 | | | | | |
+| uneven, seed 213 | 47.3 | 1.18 | 976 | 0.99 | 48.5 | 7% | 1.75 | 51 to 90; 58 to 81 | 133 |
+| `fleet-mixed` | 49.4 | 1.06 | 977 | 0.97 | 48.8 | 7% | 1.81 | 34 to 74; 55 to 85 | 72 |
+
+So the load was most of the gap between the model and real agents. Two faults are not the load's.
+
+- **The full fleet failed its check,** because vm42 was handed over three times. It did not stick, and every byte was right.
+- One estimate of the time left was off by 35 s. Its cause was not looked for.
+
+The rig's report on the giants was cut off. Their row is from `rollout show`, which said `completed`, and from a best schedule of 41.8 s and 1,051 MiB. Whether their rules and bytes held is not known. The other five runs broke no rule.
 
 ## At full size
 
