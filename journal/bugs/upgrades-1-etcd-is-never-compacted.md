@@ -23,3 +23,9 @@ because a larger store takes longer to list.
 
 The leader asks etcd for its status once a second. A controller that loses its watch for longer than the history lasts reads the whole registry again. Other programs that share the etcd
 lose their old history too.
+
+## The story was replaced
+
+It made its history with 6,000 orders, and relied on the live content staying small. The log of events now keeps each order, so after 2,440 of them a quota of 4 MiB was full of live content and its recent history.
+That log takes up to 20 MB by design, of a default quota of 2 GiB. The story now writes values of a record's size to etcd itself, with the same quota, count, pace and verdict.
+No alert warns of an etcd whose quota is too small for the log.
