@@ -104,6 +104,18 @@ impl Ledger {
         path: &Path,
         twin: Option<&Path>,
     ) -> Result<()> {
+        // An owner with a log answers a flush before it has written the image. A lost write would never turn up.
+        tidewater_rig::wait_for(
+            "the image to have every write",
+            std::time::Duration::from_secs(10),
+            || {
+                self.compare(content, path, twin)
+                    .inspect_err(|error| eprintln!("looking again: {error:#}"))
+            },
+        )
+    }
+
+    fn compare(&self, content: &Content, path: &Path, twin: Option<&Path>) -> Result<()> {
         let twin = twin.map(direct::open).transpose()?;
         let file = direct::open(path)?;
         ensure!(

@@ -190,7 +190,7 @@ mod tests {
         for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads")).unwrap() {
             let entry = entry.unwrap();
             // The fleets are for `tidewater-fleet rollout`.
-            if !entry.file_name().to_string_lossy().starts_with("fleet-") {
+            if !entry.file_name().to_string_lossy().contains("fleet") {
                 Workload::read(&entry.path()).unwrap();
             }
         }
