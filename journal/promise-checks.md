@@ -359,3 +359,11 @@ The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the s
 - **Broken:** none.
 - **Not checked:** P114.
 - **Held,** with the number of tests: P1 (235359), P2 (181603), P3 (235510), P4 (74364), P5 (181668), P6 (181603), P7 (2), P8 (1), P9 (1), P10 (898), P11 (15017), P12 (107493), P13 (1847), P14 (15589), P15 (104), P16 (74116), P17 (74146), P18 (40), P19 (266), P20 (45), P21 (1), P22 (727), P23 (15), P24 (1), P25 (43), P26 (259500), P27 (257840), P28 (15), P29 (16), P30 (16), P31 (2), P32 (4), P33 (10764), P34 (3), P35 (2), P36 (726), P37 (120), P38 (10794), P39 (697), P40 (141), P41 (1), P42 (85), P43 (4), P44 (257840), P45 (26), P46 (4), P47 (13), P48 (7), P49 (5), P50 (1), P51 (1), P52 (1), P53 (2108), P54 (52), P55 (4), P56 (197), P57 (3), P58 (64), P59 (14), P60 (4), P61 (1013), P62 (260), P63 (56), P64 (38), P65 (33), P66 (3), P67 (10864), P68 (62), P69 (2), P70 (159), P71 (108), P72 (55), P73 (2), P74 (3), P75 (16), P76 (4), P77 (1), P78 (204), P79 (15), P80 (1), P81 (6), P82 (122), P83 (13075), P84 (768), P85 (619), P86 (1428), P87 (15), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (310), P94 (4), P95 (4), P96 (8), P97 (7), P98 (51), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (58), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (8), P115 (1), P116 (1), P117 (1), P118 (2), P119 (32), P120 (2), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1760), P138 (10), P139 (3), P140 (4502), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1).
+
+## 262155ac-dirty, on 2027-01-08 at 17:13
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: trial-fleet.
+
+- **Broken:** none.
+- **Not checked:** P114, P153, P154, P155, P156, P157, P158, P159, P160, P161, P162, P163, P166, P167, P168, P169, P170, P172, P173.
+- **Held,** with the number of tests: P1 (191837), P2 (132609), P3 (191904), P4 (69150), P5 (132677), P6 (132609), P7 (1), P8 (1), P9 (1), P10 (904), P11 (12935), P12 (63719), P13 (1659), P14 (13653), P15 (69), P16 (68898), P17 (68924), P18 (33), P19 (174), P20 (41), P21 (1), P22 (667), P23 (13), P24 (1), P25 (29), P26 (243361), P27 (242173), P28 (7), P29 (14), P30 (16), P31 (1), P32 (4), P33 (9438), P34 (3), P35 (2), P36 (681), P37 (106), P38 (9863), P39 (645), P40 (195), P41 (1), P42 (73), P43 (4), P44 (242173), P45 (17), P46 (5), P47 (6), P48 (8), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1858), P54 (39), P55 (3), P56 (195), P57 (3), P58 (70), P59 (15), P60 (4), P61 (1131), P62 (258), P63 (45), P64 (22), P65 (28), P66 (3), P67 (9529), P68 (40), P69 (2), P70 (133), P71 (92), P72 (40), P73 (2), P74 (1), P75 (14), P76 (3), P77 (1), P78 (199), P79 (13), P80 (1), P81 (6), P82 (132), P83 (14368), P84 (540), P85 (441), P86 (1206), P87 (13), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (393), P94 (4), P95 (8), P96 (8), P97 (7), P98 (55), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (64), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (12), P115 (1), P116 (1), P117 (1), P118 (2), P119 (48), P120 (2), P121 (2), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1763), P138 (11), P139 (3), P140 (4952), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P164 (1), P165 (1), P171 (1).
