@@ -213,7 +213,7 @@ def owner_crashes(disk):
     judge(172, is_back and sent_by(host) - before < 32 * MIB, f'two crashes cost {sent_by(host) - before} bytes, and the guest has {guest.error}')
 
 def log_is_lost(disk):
-    host = agents['ash']; guest = busy(disk, 'ash'); guest.flush_share, log = 0.4, os.path.dirname(image(disk, 'ash')) + '/log'
+    host = agents['ash']; guest = busy(disk, 'ash', 'oak'); guest.flush_share, log = 0.4, os.path.dirname(image(disk, 'ash')) + '/log'
     assert eventually(lambda: os.path.exists(log)) and guest.goes_on()
     with guest.idle(): guest.ledger.write(guest.link, range(64, 72)); guest.ledger.flush(guest.link); host.power_off(); guest.is_over = True
     guests.pop().end(); del ballasts[disk]; host.mount(host.dir); os.remove(log); host.reconnect(); host.start(); hosts_up(host)
