@@ -367,3 +367,11 @@ The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the s
 - **Broken:** none.
 - **Not checked:** P114, P153, P154, P155, P156, P157, P158, P159, P160, P161, P162, P163, P166, P167, P168, P169, P170, P172, P173.
 - **Held,** with the number of tests: P1 (191837), P2 (132609), P3 (191904), P4 (69150), P5 (132677), P6 (132609), P7 (1), P8 (1), P9 (1), P10 (904), P11 (12935), P12 (63719), P13 (1659), P14 (13653), P15 (69), P16 (68898), P17 (68924), P18 (33), P19 (174), P20 (41), P21 (1), P22 (667), P23 (13), P24 (1), P25 (29), P26 (243361), P27 (242173), P28 (7), P29 (14), P30 (16), P31 (1), P32 (4), P33 (9438), P34 (3), P35 (2), P36 (681), P37 (106), P38 (9863), P39 (645), P40 (195), P41 (1), P42 (73), P43 (4), P44 (242173), P45 (17), P46 (5), P47 (6), P48 (8), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1858), P54 (39), P55 (3), P56 (195), P57 (3), P58 (70), P59 (15), P60 (4), P61 (1131), P62 (258), P63 (45), P64 (22), P65 (28), P66 (3), P67 (9529), P68 (40), P69 (2), P70 (133), P71 (92), P72 (40), P73 (2), P74 (1), P75 (14), P76 (3), P77 (1), P78 (199), P79 (13), P80 (1), P81 (6), P82 (132), P83 (14368), P84 (540), P85 (441), P86 (1206), P87 (13), P88 (2), P89 (20), P90 (11), P91 (36), P92 (28), P93 (393), P94 (4), P95 (8), P96 (8), P97 (7), P98 (55), P99 (5), P100 (1), P101 (2), P102 (16), P103 (6), P104 (64), P105 (1), P106 (1), P107 (1), P108 (1), P109 (3), P110 (1), P111 (1), P112 (1), P113 (12), P115 (1), P116 (1), P117 (1), P118 (2), P119 (48), P120 (2), P121 (2), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1763), P138 (11), P139 (3), P140 (4952), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P164 (1), P165 (1), P171 (1).
+
+## 0565d8c4, on 2027-01-08 at 17:19
+
+The parts were trial-fleet, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P2, P4, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P20, P21, P22, P23, P24, P25, P26, P27, P28, P29, P30, P31, P32, P34, P35, P36, P37, P39, P40, P41, P42, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P53, P54, P55, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P75, P76, P77, P79, P80, P81, P82, P83, P84, P85, P86, P87, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126, P127, P128, P129, P130, P131, P132, P133, P134, P135, P136, P137, P138, P139, P140, P141, P142, P143, P144, P145, P146, P147, P148, P149, P150, P151, P152, P157, P158, P160.
+- **Held,** with the number of tests: P1 (58408), P3 (57575), P33 (481), P38 (5), P78 (66), P109 (5), P153 (329), P154 (506), P155 (487), P156 (3), P159 (2), P161 (7), P162 (4), P163 (1), P164 (4), P165 (4), P166 (1), P167 (1), P168 (1), P169 (1449), P170 (4), P171 (2), P172 (3), P173 (2).
