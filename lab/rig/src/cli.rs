@@ -113,6 +113,7 @@ impl Cli {
 
     /// Builds the command `tidewater ARGS` for this cluster, without `--json`. The caller runs it.
     pub fn command(&self, args: &[&str]) -> Command {
+        crate::dawdle::dawdle();
         let mut command = self.place.command("timeout");
         command
             .arg("--foreground")

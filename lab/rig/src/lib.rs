@@ -22,6 +22,7 @@ mod cli;
 mod clock;
 mod cluster;
 mod container;
+mod dawdle;
 mod device;
 mod etcd;
 mod file_system;

@@ -7,6 +7,8 @@ use std::{
 
 use anyhow::{Result, bail};
 
+use crate::dawdle::dawdle;
+
 /// How long a test waits for something that must happen. It is a generous guess and not a speed
 /// target, so that a busy machine does not fail a test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -18,6 +20,7 @@ pub fn wait_for<T>(
     timeout: Duration,
     mut probe: impl FnMut() -> Result<T>,
 ) -> Result<T> {
+    dawdle();
     let start = Instant::now();
     loop {
         match probe() {
