@@ -162,7 +162,12 @@ fn a_stale_copy_stays_until_a_kept_copy_that_differs_has_been_discarded() -> Res
         ensure_no_space(fill(&connect(cluster, "tenant", "ash")?, 100..180))?;
         ensure!(image.exists(), "the stale copy has gone");
         cluster.operate("disk discard-copy db --host cedar")?;
-        await_reclaimable(cluster, "ash", 60)
+        // Having just waited in vain, writes fail at once until the copy has gone.
+        wait_for("the stale copy to give way", TIMEOUT, || {
+            fill(&connect(cluster, "tenant", "ash")?, 100..180)
+        })?;
+        ensure!(!image.exists(), "the room has come from elsewhere");
+        Ok(())
     })
 }
 
