@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use tidewater_api::ClientError;
 use tidewater_api::IoStats;
 use tidewater_api::agent::Grant;
@@ -20,6 +23,7 @@ use tidewater_ownership::{
 use tidewater_transport::is_thread_shared;
 use tidewater_volume::{MoveBaseline, Staging, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::unconstrained;
 use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, Refused};
@@ -235,6 +239,9 @@ impl LocalCopy {
     /// Both the request and the copy's task may be waiting for a device that has hung, so this needs
     /// the help of neither. The abandoned work can still reach this copy's files until the copy is
     /// closed, but they no longer hold the disk.
+    ///
+    /// A request that has changed nothing is then refused, as it would be a moment later. Only a write
+    /// that has passed the gate has no truthful answer, and a handoff leaves no such write.
     pub(crate) async fn execute(
         &self,
         requester: Requester,
@@ -243,27 +250,50 @@ impl LocalCopy {
     ) -> Result<Reply, Error> {
         let arrived = Instant::now();
         let (counters, bytes) = (self.io_counters.of(&request), request.data_bytes());
-        let reply = tokio::select! {
+        let is_write = request.is_write();
+        let (is_overdue, was_turned_away) = (AtomicBool::new(false), AtomicBool::new(false));
+        // A request looks at this only until it has passed the gate.
+        let mut hung_up = pin!(hung_up);
+        let turned_away = poll_fn(|context| {
+            if !is_overdue.load(Ordering::Relaxed) {
+                return hung_up.as_mut().poll(context);
+            }
+            was_turned_away.store(true, Ordering::Relaxed);
+            Poll::Ready(())
+        });
+        let mut executing = pin!(self.execute_within_limits(requester, request, turned_away));
+        let mut reply = tokio::select! {
             biased;
-            reply = self.execute_within_limits(requester, request, hung_up) => reply,
-            () = self.await_replaced() => Err(Error::MustDisconnect("another copy has taken the disk".into())),
+            reply = &mut executing => reply,
+            () = self.await_replaced() => {
+                is_overdue.store(true, Ordering::Relaxed);
+                let taken = || Err(Error::MustDisconnect("another copy has taken the disk".into()));
+                unconstrained(executing).now_or_never().unwrap_or_else(taken)
+            }
         };
+        if matches!(reply, Err(Error::MustDisconnect(_)))
+            && (!is_write || was_turned_away.load(Ordering::Relaxed))
+            && (self.record_cache.record()).is_some_and(|it| self.is_replaced_in(&it))
+        {
+            reply = Err(Error::NotOwner);
+        }
         if let Some(counters) = counters {
             counters.count(bytes, arrived.elapsed(), &reply);
         }
         reply
     }
 
+    fn is_replaced_in(&self, record: &DiskRecord) -> bool {
+        record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
+    }
+
     /// Waits until another copy has the disk, and this one has had time to answer or refuse its requests.
     pub(crate) async fn await_replaced(&self) {
-        let is_replaced = |record: &DiskRecord| {
-            record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
-        };
         let mut records = self.record_cache.subscribe();
         let found = records.wait_for(|newest| {
             newest
                 .as_ref()
-                .is_some_and(|newest| is_replaced(&newest.record))
+                .is_some_and(|newest| self.is_replaced_in(&newest.record))
         });
         found
             .await

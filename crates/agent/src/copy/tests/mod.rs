@@ -53,6 +53,25 @@ async fn a_handoff_passes_on_a_write_that_was_never_flushed() {
 }
 
 #[tokio::test]
+async fn a_write_at_the_gate_of_a_replaced_copy_is_refused_even_if_the_copys_task_is_stuck() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    let mut handed_over = cluster.registry.record();
+    handed_over.owner = birch.location.clone();
+    handed_over.epoch = handed_over.epoch.next();
+    // This closes the gate, and leaves no task that could make it refuse.
+    ash.orders.abort();
+    ash.copy.stopped.cancel();
+    ash.copy.await_closed().await;
+    let mut write = pin!(ash.write(7));
+    assert!(write.as_mut().now_or_never().is_none());
+
+    ash.copy.record_cache.update_from_peer(handed_over);
+
+    assert_eq!(write.await, Err(Error::NotOwner));
+}
+
+#[tokio::test]
 async fn a_replica_with_a_fence_that_the_registry_has_forgotten_is_not_handed_the_disk() {
     let cluster = Cluster::start().await;
     let Cluster { ash, birch, .. } = &cluster;
@@ -174,7 +193,7 @@ async fn a_promotion_ends_a_flush_that_waits_for_the_former_owners_device() {
     cluster.promote(birch);
     let flushed = ash.execute(Request::Flush).await;
 
-    assert!(matches!(flushed, Err(Error::MustDisconnect(_))));
+    assert_eq!(flushed, Err(Error::NotOwner));
     assert_eq!(birch.read().await, 7);
 }
 
