@@ -38,6 +38,7 @@ mod sandbox;
 mod security;
 mod socket_relay;
 mod statistics;
+mod stutter;
 mod threads;
 mod types;
 mod usage;

@@ -5,14 +5,17 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
+    sync::Arc,
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
+    stutter::stutter_if_asked,
     threads::{are_all_stopped, has_ended},
     usage::Usage,
 };
@@ -44,6 +47,7 @@ impl Run for Command {
 pub struct Process {
     child: Child,
     log: PathBuf,
+    is_paused: Arc<Mutex<bool>>,
     /// Files to remove once the process has ended.
     pub(crate) leftovers: Vec<PathBuf>,
 }
@@ -59,8 +63,11 @@ impl Process {
         let child = command
             .spawn()
             .with_context(|| format!("cannot start {command:?}"))?;
+        let is_paused = Arc::default();
+        stutter_if_asked(Pid::from_child(&child), Arc::clone(&is_paused))?;
         Ok(Self {
             child,
+            is_paused,
             log: log.into(),
             leftovers: Vec::new(),
         })
@@ -101,6 +108,7 @@ impl Process {
     /// ending waits for the ring's workers, which have been stopped too, so that report may never
     /// come.
     pub fn pause(&mut self) -> Result<()> {
+        *self.is_paused.lock() = true;
         if self.signal(Signal::STOP)? {
             let id = self.child.id();
             // The second look finds a thread that was created during the first.
@@ -113,6 +121,7 @@ impl Process {
 
     /// Sends SIGCONT.
     pub fn resume(&mut self) -> Result<()> {
+        *self.is_paused.lock() = false;
         self.signal(Signal::CONT).map(drop)
     }
 
