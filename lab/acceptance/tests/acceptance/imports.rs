@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
@@ -136,10 +135,10 @@ fn moving(path: &Path) -> String {
     import("db", path, "ash") + " --move"
 }
 
-/// Starts `line`, and returns once ash has stalled at `point`.
-fn begin_and_stall(cluster: &Cluster, line: &str, point: &str, stall: Duration) -> Result<Child> {
+/// Starts `line`, and returns once ash has stalled at `point`. It stays there until the test ends that.
+fn begin_and_stall(cluster: &Cluster, line: &str, point: &str) -> Result<Child> {
     let ash = cluster.node("ash");
-    ash.stall_at(point, stall)?;
+    ash.stall_at(point, 4 * TIMEOUT)?;
     let command = cluster.begin(line)?;
     wait_until(point, TIMEOUT, || Ok(!ash.is_stall_pending(point)))?;
     Ok(command)
@@ -176,7 +175,7 @@ fn a_copy_shows_progress_locks_its_file_and_fails_if_that_is_written() -> Result
         let path = empty_image(cluster)?;
         fs::write(&path, vec![1; 32 << 20])?;
         let line = import("db", &path, "ash");
-        let command = begin_and_stall(cluster, &line, "while-filling", Duration::from_secs(4))?;
+        let command = begin_and_stall(cluster, &line, "while-filling")?;
         let file = File::options().write(true).open(&path)?;
         file.write_all_at(b"late", 0)?;
         drop(file);
@@ -185,6 +184,7 @@ fn a_copy_shows_progress_locks_its_file_and_fails_if_that_is_written() -> Result
             let disk = cluster.operate("disk show db")?;
             Ok(disk["filling"]["bytes_remaining"].as_u64() > Some(0))
         })?;
+        cluster.node("ash").end_stall("while-filling")?;
         let (code, answer) = finish(command)?;
         assert_eq!(code, Some(1));
         ensure!(answer.to_string().contains("was written"), answer);
@@ -197,12 +197,13 @@ fn a_copy_fails_if_its_file_is_written_and_gets_its_old_time_back() -> Result<()
     with_cluster(|cluster| {
         let path = marked_image(cluster)?;
         let line = import("db", &path, "ash");
-        let command = begin_and_stall(cluster, &line, "while-filling", Duration::from_secs(4))?;
+        let command = begin_and_stall(cluster, &line, "while-filling")?;
         let file = File::options().write(true).open(&path)?;
         let before = file.metadata()?.modified()?;
         file.write_all_at(b"late", 0)?;
         file.set_modified(before)?;
         drop(file);
+        cluster.node("ash").end_stall("while-filling")?;
         let (code, answer) = finish(command)?;
         assert_eq!(code, Some(1));
         ensure!(answer.to_string().contains("was written"), answer);
@@ -286,12 +287,12 @@ fn a_file_that_could_still_be_reached_is_not_moved() -> Result<()> {
 
         // These come after the first checks, and the second outlives the file's name.
         for reason in ["hard links", "in use"] {
-            let stall = Duration::from_secs(2);
-            let command = begin_and_stall(cluster, &moving(path), "import-before-taking", stall)?;
+            let command = begin_and_stall(cluster, &moving(path), "import-before-taking")?;
             let _writer = match reason {
                 "in use" => Some(File::options().write(true).open(path)?),
                 _ => fs::hard_link(path, &link).map(|()| None)?,
             };
+            cluster.node("ash").end_stall("import-before-taking")?;
             let (code, answer) = finish(command)?;
             ensure!(
                 code == Some(1) && answer.to_string().contains(reason),
@@ -314,7 +315,7 @@ fn a_moved_file_is_given_back_if_a_power_cut_ends_its_import() -> Result<()> {
             "import-after-taking",
             "copy-after-identity",
         ] {
-            let command = begin_and_stall(cluster, &moving(path), point, TIMEOUT)?;
+            let command = begin_and_stall(cluster, &moving(path), point)?;
             ash.cut_power(PowerLoss::Total)?;
             assert_ne!(finish(command)?.0, Some(0));
             wait_for("the disk to be given up", TIMEOUT, || {
@@ -333,7 +334,7 @@ fn a_moved_file_is_given_back_if_a_power_cut_ends_its_import() -> Result<()> {
 #[test]
 fn a_file_that_is_given_back_never_replaces_a_new_one() -> Result<()> {
     on_either_file_system(|cluster, path| {
-        let command = begin_and_stall(cluster, &moving(path), "import-after-taking", TIMEOUT)?;
+        let command = begin_and_stall(cluster, &moving(path), "import-after-taking")?;
         cluster.node("ash").kill();
         fs::write(path, "new")?;
         assert_ne!(finish(command)?.0, Some(0));

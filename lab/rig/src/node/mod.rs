@@ -280,6 +280,14 @@ impl Node {
         self.stall_dir().join(point).exists()
     }
 
+    /// Wakes the thread that has stalled at `point`.
+    pub fn end_stall(&self, point: &str) -> Result<()> {
+        Ok(fs::write(
+            self.stall_dir().join(format!("{point}.end")),
+            "",
+        )?)
+    }
+
     /// Withdraws a stall that was asked for at `point`. False if it has already begun.
     pub fn cancel_stall(&self, point: &str) -> Result<bool> {
         match fs::remove_file(self.stall_dir().join(point)) {
