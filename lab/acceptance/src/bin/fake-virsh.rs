@@ -21,6 +21,7 @@
 //! With `crash` they end the source's guest, and libvirt then restarts before it has removed that domain.
 //! With `no-release` the hook is not told that a hypervisor has ended, and with `no-reason` it is not told why.
 //! With `truncated` saved memory fails to load.
+//! With `one-at-a-time` each command waits for the last, as libvirt answers nothing about a domain during its hook.
 //! While `stall-early` exists they do not reach the destination.
 //! While `down` exists, every new command fails.
 //! While `hang` exists, a host without active domains answers no other host, and notes their calls in `called`.
@@ -61,6 +62,8 @@ fn run(args: &[String]) -> Result<()> {
     if command == "list" && !has("--all") {
         answer_peer(host)?;
     }
+    let lock = fs::File::open(host.join("one-at-a-time"));
+    lock.iter().try_for_each(fs::File::lock)?;
     if command == "list" {
         let filters = [
             ("--autostart", "autostart"),

@@ -116,6 +116,9 @@ fn a_vm_whose_domain_has_vanished_does_not_boot_while_its_last_host_cannot_be_as
 #[test]
 fn of_two_starts_at_the_same_moment_at_most_one_succeeds() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
+        for host in ["ash", "birch"] {
+            libvirt.set(host, "one-at-a-time", true)?;
+        }
         for vm in ["a", "b", "c", "d"] {
             cluster.operate(&format!("disk create {vm} --size 64M --host cedar"))?;
             libvirt.define_on_vhost(vm, "ash")?;
