@@ -149,7 +149,9 @@ fn a_standby_that_missed_the_resize_and_an_owner_that_crashed_after_it_agree() -
             ensure_marked(&standby)
         })?;
         guest.verify(&standby)?;
-        ensure_identical(&cluster.image("db", "ash")?, &cluster.image("db", "cedar")?)
+        wait_for("both images to follow their logs", TIMEOUT, || {
+            ensure_identical(&cluster.image("db", "ash")?, &cluster.image("db", "cedar")?)
+        })
     })
 }
 

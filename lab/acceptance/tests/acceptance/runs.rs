@@ -37,6 +37,10 @@ fn greet(hypervisor: &Hypervisor) -> Result<UnixStream> {
 /// Restarts the agent on `host`, and waits until it listens on the disk's sockets.
 fn restart(cluster: &Cluster, host: &str, attached: &Attached) -> Result<()> {
     cluster.node(host).restart()?;
+    await_sockets(attached)
+}
+
+fn await_sockets(attached: &Attached) -> Result<()> {
     let plain = format!(
         "nbd+unix:///follow/db?socket={}",
         attached.socket("nbd")?.display()
@@ -138,6 +142,7 @@ fn a_guest_that_has_been_idle_since_the_upgrade_is_awaited_and_does_not_follow_a
             }
             wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
             await_idle_guest(cluster)?;
+            await_sockets(&attached)?;
             if has_second_boot {
                 attached.start(cluster)?.disk.write(0, &NEW)?;
             }
