@@ -107,7 +107,7 @@ impl Ledger {
         // An owner with a log answers a flush before it has written the image. A lost write would never turn up.
         tidewater_rig::wait_for(
             "the image to have every write",
-            std::time::Duration::from_secs(10),
+            tidewater_rig::TIMEOUT,
             || {
                 self.compare(content, path, twin)
                     .inspect_err(|error| eprintln!("looking again: {error:#}"))
@@ -230,7 +230,7 @@ mod tests {
             changes
                 .iter()
                 .for_each(|(at, bytes)| file.write_all_at(bytes, *at).unwrap());
-            ledger.check(&content, &path).is_ok()
+            ledger.compare(&content, &path, None).is_ok()
         };
         let [older, acknowledged, unanswered] = [0, 1, 2].map(|number| fio_block(BLOCK, number));
 
@@ -241,12 +241,8 @@ mod tests {
         let twin = directory.path().join("twin");
         std::fs::copy(&path, &twin).unwrap();
         assert!(passes(&[(BLOCK, &acknowledged)]));
-        assert!(ledger.check_with_twin(&content, &path, Some(&path)).is_ok());
-        assert!(
-            ledger
-                .check_with_twin(&content, &path, Some(&twin))
-                .is_err()
-        );
+        assert!(ledger.compare(&content, &path, Some(&path)).is_ok());
+        assert!(ledger.compare(&content, &path, Some(&twin)).is_err());
         for stray in [0, BLOCK + 100, 3 << 20] {
             assert!(
                 !passes(&[(BLOCK, &acknowledged), (stray, b"stray")]),

@@ -55,6 +55,16 @@ fn a_processor_an_image_or_a_device_in_the_way_is_named_before_anything_is_copie
         ensure!(operate(site, "move list")? == json!([]));
 
         ash.shell("virsh detach-device web /tmp/device.xml")?;
+        let id = begun["id"].as_str().context("no id")?;
+        wait_for("the image to hold the evacuation up", TIMEOUT, || {
+            let blocked = operate(site, &format!("evacuation show {id}"))?["blocked"].to_string();
+            ensure!(
+                blocked.contains("lacks /var/lib/libvirt/images/seed.iso"),
+                blocked
+            );
+            Ok(())
+        })?;
+        ensure!(operate(site, "move list")? == json!([]));
         site.host("cedar").shell(make_image)?;
         wait_for("a plan", TIMEOUT, || {
             operate(site, "evacuate --host ash --dry-run")
