@@ -140,6 +140,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [placement-rule](placement-rule.md) | labels, VMs that stay apart, VMs that cannot migrate, and sampling hosts |
 | [event-log](event-log.md) | events that outlive their leader without loading etcd |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
+| [why-is-it-slow](why-is-it-slow.md) | a guest's latency by cause, from two hosts' books; what limits a move, by sampling |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 
 ## Tests and benchmarks

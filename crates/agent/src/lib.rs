@@ -27,6 +27,7 @@ mod host;
 mod meter;
 mod metrics;
 mod peer;
+mod request_stats;
 mod start;
 mod threads;
 

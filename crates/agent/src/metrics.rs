@@ -2,6 +2,8 @@
 //!
 //! Each scrape is rendered from a fresh report, so the metrics cost nothing between scrapes.
 
+mod waits;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -196,6 +198,7 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
         |volume| volume.backpressure().held().as_secs_f64(),
     );
     requests(&owners, scrape);
+    waits::add(host, &owners, scrape);
 }
 
 fn requests(owners: &[Arc<LocalCopy>], scrape: &mut Scrape) {

@@ -276,6 +276,9 @@ pub struct Report {
     /// The bytes a second that this host wants to send to each host for forwarded guests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarding_demand: BTreeMap<HostName, u64>,
+    /// The period that has ended last, if the host was not idle and has had no receipt for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub activity: Option<crate::activity::Activity>,
     /// The number of an earlier report. If it is set, `copies` leaves out every copy that has not
     /// changed since that report.
     pub changed_since: Option<u64>,
@@ -595,6 +598,9 @@ pub struct MoveReport {
     pub throttled: f64,
     /// Copying is being slowed for guests that wait on the source's drive.
     pub is_yielding: bool,
+    /// Where the stream's frames have lately been stuck most often.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<crate::BottleneckKind>,
     /// How long the destination has been unreachable or unable to take data.
     pub peer_silent_seconds: f64,
     /// The disk in equal slices, and how much of each is left to send, from 0 to 255.
@@ -667,6 +673,9 @@ pub struct StandbyReport {
     pub bytes_per_second: u64,
     /// How much the owner has yet to send to the standby.
     pub bytes_remaining: u64,
+    /// As in [`MoveReport::waits_for`], while the standby is not caught up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<crate::BottleneckKind>,
     /// Why the stream to the standby fails.
     pub error: Option<String>,
 }
@@ -777,6 +786,8 @@ pub enum HostTask {
     /// Opens the common point of these standbys, which are all that one VM has, and holds it for as long
     /// as the orders list the task.
     HoldCommonPoint(Vec<CopyId>),
+    /// Returns the counters of the requests that guests on this host have made of this disk.
+    GuestStats(DiskId),
 }
 
 /// The part of a disk's scrub that one task covers.
@@ -795,7 +806,7 @@ pub struct ScrubSlice {
 pub struct Verified {
     /// One entry for each replica that was verified. It is empty for other tasks.
     pub compared: Vec<Comparison>,
-    /// The result of [`HostTask::IoStats`].
+    /// The result of [`HostTask::IoStats`] or [`HostTask::GuestStats`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub io_stats: Option<Box<crate::IoStats>>,
     /// One entry for each disk of a backup that was begun, in the task's order.

@@ -7,6 +7,7 @@ mod placement;
 mod protection;
 mod rebalancings;
 mod rollouts;
+mod slowness;
 mod vms;
 
 use std::collections::BTreeMap;

@@ -4,6 +4,7 @@
 //! the descriptions in `docs/openapi.json`. [`agent`] holds the protocol between agents and
 //! controllers, and [`libvirt`] that of the hosts' libvirt services. [`Client`] makes all these calls, and fails over between controllers.
 
+pub mod activity;
 pub mod agent;
 mod client;
 pub mod drives;
@@ -11,6 +12,7 @@ mod failover;
 pub mod libvirt;
 pub mod metrics;
 mod operator;
+mod resolver;
 pub mod suspension;
 pub mod units;
 pub mod window;

@@ -19,8 +19,6 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 #[derive(Debug)]
 pub struct Scrape(Registry);
 
-type Labelled<Metric> = Family<[(&'static str, String); 1], Metric>;
-
 /// The names and values of the labels of one series.
 pub type Labels = Vec<(&'static str, String)>;
 
@@ -75,11 +73,20 @@ impl Scrape {
         label: &'static str,
         values: impl IntoIterator<Item = (L, f64)>,
     ) {
-        let family = Labelled::<Gauge<f64, AtomicU64>>::default();
-        for (series, value) in values {
-            family
-                .get_or_create(&[(label, series.to_string())])
-                .inc_by(value);
+        let labelled = |(series, value): (L, f64)| (vec![(label, series.to_string())], value);
+        self.gauges_by(name, help, values.into_iter().map(labelled));
+    }
+
+    /// Like [`Scrape::family`], with any number of labels.
+    pub fn gauges_by(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (Labels, f64)>,
+    ) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in values {
+            family.get_or_create(&labels).inc_by(value);
         }
         self.0.register(name, help, family);
     }

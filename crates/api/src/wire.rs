@@ -143,6 +143,7 @@ pub fn http_client_with(
     adjust(reqwest::Client::builder())
         .default_headers(HeaderMap::from_iter([version]))
         .no_proxy()
+        .dns_resolver(crate::resolver::Resolver)
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(std::time::Duration::from_secs(5))
         // A controller that lost power during a request resets the connection only once it receives
@@ -157,8 +158,10 @@ pub fn http_client_with(
         .expect("a client with its own TLS configuration needs nothing from the system")
 }
 
-/// The URL of the controller at `address` (`NAME:PORT`), without a trailing slash.
+/// The URL of the controller at `address` (`NAME:PORT`), without a trailing slash. Clients of [`http_client`]
+/// reach it at whichever address of that name answers first.
 pub fn base_url(address: &str, security: &tidewater_transport::Security) -> String {
+    crate::resolver::remember(address);
     format!(
         "{}://{address}",
         if security.is_tls() { "https" } else { "http" }

@@ -3,7 +3,7 @@
 import { button } from "./actions.js";
 import { badge, bar, el, empty, heading, hostLink, page, picked, prose, separated, show } from "./dom.js";
 import { get } from "./feeds.js";
-import { count, duration, moment, number, secondsBetween, size } from "./format.js";
+import { bottleneck, count, duration, moment, number, secondsBetween, size } from "./format.js";
 
 const BLOCKED_SHOWN = 3;
 const HOSTS_NAMED = 4;
@@ -48,6 +48,7 @@ function card(evacuation) {
       !ended_at && [evacuation.is_preparing && control("Start"), control(state === "paused" ? "Resume" : "Pause"), control("Cancel")],
     ),
     !ended_at && bar(done / (done + evacuation.bytes_remaining), TONES[state]),
+    evacuation.limited_by?.length > 0 && el("p.muted", `Limited by: ${evacuation.limited_by.map(bottleneck).join("; ")}`),
     evacuation.error && el("p.bad", prose(evacuation.error)),
     evacuation.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
     moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${id}\` lists.`)),

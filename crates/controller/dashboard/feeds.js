@@ -31,10 +31,10 @@ export function post(path, body = {}) {
   return call(`/v1/${path}`, { method: "POST", headers: { ...headers, "Content-Type": "application/json" }, body: JSON.stringify(body), signal });
 }
 
-/** Fetches the one thing called `name` in `collection`, or returns null if there is none. */
-export function find(collection, name) {
+/** Fetches the one thing called `name` in `collection`, or a `part` of it. Returns null if there is none. */
+export function find(collection, name, part = "") {
   const ifMissing = (error) => (["not_found", "invalid"].includes(error.kind) ? null : Promise.reject(error));
-  return get(`${collection}/${encodeURIComponent(name)}`).catch(ifMissing);
+  return get(`${collection}/${encodeURIComponent(name)}${part}`).catch(ifMissing);
 }
 
 /** Keeps the section `id` current with `refresh`, while it is in sight. */

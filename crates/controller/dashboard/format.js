@@ -23,6 +23,13 @@ export function duration(seconds) {
   return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
 }
 
+export const latency = (seconds) => (seconds < 1 ? `${Number((1000 * seconds).toPrecision(3))} ms` : duration(seconds));
+
+export function bottleneck({ kind, at, elsewhere }) {
+  const places = [at ?? []].flat().join(", ") + (elsewhere ? ` and ${number(elsewhere)} more` : "");
+  return (kind === "turn" ? "waiting for its turn" : kind.replace("_", " ")) + (places && ` (${places})`);
+}
+
 export const secondsBetween = (from, to = Date.now()) => (new Date(to) - new Date(from)) / 1000;
 
 const MOMENT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });

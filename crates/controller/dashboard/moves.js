@@ -1,15 +1,17 @@
 // The moves under way, and one of them in detail. Rates are recorded while the page is in sight.
 
-import { drawRates } from "./chart.js";
+import { line, timeChart } from "./chart.js";
 import { badge, el, empty, fact, heading, picked, picking, prose, show, table } from "./dom.js";
 import { find, get } from "./feeds.js";
-import { duration, number, rate, size } from "./format.js";
+import { bottleneck, duration, number, rate, size } from "./format.js";
 
 const MOVES_SHOWN = 100;
 const SAMPLES_KEPT = 600;
 const SPARK_SAMPLES = 60;
 const PHASES = ["queued", "copying", "mirroring", "ready", "switching", "completed"];
 const TONES = { queued: "", ready: "good", completed: "good", aborted: "warn", failed: "bad" };
+
+const chart = timeChart("move-chart", [line("Copy", "accent"), line("Dirty", "dirty")], rate, 1e6);
 
 /** For each move, its `[seconds, copy rate, dirty rate]` samples. */
 let histories = new Map();
@@ -93,12 +95,13 @@ export async function refreshMove() {
       fact("Sent", sent(move)),
       fact("To send", left(move)),
       fact("Passes", number(move.passes)),
+      fact("Limited by", move.limited_by && bottleneck(move.limited_by)),
       move.state === "completed"
         ? fact("Guest paused", `${move.pause_ms.toFixed(1)} ms`)
         : fact("Time left", move.seconds_left === null ? "–" : duration(move.seconds_left)),
     ),
   );
-  drawRates(histories.get(id) ?? []);
+  chart.draw([0, 1, 2].map((series) => (histories.get(id) ?? []).map((sample) => sample[series])));
   show("move-map", move.dirty_map && [el("h3", "Dirty or not yet visited, from the disk's start to its end"), dirtyMap(move.dirty_map)]);
 }
 

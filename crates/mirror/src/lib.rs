@@ -27,6 +27,7 @@ mod sender;
 
 pub use pacing::arrivals::Arrivals;
 pub use pacing::bandwidth::SocketCounters;
+pub use pacing::blame::tightest_link;
 pub use pacing::cpu::CpuShare;
 pub use pacing::downlink::Downlink;
 pub use pacing::drive_share::DriveShare;
@@ -43,7 +44,7 @@ pub use receiver::order::{Clearance, Order};
 pub use sender::compressor::Compression;
 pub use sender::cutover::{Cutover, OtherCopies, StandbySeed};
 pub use sender::cutter::{CUT_INTERVAL, Cutter};
-pub use sender::driver::{LaneDialer, OutgoingLane, Route, poll_lines};
+pub use sender::driver::{LaneDialer, OutgoingLane, Route, SocketHold, poll_lines};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};

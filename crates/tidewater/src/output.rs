@@ -33,6 +33,10 @@ impl Output {
         }
     }
 
+    pub(crate) fn is_json(&self) -> bool {
+        self.json
+    }
+
     /// Prints a value that can render itself as text.
     pub(crate) fn show(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<()> {
         self.answer(value, value.for_people())

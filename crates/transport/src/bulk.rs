@@ -14,6 +14,7 @@ use std::time::Duration;
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
+use crate::dial::race;
 use crate::tcp;
 
 const PACED: &str = "bbr";
@@ -22,21 +23,16 @@ const UNPACED: &str = "reno";
 /// separate a local network from longer paths.
 const SHORT_ROUND_TRIP: Duration = Duration::from_micros(500);
 
-/// Connects to the first of the resolved addresses that accepts, or returns the last error.
+/// Like [`crate::dial()`], for such a stream.
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::Error::other("the name has no address");
-    for peer in lookup_host(address).await? {
-        let socket = if peer.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
+    let connect = |peer: SocketAddr| async move {
+        let socket = match peer {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
-        match async { connect_socket(socket?, peer, SHORT_ROUND_TRIP).await }.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+        connect_socket(socket, peer, SHORT_ROUND_TRIP).await
+    };
+    race(lookup_host(address).await?, connect).await
 }
 
 /// Connects with Reno in place of BBR, and switches back to BBR if the path turns out to be long.

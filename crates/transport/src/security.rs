@@ -3,13 +3,11 @@
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 use std::{fmt, io};
 
 use jiff::Timestamp;
 use rustls::pki_types::UnixTime;
 use rustls::{ClientConfig, ServerConfig};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -17,14 +15,11 @@ use crate::bulk;
 use crate::cert_proof::ClientCertProof;
 use crate::connection::Connection;
 use crate::credentials::{CERTIFICATE_FILE, Directory, read_certificates};
+use crate::dial::{dial, with_timeout};
 use crate::error::Error;
 use crate::identity::{Identity, expiry};
 use crate::revocation::{Revocation, Revocations};
 use crate::trust::{Expected, Trust};
-
-/// The time allowed for a TCP connection to open, and again for a TLS handshake. The value is a
-/// judgement.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A process's credentials, and its rules for whom to trust.
 ///
@@ -188,7 +183,7 @@ impl Security {
 
     /// Connects to an agent at `address`. Under TLS, the server must prove that it is `host_name`.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
-        let connection = with_timeout(TcpStream::connect(address)).await?.into();
+        let connection = dial(address).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
@@ -196,7 +191,7 @@ impl Security {
     /// Works like [`Security::connect`], and also chooses the congestion control that suits a
     /// stream of gigabytes.
     pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
-        let connection = with_timeout(bulk::connect(address)).await?.into();
+        let connection = bulk::connect(address).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
@@ -220,15 +215,4 @@ impl Security {
             trust.revocations.subscribe(),
         ))
     }
-}
-
-async fn with_timeout<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, step)
-        .await
-        .map_err(|_| {
-            io::Error::new(
-                io::ErrorKind::TimedOut,
-                format!("no answer in {HANDSHAKE_TIMEOUT:?}"),
-            )
-        })?
 }

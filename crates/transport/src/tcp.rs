@@ -4,6 +4,10 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
+/// More than this is unacknowledged only on a long path. A peer may delay its acknowledgement of one frame, which has
+/// up to half as much.
+const LONG_PATH_BYTES: u64 = 2 << 20;
+
 /// The kernel's statistics on what a socket sends, from which a mirror estimates its bandwidth.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpSendCounters {
@@ -15,6 +19,10 @@ pub struct TcpSendCounters {
     /// The total time for which sending was limited by the peer's receive window, which happens
     /// when the peer does not read fast enough.
     pub held_by_peer: Duration,
+    /// Whether data is waiting now because that window is full.
+    pub is_held_by_peer: bool,
+    /// Whether data is waiting now for the network: it is congested, has lost a packet, or is long.
+    pub is_held_by_path: bool,
 }
 
 impl TcpSendCounters {
@@ -26,10 +34,15 @@ impl TcpSendCounters {
         let under_way = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
         let queueing = u64::from(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt));
         let queued = under_way.saturating_mul(queueing) / u64::from(info.tcpi_rtt.max(1));
+        let has_unsent = info.tcpi_notsent_bytes > 0;
+        let has_room = u64::from(info.tcpi_snd_wnd) >= under_way + u64::from(info.tcpi_snd_mss);
         Ok(Self {
             delivered_bytes: info.tcpi_bytes_acked,
             waiting_bytes: u64::from(info.tcpi_notsent_bytes) + queued,
             held_by_peer: Duration::from_micros(info.tcpi_rwnd_limited),
+            is_held_by_peer: has_unsent && !has_room,
+            is_held_by_path: (has_room && (has_unsent || info.tcpi_retransmits > 0))
+                || under_way >= LONG_PATH_BYTES,
         })
     }
 }
@@ -37,6 +50,11 @@ impl TcpSendCounters {
 /// Returns the shortest round trip that the socket has seen, including that of TCP's handshake.
 pub(crate) fn round_trip(socket: BorrowedFd<'_>) -> io::Result<Duration> {
     Ok(Duration::from_micros(info(socket)?.tcpi_min_rtt.into()))
+}
+
+/// Returns the size of the largest packet that the kernel believes the socket's path to carry.
+pub(crate) fn mtu(socket: BorrowedFd<'_>) -> io::Result<u32> {
+    Ok(info(socket)?.tcpi_pmtu)
 }
 
 /// Returns how many bytes the peer has acknowledged since the connection opened.

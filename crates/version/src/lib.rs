@@ -107,6 +107,9 @@ impl Version {
     /// The first version whose lanes carry whole frames. A stream with an older agent has no lanes.
     pub const WHOLE_FRAME_LANES: Self = Self(10);
 
+    /// The first version whose agents measure what their guests wait for.
+    pub const GUEST_WAITS: Self = Self(10);
+
     /// The first version that has rollouts.
     pub const ROLLOUTS: Self = Self(10);
 

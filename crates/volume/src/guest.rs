@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use tidewater_device::{Buffer, Error, Extent, Reply, Request};
 use tidewater_ownership::{Access, Requester, Sequence};
+use tidewater_waits::Cause;
 use tokio::sync::MutexGuard;
 
 use crate::extents::extents;
@@ -72,7 +73,7 @@ impl Volume {
     ) -> Result<Reply, Error> {
         let (permit, queue_guard) = tokio::select! {
             biased;
-            admitted = self.admit(requester, &request) => admitted?,
+            admitted = self.waits.during(|| self.why_held(&request), self.admit(requester, &request)) => admitted?,
             () = hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
         };
         let durably = matches!(
@@ -146,7 +147,8 @@ impl Volume {
         }
         // Even a read waits until the standby has every write that it may have seen.
         needed.written = self.backpressure.written();
-        self.sync_acks().wait(needed, ticket, Asker::Guest).await?;
+        let confirmed = self.sync_acks().wait(needed, ticket, Asker::Guest);
+        self.waits.during(|| Cause::Standby, confirmed).await?;
         Ok(reply)
     }
 
@@ -182,6 +184,18 @@ impl Volume {
             drop(self.gate().enter(requester, Access::Write).await?);
         }
         Ok((self.gate().enter(requester, access).await?, None))
+    }
+
+    /// Names what `request` waits for, once [`Volume::admit`] has not let it in at once.
+    fn why_held(&self, request: &Request) -> Cause {
+        match self.gate().is_open() {
+            false if self.backpressure.has_destination() => Cause::Move,
+            true if request.is_write() && !self.gate().awaits_handover() => {
+                let cause = self.backpressure.cause(request.data_bytes());
+                cause.unwrap_or(Cause::Owner)
+            }
+            _ => Cause::Owner,
+        }
     }
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With

@@ -232,6 +232,7 @@ impl Agent {
             attachments: Default::default(),
             fillings: BTreeMap::new(),
             filled_drives: BTreeMap::new(),
+            activity: None,
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
             addresses: Vec::new(),
@@ -325,6 +326,7 @@ fn enter_epoch(copy: &mut CopyReport, epoch: Epoch) {
 
 fn current_standbys(record: &DiskRecord) -> impl Iterator<Item = StandbyReport> {
     record.standby_locations().map(|location| StandbyReport {
+        waits_for: None,
         disk: record.id,
         copy: location.copy,
         epoch: record.epoch,

@@ -4,6 +4,7 @@ mod backoff;
 mod cas_queue;
 mod common_points;
 mod forwarding;
+mod guest_waits;
 mod guests;
 mod handoff_turns;
 mod links;
@@ -12,6 +13,7 @@ mod registry;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
@@ -74,6 +76,9 @@ pub(crate) struct Context {
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
+    pub guest_waits: guest_waits::GuestWaits,
+    /// Whether an arriving copy has been made to pause in this period.
+    pub has_held_copies_back: AtomicBool,
     pub common_points: CommonPoints,
     /// Bounds what the readers of this host's standbys hold.
     pub readers: Arc<ReaderBudget>,
@@ -110,6 +115,8 @@ impl Context {
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
+            guest_waits: guest_waits::GuestWaits::default(),
+            has_held_copies_back: false.into(),
             common_points: CommonPoints::default(),
             readers: Arc::default(),
             config,

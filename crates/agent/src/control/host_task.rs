@@ -4,6 +4,7 @@
 //! orders no longer list the task.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
@@ -15,6 +16,7 @@ use crate::copy::{self, BackupError, LocalCopy, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
 use crate::host::cuts::group_of;
+use crate::request_stats;
 
 /// Why a host task failed. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +56,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
         HostTask::IoStats(copy) => io_stats(&host, copy),
+        HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
         HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id),
         HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
@@ -117,6 +120,14 @@ fn io_stats(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
         io_stats: Some(copy.io_stats().into()),
         ..Verified::default()
     })
+}
+
+fn guest_stats(host: &Host, disk: DiskId) -> Verified {
+    let entry = host.context.guest_waits.all().remove(&disk);
+    Verified {
+        io_stats: entry.map(|it| request_stats::io_stats(&it.waits, Duration::ZERO).into()),
+        ..Verified::default()
+    }
 }
 
 async fn begin_backup(

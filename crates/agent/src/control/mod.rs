@@ -3,10 +3,12 @@
 //! Both run for as long as the agent does, and neither is on a guest's path. While no controller
 //! can be reached, guests and mirrors carry on with the last orders.
 
+mod activity;
 mod host_task;
 mod lag_bounds;
 pub(crate) mod orders;
 mod positions;
+mod processors;
 pub(crate) mod remembered;
 pub(crate) mod report;
 pub(crate) mod revocations;

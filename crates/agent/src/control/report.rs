@@ -18,6 +18,7 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, R
 use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
+use crate::control::activity::ActivityMeter;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
 use crate::control::remembered::Remembered;
@@ -76,12 +77,14 @@ pub(crate) async fn keep_reporting(
     reporter.agent = Some(agent);
     let addresses = addresses();
     let mut positions = Positions::default();
+    let mut activity = ActivityMeter::default();
     let mut is_failing = false;
     let (mut lacked, mut hurry_until) = (0, Instant::now());
     let mut wants_fewer_reports = false;
     loop {
         positions.raise(&reporter.host).await;
         let mut report = reporter.measure();
+        report.activity = activity.measure(&reporter.host);
         let lacking = lacking_common_points(&reporter.host, &report);
         if std::mem::replace(&mut lacked, lacking) < lacking {
             hurry_until = Instant::now() + INTERVAL;
@@ -107,6 +110,7 @@ pub(crate) async fn keep_reporting(
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
+                activity.note_receipt(receipt.stamp, Instant::now());
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
                     tracing::info!("in touch with a controller");
                 }
@@ -349,6 +353,7 @@ impl Reporter {
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
             forwarding_demand: context.forwarding.demand(now),
+            activity: None,
             changed_since: None,
             arrivals: Vec::new(),
             deletions: Vec::new(),

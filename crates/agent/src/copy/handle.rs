@@ -22,13 +22,13 @@ use tidewater_ownership::{
 };
 use tidewater_transport::is_thread_shared;
 use tidewater_volume::{MoveBaseline, Staging, Volume};
+use tidewater_waits::Cause;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
 use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, Refused};
 use super::error::CopyError;
-use super::io_counters::IoCounters;
 use super::limiter::Limiter;
 use super::open_backups::OpenBackups;
 use super::seed::SeedSlot;
@@ -36,6 +36,7 @@ use crate::context::{CachedRecord, Context, RecordCache};
 use crate::drives::Drive;
 use crate::host::migration::Migrating;
 use crate::peer::handshake::{PeerHello, PeerRequest, send_response};
+use crate::request_stats::{Stopwatch, io_stats};
 
 /// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
 /// far less, and its refusal also tells the guest that a write did not land. It is a judgement.
@@ -57,7 +58,6 @@ pub(crate) struct LocalCopy {
     /// The limit on copying for the device that holds the image. An image that is in place need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
     pub(super) limiter: Limiter,
-    pub(super) io_counters: IoCounters,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
@@ -248,8 +248,7 @@ impl LocalCopy {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
-        let arrived = Instant::now();
-        let (counters, bytes) = (self.io_counters.of(&request), request.data_bytes());
+        let stopwatch = Stopwatch::start(&self.volume.waits, &request);
         let is_write = request.is_write();
         let (is_overdue, was_turned_away) = (AtomicBool::new(false), AtomicBool::new(false));
         // A request looks at this only until it has passed the gate.
@@ -277,9 +276,7 @@ impl LocalCopy {
         {
             reply = Err(Error::NotOwner);
         }
-        if let Some(counters) = counters {
-            counters.count(bytes, arrived.elapsed(), &reply);
-        }
+        stopwatch.stop(&reply);
         reply
     }
 
@@ -321,7 +318,7 @@ impl LocalCopy {
             tokio::select! {
                 biased;
                 () = Box::pin(self.volume.gate().await_forbidden(requester, request.is_write())) => {}
-                () = Box::pin(self.limiter.admit(request.data_bytes())) => {}
+                () = Box::pin(self.volume.waits.during(|| Cause::Limit, self.limiter.admit(request.data_bytes()))) => {}
                 () = &mut hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
             }
         }
@@ -378,7 +375,7 @@ impl LocalCopy {
 
     /// Returns the counters of the requests that this copy has served since it was opened.
     pub(crate) fn io_stats(&self) -> IoStats {
-        self.io_counters.sample(self.limiter.waited())
+        io_stats(&self.volume.waits, self.limiter.waited())
     }
 
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.

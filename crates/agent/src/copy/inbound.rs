@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
@@ -213,6 +214,9 @@ impl HandoffTarget for Receiver {
         if context.downlink.is_reserved(now) {
             let from = &record.owner.host;
             pause = pause.max(context.downlink.count(from, is_standby, bytes, now));
+        }
+        if !pause.is_zero() {
+            context.has_held_copies_back.store(true, Relaxed);
         }
         pause
     }

@@ -20,7 +20,6 @@ mod error;
 mod handle;
 mod inbound;
 mod interrupted;
-mod io_counters;
 mod limiter;
 mod notes;
 mod open_backups;

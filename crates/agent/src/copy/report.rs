@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tidewater_api::agent::{
     CopyReport, CopyState, DifferingReplica, MoveReport, Phase, Report, StandbyReport,
 };
-use tidewater_api::suspension;
+use tidewater_api::{BottleneckKind, suspension};
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
 use tidewater_volume::Volume;
@@ -291,6 +291,7 @@ impl LocalCopy {
             throttled: 0.0,
             is_copied: stats.is_copied,
             is_yielding: stats.is_yielding,
+            waits_for: (stats.is_waiting.then_some(BottleneckKind::Turn)).or(stats.waits_for),
             peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
             dirty_map: peer_tracker
                 .map(|peer_tracker| peer_tracker.map(MAP_SLICES))
@@ -336,6 +337,7 @@ impl LocalCopy {
                 .or_default()
                 .rate(stats.bytes_sent, now),
             bytes_remaining: stats.bytes_remaining,
+            waits_for: stats.waits_for,
             error: (self.stream_error(copy, &stats, status).or(silence)).or(stats.obstacle),
         })
     }

@@ -17,11 +17,13 @@ use tidewater_ownership::{
     AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Requester,
 };
 use tidewater_transport::LivenessProbe;
+use tidewater_waits::Waits;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::peer::handshake::Standing;
+use crate::request_stats::Stopwatch;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
 /// newer connection waiting. It is a judgement, and no promise depends on it.
@@ -57,6 +59,8 @@ pub(super) struct Group {
 #[derive(Debug)]
 pub(crate) struct Ordered<D> {
     device: D,
+    /// Where the requests are counted, if they are those of a guest on this host.
+    waits: Option<Arc<Waits>>,
     client: Arc<Client>,
     /// Whether every write has ended that began before the connection got its number.
     is_clear: AtomicBool,
@@ -119,6 +123,7 @@ impl Connections {
         };
         Ordered {
             device,
+            waits: None,
             client: Arc::new(client),
             is_clear: AtomicBool::new(false),
             writes_in_device: AtomicUsize::new(0),
@@ -171,6 +176,12 @@ impl Group {
 impl<D> Ordered<D> {
     pub(super) fn inner(&self) -> &D {
         &self.device
+    }
+
+    /// Has the connection's requests measured in `waits`, if there are any.
+    pub(super) fn counted_in(mut self, waits: Option<Arc<Waits>>) -> Self {
+        self.waits = waits;
+        self
     }
 
     /// Names the client's socket. This must be done before the first write.
@@ -308,6 +319,11 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let stopwatch = (self.waits.as_ref()).map(|waits| Stopwatch::start(waits, &request));
+        let counted = |reply| {
+            stopwatch.into_iter().for_each(|it| it.stop(&reply));
+            reply
+        };
         if self.client.numbers.get().is_none()
             && (request.is_write() || matches!(request, Request::Read { .. }))
         {
@@ -320,7 +336,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
                 let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
                 (clear.await).ok_or_else(|| Error::MustDisconnect("the guest has gone".into()))?;
             }
-            return self.device.execute(request).await;
+            return counted(self.device.execute(request).await);
         }
         let (number, previous) = self.client.numbers();
         let is_relay = self.client.relay.get().is_some();
@@ -368,7 +384,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         if self.client.group.order.lock().end_write(newest_writer) {
             self.client.group.write_ended.notify_waiters();
         }
-        reply
+        counted(reply)
     }
 
     fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {

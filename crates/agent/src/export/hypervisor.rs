@@ -257,7 +257,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         let proxy = self.disk.proxy(requester).relying_on(write_session);
         proxy.grow(*self.stated_size_bytes.borrow());
         let connections = &self.disk.host.connections;
-        let device = connections.add(self.disk.record().id, requester, Follower::new(proxy));
+        let DiskRecord { id, name, .. } = &*self.disk.record();
+        let waits = self.disk.host.context.guest_waits.of(*id, name);
+        let device =
+            (connections.add(*id, requester, Follower::new(proxy))).counted_in(Some(waits));
         device.set_socket(Arc::clone(&self.socket));
         // The guest's requests were queued before this connection got its number.
         if check_open(self.socket.as_fd()).is_err() {

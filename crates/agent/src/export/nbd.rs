@@ -125,7 +125,8 @@ impl tidewater_nbd::Exports for Exports {
             counted: self.0.count_guest(disk, &name),
             _presence: presence,
         };
-        let ordered = self.0.connections.add(disk, requester, export);
+        let waits = (!disk.is_nil()).then(|| self.0.context.guest_waits.of(disk, &name));
+        let ordered = (self.0.connections.add(disk, requester, export)).counted_in(waits);
         if let Kind::Follow(proxy) = &ordered.inner().kind {
             proxy.set_guest(ordered.client());
         }

@@ -451,7 +451,8 @@ impl OwnerProxy {
         let remote = Remote {
             owner: owner.copy,
             session_number,
-            pacer: Pacer::new(context, &owner.host, overhead(&connection)),
+            pacer: Pacer::new(context, &owner.host, overhead(&connection))
+                .for_guests_of(disk, &self.record().name),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
             is_known: false.into(),

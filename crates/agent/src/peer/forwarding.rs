@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_mirror::{Class, PriorityTokenBucket};
-use tidewater_ownership::HostName;
+use tidewater_mirror::{Class, PriorityTokenBucket, tightest_link};
+use tidewater_ownership::{DiskId, DiskName, HostName};
+use tidewater_waits::Waits;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, Traffic, Waiting};
@@ -30,6 +31,8 @@ pub(crate) struct Pacer {
     overhead: f64,
     class: Class,
     traffic: Arc<Traffic>,
+    /// Where the waits are counted, if they are a guest's.
+    waits: Option<Arc<Waits>>,
     /// Held by the request that is paying. A connection with hundreds of requests in flight thus
     /// competes for a link as one sender, like a connection with a single request.
     path: tokio::sync::Mutex<Path>,
@@ -56,6 +59,7 @@ impl Pacer {
             overhead,
             class: Class::Forwarded,
             traffic,
+            waits: None,
             path: path.into(),
         }
     }
@@ -63,6 +67,12 @@ impl Pacer {
     /// Gives the traffic another priority than that of a forwarded guest.
     pub(crate) fn in_class(self, class: Class) -> Self {
         Self { class, ..self }
+    }
+
+    /// Counts the time spent paying among what the guests of a disk wait for.
+    pub(crate) fn for_guests_of(self, disk: DiskId, name: &DiskName) -> Self {
+        let waits = Some(self.context.guest_waits.of(disk, name));
+        Self { waits, ..self }
     }
 
     /// Tells the links that a guest now depends on their latency.
@@ -79,7 +89,21 @@ impl Pacer {
     }
 
     /// Waits until `bytes` have been charged. It gives up on the rest after `delay_max`.
-    async fn pay(&self, mut bytes: u64, delay_max: Duration) {
+    async fn pay(&self, bytes: u64, delay_max: Duration) {
+        let link = || {
+            tightest_link(
+                &self.context.links_to(&self.peer),
+                self.class,
+                Instant::now(),
+            )
+        };
+        match &self.waits {
+            Some(waits) => waits.during(link, self.charge(bytes, delay_max)).await,
+            None => self.charge(bytes, delay_max).await,
+        }
+    }
+
+    async fn charge(&self, mut bytes: u64, delay_max: Duration) {
         let mut path = self.path.lock().await;
         let started = Instant::now();
         while bytes > 0 {

@@ -94,6 +94,7 @@ impl Sessions {
         let requester = open.session.requester;
         let disk = copy.volume.identity().disk;
         let (context, served) = (Arc::clone(&copy.context), Arc::clone(&copy.volume));
+        let pacer = pacer.for_guests_of(disk, &open.disk);
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let device = connections.add(disk, requester, device);
         let device = match relay {

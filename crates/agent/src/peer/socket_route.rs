@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters};
+use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters, SocketHold};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, Epoch};
 use tidewater_transport::{Connection, TcpSendCounters};
 use tidewater_version::Version;
@@ -33,8 +33,7 @@ pub(crate) struct SocketRoute {
     thread_group: u64,
     version: Version,
     overhead: f64,
-    /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
-    /// from its counters.
+    /// A duplicate of the stream's socket.
     socket: Option<Arc<OwnedFd>>,
     /// Duplicates of the sockets of the lanes that are open, whose counters also show a queue on a known link.
     lane_sockets: Mutex<Vec<Weak<OwnedFd>>>,
@@ -70,7 +69,7 @@ impl SocketRoute {
             thread_group,
             version,
             overhead: overhead(connection),
-            socket: duplicate(connection).filter(|_| context.config.uplink.is_none()),
+            socket: duplicate(connection),
             lane_sockets: Mutex::default(),
         }
     }
@@ -99,12 +98,27 @@ impl Route for SocketRoute {
         self.overhead
     }
 
+    fn socket_hold(&self) -> Option<SocketHold> {
+        let hold = |socket: Arc<OwnedFd>| {
+            let counters = TcpSendCounters::of(socket.as_fd()).ok()?;
+            (counters.is_held_by_path.then_some(SocketHold::Path))
+                .or(counters.is_held_by_peer.then_some(SocketHold::Peer))
+        };
+        let lane_sockets = self.lane_sockets.lock();
+        let lane_sockets = lane_sockets.iter().filter_map(Weak::upgrade);
+        (lane_sockets.chain(self.socket.clone()))
+            .filter_map(hold)
+            .max()
+    }
+
     fn socket_counters(&self) -> Option<SocketCounters> {
         let mut lane_sockets = self.lane_sockets.lock();
         lane_sockets.retain(|socket| socket.strong_count() > 0);
         let lane_sockets = lane_sockets.iter().filter_map(Weak::upgrade);
         let mut total = None::<SocketCounters>;
-        for socket in lane_sockets.chain(self.socket.clone()) {
+        // The stream's own socket counts only if the link's rate has to be estimated.
+        let own = (self.socket.clone()).filter(|_| self.context.config.uplink.is_none());
+        for socket in lane_sockets.chain(own) {
             let total = total.get_or_insert_default();
             let counters = TcpSendCounters::of(socket.as_fd()).ok()?;
             total.delivered_bytes += counters.delivered_bytes;

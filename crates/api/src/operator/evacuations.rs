@@ -6,6 +6,7 @@ use tidewater_ownership::{DiskName, HostName};
 use utoipa::ToSchema;
 
 use super::moves::Move;
+use super::slowness::SharedBottleneck;
 use super::vms::Vm;
 
 /// An order to move every disk and standby off some hosts, and its progress.
@@ -60,6 +61,9 @@ pub struct Evacuation {
     /// if it were started now. There is none until the links' rates are known, and none while the evacuation is
     /// paused or something is blocked or out of contact. The migrations of VMs are not included.
     pub seconds_left: Option<f64>,
+    /// What limits its moves and its new standbys, with the most important first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited_by: Vec<SharedBottleneck>,
     /// What has no move or replacement under way, and why.
     pub blocked: Vec<Blocked>,
     /// Once the evacuation has completed, what still keeps each of its cordoned hosts from being

@@ -17,6 +17,7 @@ mod protection;
 mod rebalancings;
 mod revocations;
 mod rollouts;
+mod slowness;
 mod upgrades;
 mod vms;
 
@@ -34,6 +35,7 @@ pub use protection::*;
 pub use rebalancings::*;
 pub use revocations::*;
 pub use rollouts::*;
+pub use slowness::*;
 pub use upgrades::*;
 pub use vms::*;
 

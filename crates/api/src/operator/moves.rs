@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName, MoveId};
 use utoipa::{IntoParams, ToSchema};
 
+use super::slowness::Bottleneck;
+
 /// The move of one disk to another host, and its progress.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Move {
@@ -52,6 +54,9 @@ pub struct Move {
     pub seconds_left: Option<f64>,
     /// What it is waiting for.
     pub waiting: Option<String>,
+    /// What keeps the move from being faster, if it is trying to copy and that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limited_by: Option<Bottleneck>,
     /// The VM label of the disk.
     pub vm: Option<String>,
     /// The evacuation that the move is part of.

@@ -80,6 +80,9 @@ pub struct RolloutHost {
     pub state: RolloutHostState,
     /// What keeps the host from its next state, other than the usual wait for its turn, its moves or its patch.
     pub blocked_by: Option<String>,
+    /// What limits the copies that empty it, while it drains.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited_by: Vec<super::SharedBottleneck>,
     /// Why the host has failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,

@@ -2,6 +2,7 @@
 
 pub(crate) mod attachments;
 mod kept;
+pub(crate) mod load;
 mod new_disks;
 mod revise;
 mod upkeep;

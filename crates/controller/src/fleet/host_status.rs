@@ -14,6 +14,8 @@ use tidewater_ownership::{
     AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId,
 };
 
+use super::activities::Activities;
+
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
 /// [`Fleet`](super::Fleet).
 pub(crate) type Seconds = f64;
@@ -80,6 +82,7 @@ pub(crate) struct HostStatus {
     pub filled_drives: BTreeMap<DiskId, DriveId>,
     pub forwarded_bytes_per_second: u64,
     pub forwarding_demand: BTreeMap<HostName, u64>,
+    pub activities: Activities,
     /// All of the host's copies, including those that the latest report left out as unchanged.
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may need an alert or a roll call. The list saves scanning all copies.
@@ -106,8 +109,12 @@ impl HostStatus {
         report: Report,
         received: Seconds,
         measured: Option<Seconds>,
-        previous: Option<Self>,
+        mut previous: Option<Self>,
     ) -> Self {
+        let measures = report.protocol_version >= tidewater_version::Version::GUEST_WAITS;
+        let activities = (previous.as_mut()).map(|it| std::mem::take(&mut it.activities));
+        let activities =
+            (activities.unwrap_or_default()).add(report.activity, measured.filter(|_| measures));
         let former_incarnation = previous.as_ref().and_then(|previous| {
             let restarted = previous.incarnation != report.incarnation;
             if restarted {
@@ -184,6 +191,7 @@ impl HostStatus {
             filled_drives: report.filled_drives,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             forwarding_demand: report.forwarding_demand,
+            activities,
             differing: report.differing,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,

@@ -4,6 +4,7 @@
 //! None of it is written to the registry with each report, so 2,000 hosts can each report every
 //! second. A new leader starts with none, and has it back after one round of reports.
 
+mod activities;
 mod failovers;
 mod host_status;
 mod lag;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+pub(crate) use self::activities::shown_period;
 pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;

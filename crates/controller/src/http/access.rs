@@ -29,7 +29,7 @@ pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {
         | ["v1", "disks", _, "location"]
         | ["v1", "registry", "mark"] => RouteTo::Here,
         ["v1", "registry", "backup"] => RouteTo::LeaderIfAny,
-        ["v1", "disks", _, "stats"] => RouteTo::Leader,
+        ["v1", "disks", _, "stats" | "load"] => RouteTo::Leader,
         ["v1", "disks", ..] if method == Method::GET => RouteTo::LeaderIfAny,
         ["v1", ..] => RouteTo::Leader,
         _ => RouteTo::Here,

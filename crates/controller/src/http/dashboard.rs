@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = files![
     "hosts.js",
     "icon.svg",
     "index.html",
+    "load.js",
     "main.js",
     "moves.js",
     "overview.js",

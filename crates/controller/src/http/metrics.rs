@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 
 use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{
-    AlertKind, DiskStandby, MoveState, RolloutHostState, RolloutState, StandbyState, Standbys,
+    AlertKind, BottleneckKind, DiskStandby, MoveState, RolloutHostState, RolloutState,
+    StandbyState, Standbys, TopOrder,
 };
 
 use crate::cluster::Cluster;
@@ -44,6 +45,7 @@ pub(super) fn render(
         space.add_to(&mut scrape);
         kernels(cluster, &mut scrape);
         moves(cluster, &mut scrape);
+        slowness(cluster, &mut scrape);
         rollouts(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }
@@ -96,6 +98,31 @@ fn kernels(cluster: &Cluster, scrape: &mut Scrape) {
         let help = "When the host booted that has been up for longest";
         scrape.gauge("oldest_boot_time_seconds", help, oldest as f64);
     }
+}
+
+fn slowness(cluster: &Cluster, scrape: &mut Scrape) {
+    const DISKS_MAX: usize = 20;
+    let slowest = crate::disks::load::busiest(cluster, TopOrder::Latency, DISKS_MAX, None).first;
+    let parts = slowest.iter().flat_map(|load| {
+        load.causes.iter().map(|(cause, share)| {
+            let labels = vec![
+                ("disk", load.disk.to_string()),
+                ("cause", cause.to_string()),
+            ];
+            (labels, share * load.mean_seconds.unwrap_or(0.0))
+        })
+    });
+    let help = "Each cause's part of the mean latency, for the guests that wait longest";
+    scrape.gauges_by("guest_latency_seconds", help, parts);
+    let found = (cluster.moves_under_way())
+        .filter_map(|(record, job)| moves::bottleneck(cluster, record, job));
+    let help = "Moves that each kind of bottleneck limits";
+    scrape.family(
+        "moves_limited",
+        help,
+        "by",
+        count(BottleneckKind::ALL, found.map(|it| it.kind)),
+    );
 }
 
 fn rollouts(cluster: &Cluster, scrape: &mut Scrape) {

@@ -33,6 +33,7 @@ mod revocations;
 mod rollouts;
 mod server;
 mod standbys;
+mod top;
 mod upgrades;
 mod vms;
 
@@ -97,6 +98,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::io::routes())
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
+        .merge(top::routes())
         .merge(vms::routes())
         .merge(placement::routes())
         .merge(failovers::routes())

@@ -12,7 +12,7 @@ use super::{figures, progress};
 use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::hosts::unsafe_reasons;
-use crate::moves::{self, show_move};
+use crate::moves::{self, bottleneck, show_move};
 use crate::planner::{self, Step, Wait};
 use crate::store::{Intent, MoveEntry, Versioned};
 use crate::{capacity, standbys, vms};
@@ -50,7 +50,11 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
     let avoid = original.map_or(entry, |it| &it.value).avoid();
     let (vm, to) = entry.moved_vm().unzip();
     let hosts = avoid.into_iter().flat_map(|it| &it.hosts).chain(to);
+    let moving = (remaining.disks.values()).filter_map(|it| bottleneck::of_move(cluster, it));
+    let seeding =
+        (remaining.standbys.values()).filter_map(|it| bottleneck::of_new_standby(cluster, it));
     let mut shown = Evacuation {
+        limited_by: bottleneck::shared(moving.chain(seeding).take_while(|_| entry.is_active())),
         drive: avoid.and_then(|it| drive_path(cluster, it)),
         id: entry.id.clone(),
         state,
@@ -196,6 +200,7 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &Intent, forecast: Forecast) -> 
     });
     Evacuation {
         state: EvacuationState::Planned,
+        limited_by: Vec::new(),
         moves,
         other_moves,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks).saturating_add(local_bytes),

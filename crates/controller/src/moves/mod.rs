@@ -1,5 +1,6 @@
 //! Moves: their state and statistics, the comparison before a promotion, and the racks' uplinks that they share.
 
+pub(crate) mod bottleneck;
 pub(crate) mod comparing;
 pub(crate) mod comparison;
 mod giving_up;
@@ -9,6 +10,7 @@ mod state;
 mod stats;
 mod view;
 
+pub(crate) use bottleneck::bottleneck;
 pub(crate) use giving_up::{why_fail, why_promotion_fails};
 pub(crate) use grants::rack_grant;
 pub(crate) use state::{

@@ -4,6 +4,7 @@ use tidewater_api::{Move, MoveState};
 use tidewater_ownership as ownership;
 use tidewater_ownership::DiskRecord;
 
+use super::bottleneck::is_crowded_out;
 use super::comparison;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
@@ -41,6 +42,7 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
         throttled: 0.0,
         seconds_left: None,
         waiting: None,
+        limited_by: None,
         vm: entry.vm.clone(),
         evacuation: job.evacuation.clone(),
         started_at: entry.started_at,
@@ -55,6 +57,7 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
     if cluster.copy_report(&record.owner).is_none() {
         (shown.bytes_remaining, shown.is_unheard) = (record.size_bytes, true);
     }
+    shown.limited_by = moves::bottleneck(cluster, record, job);
     shown.waiting = why_waiting(cluster, record, job, shown.state);
     if let Some(report) = cluster.move_report(record, job) {
         let pace = moves::pace(cluster, record, job);
@@ -65,21 +68,6 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
         shown.error.clone_from(&report.error);
     }
     shown
-}
-
-/// Whether another move from the same source is more than ten times as fast. An agent gives its
-/// link to one move after another, so that each is over sooner.
-fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> bool {
-    let own = cluster
-        .move_report(record, job)
-        .filter(|_| job.limit_bytes_per_second.is_none());
-    own.zip(cluster.host_status(&record.owner.host))
-        .is_some_and(|(own, source)| {
-            source
-                .moves
-                .values()
-                .any(|other| other.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
-        })
 }
 
 /// Why the move is not advancing at full speed, in words for the operator.

@@ -114,6 +114,10 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
                 .get(name)
                 .map(|it| it.why.clone())
                 .or_else(|| usual_wait(cluster, &draft, name)),
+            limited_by: match turn.stage {
+                Stage::Draining => crate::moves::bottleneck::of_host(cluster, name),
+                _ => Vec::new(),
+            },
             error: turn.error.clone(),
             worker: turn.worker.clone(),
             ..plain_host(name, turn.stage, turn.times)
@@ -160,6 +164,7 @@ fn plain_host(name: &HostName, stage: Stage, times: TurnTimes) -> RolloutHost {
         name: name.clone(),
         state: stage.shown(),
         blocked_by: None,
+        limited_by: Vec::new(),
         error: None,
         worker: None,
         patched: stage == Stage::Patched,

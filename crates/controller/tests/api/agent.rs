@@ -437,6 +437,7 @@ impl State {
         });
         let standbys = owned().flat_map(|record| {
             record.standby_locations().map(|location| StandbyReport {
+                waits_for: None,
                 disk: record.id,
                 copy: location.copy,
                 epoch: record.epoch,
@@ -487,6 +488,7 @@ impl State {
             guests: BTreeMap::new(),
             fillings: BTreeMap::new(),
             filled_drives: BTreeMap::new(),
+            activity: None,
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             mute_guests: Default::default(),
@@ -622,6 +624,7 @@ fn move_report(record: &DiskRecord) -> Option<MoveReport> {
         throttled: 0.0,
         is_copied: job.held,
         is_yielding: false,
+        waits_for: None,
         peer_silent_seconds: 0.0,
         dirty_map: Vec::new(),
         error: None,

@@ -12,6 +12,7 @@
 pub(crate) mod arrivals;
 pub(crate) mod awake;
 pub(crate) mod bandwidth;
+pub(crate) mod blame;
 pub(crate) mod burst_limit;
 pub(crate) mod cpu;
 pub(crate) mod downlink;

@@ -142,6 +142,11 @@ impl PriorityTokenBucket {
         self.bucket.lock().bytes_per_second
     }
 
+    /// Returns whether the rate follows what the network delivers, and was not configured.
+    pub(crate) fn is_estimated(&self) -> bool {
+        self.bucket.lock().estimator.is_some()
+    }
+
     /// Returns the most that a sender should be charged for between two waits, if there is a limit.
     pub fn slice_bytes(&self) -> Option<u64> {
         self.rate()

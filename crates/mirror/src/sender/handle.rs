@@ -81,6 +81,8 @@ pub struct MirrorStats {
     pub is_copied: bool,
     /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
     pub is_yielding: bool,
+    /// Where the running stream's frames have lately been stuck most often.
+    pub waits_for: Option<tidewater_waits::BottleneckKind>,
     /// Whether the move has no stream yet, because it waits in its host's [`crate::MoveQueue`].
     pub is_waiting: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
@@ -191,6 +193,7 @@ impl Mirror {
             bytes_remaining: volume.image().allocated_bytes(),
             is_copied: false,
             is_yielding: false,
+            waits_for: None,
             is_waiting: false,
             heard_at: Instant::now(),
             is_sync_overdue: false,

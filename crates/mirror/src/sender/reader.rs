@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidewater_volume::{CopyBatch, CopyQueue, PeerTracker, WriteOp, block_on, crash};
 
+use crate::pacing::token_bucket::MemberCount;
 use crate::protocol::message::{Blocks, Frame, Key};
 use crate::sender::compressor::Compressor;
 
@@ -16,6 +17,9 @@ pub struct Reader {
     pub(crate) compressor: Compressor,
     /// Once this is set, comparisons by hash are sent as this repair, so that the peer keeps what differs.
     pub(crate) repair_id: OnceLock<u64>,
+    /// The copy batches that are waiting for the drive, and those that a processor is working on.
+    pub(crate) reading: MemberCount,
+    pub(crate) encoding: MemberCount,
 }
 
 impl Reader {
@@ -43,11 +47,13 @@ impl Reader {
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
         crash::point("claim-before-read");
+        let _reading = self.reading.join();
         self.peer_tracker.read(copy_batch, turns).await
     }
 
     /// Returns the frame for the `writes` that were read for `copy_batch`.
     pub(crate) fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {
+        let _encoding = self.encoding.join();
         let mut parts = Vec::new();
         for write in writes {
             match &write {

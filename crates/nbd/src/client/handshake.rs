@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut};
 use percent_encoding::percent_decode_str;
 use tidewater_transport::{Connection, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::UnixStream;
 use url::Url;
 
 use super::replies::read_exactly;
@@ -55,7 +55,7 @@ async fn dial(uri: &Url, security: &Security) -> io::Result<Connection> {
         "nbd" | "nbds" => {
             let host = uri.host_str().ok_or(UriError::NoHost)?;
             let address = format!("{host}:{}", uri.port().unwrap_or(DEFAULT_PORT));
-            Ok(TcpStream::connect(address).await?.into())
+            Ok(tidewater_transport::dial(&address).await?.into())
         }
         "nbd+unix" => {
             let socket = uri.query_pairs().find(|(key, _)| key == "socket");

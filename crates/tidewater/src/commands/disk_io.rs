@@ -56,9 +56,9 @@ impl Stats {
         let mut stats = client.disk_stats(&self.disk).await?;
         if let Some(time) = self.over {
             tokio::time::sleep(time).await;
-            let earlier = stats.io;
+            let earlier = stats;
             stats = client.disk_stats(&self.disk).await?;
-            stats.io = stats.io.since(&earlier);
+            stats.subtract(&earlier);
         }
         output.show(&stats)
     }

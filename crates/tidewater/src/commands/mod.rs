@@ -19,6 +19,7 @@ mod registry;
 mod revocation;
 mod rollouts;
 mod tls;
+mod top;
 mod upgrades;
 mod values;
 mod vms;
@@ -38,6 +39,8 @@ use crate::output::Output;
 pub(crate) enum OperatorCommand {
     /// Show the cluster at a glance
     Status,
+    /// Watch the slowest disks, what their guests wait for, and what limits the moves
+    Top(top::Watch),
     /// List, cordon and remove hosts
     #[command(subcommand)]
     Host(hosts::HostCommand),
@@ -81,6 +84,7 @@ impl OperatorCommand {
     pub(crate) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::Status => output.show(&client.status().await?),
+            Self::Top(command) => command.run(client, output).await,
             Self::Host(command) => command.run(client, output).await,
             Self::Rack(command) => command.run(client, output).await,
             Self::Disk(command) => command.run(client, output).await,

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::{Client, wire};
 use tidewater_ownership::HostName;
-use tidewater_transport::Security;
+use tidewater_transport::{Security, dial, dropped_packet_size};
 use tokio::time::timeout;
 
 use super::Finding;
@@ -57,7 +57,7 @@ pub(super) async fn check(
                 None => Finding::ok("agent", format!("{host} does not report to the controllers"))
                     .fail("`journalctl -u tidewater-agent` says why."),
             });
-            findings.push(check_peers(&peers, security).await);
+            findings.extend(check_peers(&peers, security).await);
         }
         Err(error) => findings.push(Finding::ok("peers", format!("cannot list them: {error}")).fail(
             "More than half of the controllers' machines must have joined, and their etcd must run.",
@@ -97,31 +97,80 @@ fn judge_clock(skew: SignedDuration) -> Finding {
     }
 }
 
-async fn check_peers(peers: &BTreeMap<HostName, String>, security: &Security) -> Finding {
+/// What is wrong with the way to a host.
+enum Fault {
+    Unreachable(String),
+    /// Connections open, but packets of this size do not arrive.
+    DropsPackets(u32),
+}
+
+/// Full-size packets are tried first, because a path that drops them would also make a TLS handshake hang.
+async fn probe_peer(name: &HostName, address: &str, security: &Security) -> Result<(), Fault> {
+    let socket = in_time(dial(address)).await?;
+    match in_time(dropped_packet_size(socket)).await? {
+        Some(size) => Err(Fault::DropsPackets(size)),
+        None => in_time(security.connect(address, name.as_str()))
+            .await
+            .map(drop),
+    }
+}
+
+async fn in_time<T>(step: impl Future<Output = std::io::Result<T>>) -> Result<T, Fault> {
+    match timeout(PROBE_TIMEOUT, step).await {
+        Ok(result) => result.map_err(|error| Fault::Unreachable(error.to_string())),
+        Err(_) => Err(Fault::Unreachable("no answer".to_owned())),
+    }
+}
+
+async fn check_peers(peers: &BTreeMap<HostName, String>, security: &Security) -> Vec<Finding> {
     let probe = async |(name, address): (&HostName, &String)| {
-        let reason = match timeout(PROBE_TIMEOUT, security.connect(address, name.as_str())).await {
-            Ok(Ok(_)) => return None,
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => "no answer".to_owned(),
-        };
-        Some(format!("{name} at {address} ({reason})"))
+        (
+            format!("{name} at {address}"),
+            probe_peer(name, address, security).await,
+        )
     };
-    let probes = stream::iter(peers)
+    let mut probes = stream::iter(peers)
         .map(probe)
         .buffer_unordered(PROBES_AT_ONCE);
-    let mut failures: Vec<_> = probes.filter_map(async |failure| failure).collect().await;
-    let reached = format!(
-        "reached {} of the {} other hosts that are up",
-        peers.len() - failures.len(),
+    let (mut unreachable, mut dropping) = (Vec::new(), Vec::new());
+    while let Some((peer, result)) = probes.next().await {
+        match result {
+            Ok(()) => {}
+            Err(Fault::Unreachable(why)) => unreachable.push(format!("{peer} ({why})")),
+            Err(Fault::DropsPackets(size)) => dropping.push(format!("{peer} (MTU {size})")),
+        }
+    }
+    let reached = peers.len() - unreachable.len();
+    let detail = format!(
+        "reached {reached} of the {} other hosts that are up",
         peers.len()
     );
-    if failures.is_empty() {
-        return Finding::ok("peers", reached);
-    }
-    failures.sort();
-    failures.truncate(EXAMPLES_MAX);
-    Finding::ok("peers", format!("{reached}, but not {}", failures.join(", ")))
-        .fail("Disks cannot move to those hosts. Check the routes and firewalls between them and this one.")
+    let mut findings = vec![match examples(unreachable) {
+        None => Finding::ok("peers", detail),
+        Some(hosts) => Finding::ok("peers", format!("{detail}, but not {hosts}")).fail(
+            "Disks cannot move to those hosts. Check the routes and firewalls between them and this one.",
+        ),
+    }];
+    findings.extend((reached > 0).then(|| match examples(dropping) {
+        None => Finding::ok("packets", "full-size packets reach those hosts too"),
+        Some(hosts) => {
+            let detail = format!("full-size packets are dropped on the way to {hosts}");
+            Finding::ok("packets", detail).fail(
+                "Moves, standbys and forwarded guests hang on such a path. Raise the MTU of the switches \
+                 and tunnels on it, or lower that of the hosts with `ip link set DEVICE mtu 1500`.",
+            )
+        }
+    }));
+    findings
+}
+
+/// Names the first few of `hosts`, if there are any.
+fn examples(mut hosts: Vec<String>) -> Option<String> {
+    hosts.sort();
+    let more = hosts.len().saturating_sub(EXAMPLES_MAX);
+    hosts.truncate(EXAMPLES_MAX);
+    hosts.extend((more > 0).then(|| format!("and {more} more")));
+    (!hosts.is_empty()).then(|| hosts.join(", "))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod monitoring;
 mod moves;
 mod rebalancings;
 mod rollouts;
+mod slowness;
 mod upgrades;
 mod vms;
 

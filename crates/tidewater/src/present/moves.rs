@@ -35,6 +35,7 @@ impl Row for Move {
 impl ForPeople for Move {
     fn for_people(&self) -> String {
         let running = !self.state.is_final();
+        let is_sending = matches!(self.state, MoveState::Copying | MoveState::Mirroring);
         fields([
             ("Move", Some(self.id.to_string())),
             (
@@ -49,6 +50,11 @@ impl ForPeople for Move {
             ),
             ("Passes", Some(self.passes.to_string())),
             ("Limit", self.limit_bytes_per_second.map(show_rate)),
+            (
+                "Limited by",
+                (self.limited_by.as_ref().map(ToString::to_string))
+                    .or(is_sending.then(|| "not known".to_owned())),
+            ),
             ("Took", took(self.started_at, self.ended_at)),
             ("Evacuation", self.evacuation.clone()),
             (
@@ -143,6 +149,7 @@ impl ForPeople for Evacuation {
                 seeded.map(|it| it.map_or("unknown".to_owned(), show_size)),
             ),
             ("Left", evacuation_left(self)),
+            ("Limited by", super::slowness::bottlenecks(&self.limited_by)),
             (
                 "Took",
                 took(self.started_at, self.ended_at).filter(|_| real),

@@ -5,6 +5,7 @@ use tidewater_api::units::{show_seconds, show_size};
 use tidewater_api::{Rollout, RolloutHost, RolloutOptions};
 
 use super::layout::{Row, cells, fields, moment, or_dash, table, took};
+use super::slowness::bottlenecks;
 use crate::output::ForPeople;
 
 impl Row for Rollout {
@@ -149,7 +150,7 @@ pub(crate) fn rollout_left(rollout: &Rollout) -> Option<String> {
         .then(|| time.unwrap_or("an unknown time".to_owned()) + &bytes.unwrap_or_default())
 }
 
-/// Why a host has failed or is blocked, or else who is patching it.
+/// Why a host has failed or is blocked, or else who is patching it or what limits its copies.
 pub(crate) fn host_note(host: &RolloutHost) -> String {
     let worker = host
         .worker
@@ -159,5 +160,6 @@ pub(crate) fn host_note(host: &RolloutHost) -> String {
         .clone()
         .or(host.blocked_by.clone())
         .or(worker)
+        .or_else(|| Some(format!("limited by {}", bottlenecks(&host.limited_by)?)))
         .unwrap_or_default()
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::CopyId;
+use tidewater_waits::Cause;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
 /// Smaller writes need not wait for each other to be counted. A connection's 256 requests of this
@@ -99,6 +100,23 @@ impl Backpressure {
     pub fn longest_wait(&self, now: Instant) -> Duration {
         let since = *self.waiting_since.lock();
         since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
+    }
+
+    /// Whether a move may hand the disk over.
+    pub(crate) fn has_destination(&self) -> bool {
+        self.grants.lock().destination.is_some()
+    }
+
+    /// Names what a write of `bytes` would wait for here, if anything.
+    pub(crate) fn cause(&self, bytes: u64) -> Option<Cause> {
+        let grants = self.grants.lock();
+        let (replica, limit) = grants.limits.iter().min_by_key(|(_, limit)| **limit)?;
+        (*limit < u64::MAX).then(|| match grants.destination == Some(*replica) {
+            // It is only behind another large write, which is being staged.
+            _ if bytes > LARGE_WRITE_BYTES && self.written() + bytes < *limit => Cause::Drive,
+            true => Cause::Move,
+            false => Cause::Standby,
+        })
     }
 
     fn change(&self, change: impl FnOnce(&mut Grants)) {

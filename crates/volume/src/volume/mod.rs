@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
+use tidewater_waits::{Cause, Waits};
 use tokio::sync::Semaphore;
 
 pub use self::backups::ChangedBlocks;
@@ -112,6 +113,8 @@ pub struct Volume {
     flushes: AtomicU64,
     commits: Commits,
     pub(crate) io_wait: IoWaits,
+    /// The guests' requests, and what they have waited for.
+    pub waits: Waits,
     pub(crate) blocking_jobs: Arc<Semaphore>,
 }
 
@@ -254,6 +257,7 @@ impl Volume {
             flushes: 0.into(),
             commits: Commits::default(),
             io_wait: IoWaits::default(),
+            waits: Waits::new(Some(Cause::Drive)),
             blocking_jobs: Arc::new(Semaphore::new(BLOCKING_JOBS_MAX)),
         }))
     }

@@ -128,3 +128,31 @@ fn statistics_count_each_kind_of_request_and_start_again_on_a_new_owner() -> Res
         Ok(())
     })
 }
+
+#[test]
+fn a_forwarded_request_that_still_waits_is_shown_with_its_cause() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        limit(cluster, "--bandwidth 1B")?;
+        thread::scope(|scope| {
+            // The second read would wait for twelve days.
+            let reader = scope.spawn(|| time_reads(cluster, &["birch"], 2, 1 << 20));
+            let listed = wait_until("the wait in `top`", TIMEOUT, || {
+                let load = &cluster.operate("top --host birch")?["disks"][0];
+                Ok(load["guest_hosts"] == json!(["birch"])
+                    && load["waiting"] == 1
+                    && load["mean_seconds"].as_f64() > Some(2.0)
+                    && load["causes"]["limit"].as_f64() > Some(0.5))
+            });
+            let counted = wait_until("the wait in `disk stats`", TIMEOUT, || {
+                let guest = &cluster.operate("disk stats db")?["guests"][0];
+                Ok(guest["host"] == "birch"
+                    && guest["io"]["reads"]["count"] == 1
+                    && guest["io"]["waiting"] == 1)
+            });
+            limit(cluster, "--bandwidth none")?;
+            reader.join().expect("the reader ends")?;
+            listed.and(counted)
+        })
+    })
+}

@@ -37,7 +37,6 @@ use crate::copy::command::Command;
 use crate::copy::error::CopyError;
 use crate::copy::handle::{LocalCopy, LocalRole};
 use crate::copy::inbound::InboundSlot;
-use crate::copy::io_counters::IoCounters;
 use crate::copy::limiter::Limiter;
 use crate::copy::open_backups::OpenBackups;
 use crate::copy::operation::Operation;
@@ -110,6 +109,7 @@ pub(crate) fn start(
         volume.lost_writes(),
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
+    context.guest_waits.align(&volume.waits);
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
@@ -118,7 +118,6 @@ pub(crate) fn start(
         drive,
         drive_share: context.drives.share_of(image_device),
         limiter: Limiter::default(),
-        io_counters: IoCounters::new(),
         commands: sender,
         status: watch::Sender::default(),
         lanes: LaneTable::default(),

@@ -9,8 +9,11 @@ use std::time::{Duration, Instant};
 
 use tidewater_device::SECTOR_BYTES;
 use tidewater_version::Version;
+use tidewater_waits::{BottleneckKind, Cause};
 
+use super::bottleneck::SocketHold;
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
+use crate::pacing::blame::tightest_link;
 use crate::pacing::bytes_in;
 use crate::pacing::precedence::Bottleneck;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
@@ -32,6 +35,8 @@ const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// A background frame that has been planned waits no longer than this for its tokens. The receiver
 /// would otherwise end the stream, and the frame's memory would stay in use.
 const BACKGROUND_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A limit still counts as holding the stream back for this long after a wait for it has ended.
+const HOLD_SLACK: Duration = Duration::from_millis(10);
 /// The longest sleep for tokens, so that a change of rate is soon noticed.
 pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 
@@ -44,6 +49,11 @@ pub trait Route {
     /// Returns the kernel's counters, which show the link's rate and its queue. It is `None` if the rate
     /// is known and the stream has no lanes, or if the sockets have no counters.
     fn socket_counters(&self) -> Option<SocketCounters>;
+
+    /// Returns what keeps the sockets from sending more now, if anything.
+    fn socket_hold(&self) -> Option<SocketHold> {
+        None
+    }
 
     /// Returns the version on which the two agents have agreed.
     fn version(&self) -> Version {
@@ -62,6 +72,10 @@ pub(super) struct Budget<'a> {
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
+    /// What has last made the stream wait, and until when.
+    held: Cell<Option<(BottleneckKind, Instant)>>,
+    /// Has a member while a planned frame waits for its tokens.
+    waiting_frames: MemberCount,
     /// When the compressor's period began, and each link's idle time until then.
     period: RefCell<Option<(Instant, Vec<Duration>)>>,
     /// Counts this stream among the moves that leave the host, if it is one.
@@ -144,6 +158,8 @@ impl<'a> Budget<'a> {
             sampler: RefCell::default(),
             queued_on: RefCell::default(),
             waited_at: Cell::default(),
+            held: Cell::default(),
+            waiting_frames: MemberCount::default(),
             period: RefCell::default(),
             move_membership: RefCell::default(),
             standby_membership: RefCell::default(),
@@ -273,7 +289,28 @@ impl<'a> Budget<'a> {
             return for_links;
         };
         let to = &self.mirror.mirror_config.borrow().to;
-        for_links.max(self.mirror.drive.precedence.delay(rank, to.as_ref(), now))
+        let for_others = self.mirror.drive.precedence.delay(rank, to.as_ref(), now);
+        if for_others > for_links {
+            self.held
+                .set(Some((BottleneckKind::Turn, now + for_others)));
+        }
+        for_links.max(for_others)
+    }
+
+    /// Returns the limit that the stream is waiting for, or has only just stopped waiting for.
+    pub(super) fn held_by(&self, now: Instant) -> Option<BottleneckKind> {
+        let (kind, until) = self.held.get()?;
+        (now < until + HOLD_SLACK || self.is_waiting_to_send()).then_some(kind)
+    }
+
+    /// Returns whether a frame that has been planned is waiting for its tokens.
+    pub(super) fn is_waiting_to_send(&self) -> bool {
+        self.waiting_frames.count() > 0
+    }
+
+    /// See [`Route::socket_hold`].
+    pub(super) fn socket_hold(&self) -> Option<SocketHold> {
+        self.route.socket_hold()
     }
 
     /// Keeps later copies off the drive that this one is waiting for. That is the source's drive if
@@ -360,8 +397,23 @@ impl<'a> Budget<'a> {
                         .collect::<Vec<_>>(),
                 );
             }
+            let _waiting = (self.waiting_frames.join(), self.hold_guests(class));
             tokio::time::sleep(delay.min(SLEEP_MAX)).await;
         }
+    }
+
+    /// If guests wait for this stream, has their time put down to the link that it is waiting for.
+    fn hold_guests(&self, class: Class) -> Option<tidewater_waits::Held<'a>> {
+        let Mirror {
+            volume,
+            peer,
+            mirror_config,
+            ..
+        } = self.mirror;
+        volume.sync_acks().awaits(*peer).then(|| {
+            let link = tightest_link(&mirror_config.borrow().links, class, Instant::now());
+            volume.waits.hold_standby(link)
+        })
     }
 
     /// Waits until a copy batch would leave no queue in front of forwarded requests. It waits only
@@ -441,7 +493,19 @@ impl<'a> Budget<'a> {
             .links
             .iter()
             .map(|link| link.delay(class, now));
-        shared.fold(self.limit.delay(class, now), Duration::max)
+        let own = self.limit.delay(class, now);
+        let delay = shared.fold(own, Duration::max);
+        if !delay.is_zero() {
+            let links = &mirror_config.links;
+            let kind = match (delay > own).then(|| tightest_link(links, class, now)) {
+                None => BottleneckKind::Limit,
+                Some(Cause::RackCap) => BottleneckKind::RackCap,
+                Some(_) if links[0].is_estimated() => BottleneckKind::Path,
+                Some(_) => BottleneckKind::Uplink,
+            };
+            self.held.set(Some((kind, now + delay.min(SLEEP_MAX))));
+        }
+        delay
     }
 
     fn charge(&self, class: Class, bytes: u64, now: Instant) {

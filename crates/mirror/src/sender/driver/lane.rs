@@ -95,6 +95,11 @@ impl Jobs {
         self.uncounted_bytes.swap(0, Relaxed)
     }
 
+    /// Returns whether any job is waiting for a lane.
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.waiting.lock().is_empty()
+    }
+
     /// Returns how many lanes are waiting for the drive.
     pub(super) fn reading_count(&self) -> usize {
         self.reading.lock().len()

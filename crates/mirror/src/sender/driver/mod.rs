@@ -1,13 +1,14 @@
 //! Runs an [`Outbound`] on a connection.
 //!
-//! Five loops share the stream's own thread. The [`control`] loop plans frames and carries out
+//! Six loops share the stream's own thread. The [`control`] loop plans frames and carries out
 //! commands, one loop writes the frames in order, one reads replies, one completes the checkpoints
-//! that the peer has saved, and one opens and closes [`lanes`]. The first loop to fail ends the
+//! that the peer has saved, one opens and closes [`lanes`], and one looks for the [`bottleneck`]. The first loop to fail ends the
 //! stream. They share the planner and the connection with each other, and with a guest's thread, through the
 //! [`line`]. None may keep a lock or a `RefCell` across an `await`.
 //!
 //! The timeouts are judgements, and no promise rests on them.
 
+mod bottleneck;
 mod budget;
 mod control;
 mod lane;
@@ -29,6 +30,7 @@ use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+pub use self::bottleneck::SocketHold;
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::control::ControlLoop;
@@ -93,6 +95,7 @@ impl Drop for Stream<'_> {
             .volume
             .sync_acks()
             .set_line(self.mirror.peer, None);
+        self.mirror.stats.lock().waits_for = None;
         self.line.end();
     }
 }
@@ -146,6 +149,7 @@ impl Mirror {
             Err(error) = stream.write_frames(&writer, queued) => Err(error.into()),
             Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
             Err(error) = stream.lanes.maintain(route) => Err(error.into()),
+            never = stream.watch_bottleneck() => match never {},
         }
     }
 

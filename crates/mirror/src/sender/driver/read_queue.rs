@@ -148,6 +148,8 @@ mod tests {
             (volume.unwrap()).track(|it| it.reset_peer_tracker(resume_state, Runs::new()));
         Arc::new(Reader {
             repair_id: Default::default(),
+            reading: Default::default(),
+            encoding: Default::default(),
             peer_tracker: peer_tracker.unwrap(),
             key: Default::default(),
             compressor: Default::default(),

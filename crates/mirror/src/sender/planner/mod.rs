@@ -282,6 +282,8 @@ impl Outbound {
                 key,
                 compressor: Compressor::default(),
                 repair_id: OnceLock::new(),
+                reading: Default::default(),
+                encoding: Default::default(),
             }),
             peer_tracker,
             items: VecDeque::new(),

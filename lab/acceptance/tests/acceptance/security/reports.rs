@@ -48,6 +48,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         sockets: Default::default(),
         fillings: Default::default(),
         filled_drives: Default::default(),
+        activity: None,
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),
