@@ -610,6 +610,12 @@ pub struct MoveReport {
     /// Whether the destination has durably been sent every block once.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_copied: bool,
+    /// Whether the destination has been taking the move's data very slowly for several seconds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_destination_slow: bool,
+    /// Whether it is so slow that holding the guest to its pace would stall the guest. The move then cannot end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_converge: bool,
 }
 
 impl MoveReport {
@@ -676,6 +682,9 @@ pub struct StandbyReport {
     /// As in [`MoveReport::waits_for`], while the standby is not caught up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits_for: Option<crate::BottleneckKind>,
+    /// Whether guests have stopped waiting for this sync standby, because it was holding them back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_limping: bool,
     /// Why the stream to the standby fails.
     pub error: Option<String>,
 }

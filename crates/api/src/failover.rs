@@ -31,6 +31,9 @@ use crate::wire::{
 /// How long one controller is asked alone before the next is asked too. This and the other
 /// durations here are judgements that were not tuned by measurement.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// A guest may be waiting for a compare-and-swap. Its controller is sent a health check after half of this time, and
+/// the next one is asked too if that goes unanswered for this long. A slow registry does not set that off.
+const SWAP_HEALTH_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long one try may take under [`RetryPolicy::Brief`].
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long one try may take at most under [`RetryPolicy::Swap`].
@@ -328,6 +331,10 @@ impl Controllers {
     /// Returns when it is time to ask another controller as well as controller `index`.
     async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
         match (policy, index) {
+            (RetryPolicy::Swap, Some(index)) if self.urls.len() > 1 => {
+                let unhealthy = self.until_unhealthy(index, SWAP_HEALTH_TIMEOUT);
+                timeout(HEAD_START, unhealthy).await.ok();
+            }
             (RetryPolicy::Brief | RetryPolicy::Swap, Some(_)) => sleep(HEAD_START).await,
             (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
@@ -339,7 +346,7 @@ impl Controllers {
     /// Returns once controller `index` fails to answer a health check within `probe_timeout`.
     async fn until_unhealthy(&self, index: usize, probe_timeout: Duration) {
         loop {
-            sleep(HEAD_START / 2).await;
+            sleep(HEAD_START.min(probe_timeout) / 2).await;
             let probe = self
                 .http()
                 .get(format!("{}/healthz", self.urls[index]))

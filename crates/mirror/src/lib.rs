@@ -48,8 +48,12 @@ pub use sender::driver::{LaneDialer, OutgoingLane, Route, SocketHold, poll_lines
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};
-pub use sender::planner::{IdleState, Item, Outbound, SendAllowance, Settlement};
+pub use sender::planner::{
+    BUSY_BYTES_PER_SECOND, IdleState, Item, LATE_AFTER, Lateness, Outbound, SendAllowance,
+    Settlement,
+};
 pub use sender::reader::Reader;
+pub use sender::suspicion::Presence;
 pub use sender::verification::{
     Comparison, HashedStep, SCRUB_PART_BYTES, StepReader, VerifyAction, VerifyMode,
 };

@@ -274,6 +274,18 @@ impl StateFile {
             return Err(VolumeError::Closed.into());
         };
         state.assert_follows(&stored);
+        self.store(slot, state)
+    }
+
+    /// Stores the state again as it is.
+    pub(crate) fn rewrite(&self) -> io::Result<()> {
+        let mut slot = self.slot.lock();
+        // After a failure the file may hold a later state, which must not be overwritten.
+        let slot = slot.as_mut().filter(|_| self.failure().is_none());
+        self.store(slot.ok_or(VolumeError::Closed)?, self.get())
+    }
+
+    fn store(&self, slot: &mut Slot<State>, state: State) -> io::Result<()> {
         slot.store(&state).inspect_err(|error| {
             self.failure
                 .get_or_init(|| format!("storing the copy's state failed: {error}"));

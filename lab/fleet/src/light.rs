@@ -327,6 +327,7 @@ fn enter_epoch(copy: &mut CopyReport, epoch: Epoch) {
 fn current_standbys(record: &DiskRecord) -> impl Iterator<Item = StandbyReport> {
     record.standby_locations().map(|location| StandbyReport {
         waits_for: None,
+        is_limping: false,
         disk: record.id,
         copy: location.copy,
         epoch: record.epoch,

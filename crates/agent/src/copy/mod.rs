@@ -21,6 +21,7 @@ mod handle;
 mod inbound;
 mod interrupted;
 mod limiter;
+mod limping;
 mod notes;
 mod open_backups;
 mod operation;
@@ -35,6 +36,7 @@ mod template;
 #[cfg(test)]
 mod tests;
 mod verify;
+mod vigil;
 
 pub(crate) use backups::{BackupError, begin_backup, export_for_owner, take_change_record};
 pub(crate) use handle::{LocalCopy, LocalRole};

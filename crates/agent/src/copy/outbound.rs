@@ -21,6 +21,7 @@ use tracing::Instrument;
 use super::change_records::backlogs_to_keep;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
+use super::vigil::Vigil;
 use crate::context::Backoff;
 use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial_for_version};
 use crate::peer::socket_route::SocketRoute;
@@ -306,6 +307,17 @@ impl Sender {
         if let Some(place) = &mut place {
             self.stop.run_until_cancelled(place.turn()).await;
         }
+        let Self {
+            copy, to, mirror, ..
+        } = &self;
+        let vigil = Vigil { copy, to, mirror };
+        tokio::select! {
+            () = self.send_until_stopped() => self.to.copy,
+            never = vigil.keep() => match never {},
+        }
+    }
+
+    async fn send_until_stopped(&self) {
         let mut backoff = Backoff::up_to(RETRY_MAX);
         while !self.stop.is_cancelled() {
             let started = Instant::now();
@@ -325,7 +337,6 @@ impl Sender {
             }
             self.stop.run_until_cancelled(backoff.pause()).await;
         }
-        self.to.copy
     }
 
     /// Logs and reports the error at once, unless the last try failed in the same way.

@@ -292,6 +292,8 @@ impl LocalCopy {
             is_copied: stats.is_copied,
             is_yielding: stats.is_yielding,
             waits_for: (stats.is_waiting.then_some(BottleneckKind::Turn)).or(stats.waits_for),
+            is_destination_slow: stats.is_destination_slow,
+            cannot_converge: stats.cannot_converge,
             peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
             dirty_map: peer_tracker
                 .map(|peer_tracker| peer_tracker.map(MAP_SLICES))
@@ -327,7 +329,7 @@ impl LocalCopy {
             copy,
             epoch: self.volume.epochs().won,
             seeded: stats.has_point,
-            caught_up: status.is_caught_up && !status.is_lost,
+            caught_up: status.is_caught_up && !status.is_lost && !stats.is_limping,
             lag_seconds: as_of.map(|as_of| suspension::time_between(as_of, now).as_secs_f64()),
             durable: stats.durable,
             open_id: stats.open_id,
@@ -338,6 +340,7 @@ impl LocalCopy {
                 .rate(stats.bytes_sent, now),
             bytes_remaining: stats.bytes_remaining,
             waits_for: stats.waits_for,
+            is_limping: stats.is_limping,
             error: (self.stream_error(copy, &stats, status).or(silence)).or(stats.obstacle),
         })
     }
@@ -345,10 +348,17 @@ impl LocalCopy {
     /// Returns why the last stream to `peer` ended, unless a later stream has had a reply from it, or else
     /// what the running stream is stuck on.
     fn stream_error(&self, peer: CopyId, stats: &MirrorStats, status: Status) -> Option<String> {
-        if stats.is_sync_overdue && status.is_connected {
-            return Some(
-                "the replica's drive has not finished a sync, and may have hung".to_owned(),
-            );
+        let trouble = if stats.is_sync_overdue {
+            Some("the replica's drive has not finished a sync, and may have hung")
+        } else if stats.is_limping {
+            Some("its drive or its path is so slow that guests have stopped waiting for it")
+        } else if stats.cannot_converge {
+            Some("the destination is too slow to catch up with the guest")
+        } else {
+            None
+        };
+        if let Some(trouble) = trouble.filter(|_| status.is_connected) {
+            return Some(trouble.to_owned());
         }
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
         let has_recovered = status.is_connected && stats.heard_at > failed_at;

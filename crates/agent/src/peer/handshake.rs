@@ -363,6 +363,13 @@ async fn connect(
     }
 }
 
+/// Waits until the agent of `host` has shown that it runs. It answers without its drives or a controller.
+pub(crate) async fn knock(context: &Context, host: &HostName) -> io::Result<()> {
+    let address = context.address_of(host).ok_or(io::ErrorKind::NotFound)?;
+    let mut connection = context.security.connect(&address, host.as_str()).await?;
+    exchange_versions(&mut connection).await.map(drop)
+}
+
 /// Runs the caller's side of the handshake, and returns the peer's response.
 pub async fn send_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),

@@ -438,6 +438,7 @@ impl State {
         let standbys = owned().flat_map(|record| {
             record.standby_locations().map(|location| StandbyReport {
                 waits_for: None,
+                is_limping: false,
                 disk: record.id,
                 copy: location.copy,
                 epoch: record.epoch,
@@ -625,6 +626,8 @@ fn move_report(record: &DiskRecord) -> Option<MoveReport> {
         is_copied: job.held,
         is_yielding: false,
         waits_for: None,
+        is_destination_slow: false,
+        cannot_converge: false,
         peer_silent_seconds: 0.0,
         dirty_map: Vec::new(),
         error: None,

@@ -12,14 +12,15 @@ use tidewater_ownership::{
 };
 use tidewater_volume::Volume;
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::pacing::drive_share::DriveShare;
 use crate::pacing::token_bucket::{BACKGROUND_RANKS, PriorityTokenBucket};
 use crate::sender::compressor::Compression;
 use crate::sender::cutover::{Cutover, OtherCopies, StandbySeed};
 use crate::sender::error::CommandError;
-use crate::sender::planner::IdleState;
+use crate::sender::planner::{IdleState, Lateness};
+use crate::sender::suspicion::Presence;
 use crate::sender::verification::{Comparison, HashedStep, VerifyMode};
 
 /// Why a peer is mirrored to.
@@ -64,7 +65,7 @@ pub struct Status {
     /// Whether the peer lacks nothing but the guest's latest writes, which are on their way.
     pub is_caught_up: bool,
     /// Whether guests should stop waiting for this stream. It is disconnected or stuck, or its peer
-    /// is silent or has left a guest's request unconfirmed for too long.
+    /// is silent, limps, or has left a guest's request unconfirmed for too long.
     pub is_lost: bool,
 }
 
@@ -90,6 +91,14 @@ pub struct MirrorStats {
     /// Whether a move's destination has been saving one checkpoint for so long that its drive may have hung. Its
     /// other replies then do not show that it works.
     pub is_sync_overdue: bool,
+    /// Whether a move's destination has been taking its frames very slowly.
+    pub is_destination_slow: bool,
+    /// Whether it is too slow for the guest to be held to its pace, so that the move cannot end.
+    pub cannot_converge: bool,
+    /// See [`Mirror::set_limping`].
+    pub is_limping: bool,
+    /// See [`Mirror::take_lateness`].
+    pub(crate) lateness: Lateness,
     /// The position that the peer last reported as durable.
     pub durable: Position,
     /// Which opening of the peer's copy reported `durable`.
@@ -150,6 +159,9 @@ pub struct Mirror {
     pub(crate) mirror_config: watch::Sender<MirrorConfig>,
     pub(crate) status: watch::Sender<Status>,
     pub(crate) stats: Arc<Mutex<MirrorStats>>,
+    pub(crate) presence: watch::Sender<Presence>,
+    /// See [`Mirror::await_lateness`].
+    pub(crate) guest_was_held: Notify,
     /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
     pub(crate) has_failed: AtomicBool,
     /// Alive for as long as a [`crate::Cutter`] will take a cut whenever this stream is ready for one.
@@ -197,6 +209,10 @@ impl Mirror {
             is_waiting: false,
             heard_at: Instant::now(),
             is_sync_overdue: false,
+            is_destination_slow: false,
+            cannot_converge: false,
+            is_limping: false,
+            lateness: Lateness::default(),
             durable: Position::default(),
             open_id: 0,
             has_point: None,
@@ -218,6 +234,8 @@ impl Mirror {
                 ..Status::default()
             }),
             stats: Arc::new(stats.into()),
+            presence: watch::Sender::default(),
+            guest_was_held: Notify::new(),
             has_failed: false.into(),
             cutter: Mutex::default(),
             findings: 0.into(),

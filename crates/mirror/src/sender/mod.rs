@@ -21,4 +21,5 @@ pub(crate) mod handle;
 pub(crate) mod move_queue;
 pub(crate) mod planner;
 pub(crate) mod reader;
+pub(crate) mod suspicion;
 pub(crate) mod verification;

@@ -446,6 +446,11 @@ impl Volume {
         Ok(())
     }
 
+    /// Makes one small durable write that changes nothing, so that the caller can time this copy's drive. It blocks.
+    pub fn try_drive(&self) -> io::Result<()> {
+        self.state.rewrite()
+    }
+
     /// Stores which page cache will hold unsynced writes. A standby calls this before it
     /// acknowledges any, so that it can tell after a restart whether they survived.
     ///

@@ -9,7 +9,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{CommandError, OtherCopies};
+use tidewater_mirror::{CommandError, OtherCopies, Presence};
 use tidewater_ownership::{
     Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId,
 };
@@ -20,6 +20,10 @@ use tokio_util::sync::CancellationToken;
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
+
+/// After a preparation that has taken this long, the registry is asked again whether it works. A guest
+/// waits for a whole election if etcd has lost its leader between that answer and the commit.
+const REGISTRY_CHECK_LIFETIME: Duration = Duration::from_millis(50);
 
 /// Keeps the final throttle on the guest's writes until it is dropped.
 pub(super) type ThrottleGuard = Box<dyn Any + Send>;
@@ -228,12 +232,22 @@ fn command_failed(error: CommandError) -> HandoffAbort {
 
 /// Checks that a controller can be reached, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
+    check_registry(copy).await?;
+    let checked_at = Instant::now();
+    let mirror = outgoing_move(copy, attempt)?.mirror;
+    let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
+    prepared.await.map_err(command_failed)?;
+    if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
+        check_registry(copy).await?;
+    }
+    Ok(())
+}
+
+async fn check_registry(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     let located = copy.locate().await;
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
-    let mirror = outgoing_move(copy, attempt)?.mirror;
-    let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
-    prepared.await.map_err(command_failed)
+    Ok(())
 }
 
 fn other_copies(copy: &LocalCopy, attempt: Attempt) -> Result<OtherCopies, HandoffAbort> {
@@ -266,7 +280,12 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
     if let Some(seed) = seed {
         copy.standby_seed.store(attempt.from, seed);
     }
-    let claimed = answer.await.map_err(|_| HandoffAbort::StreamEnded)?;
+    let claimed = tokio::select! {
+        biased;
+        answer = answer => answer.ok(),
+        _ = outgoing_move.mirror.await_presence(|it| it == Presence::Gone) => None,
+    };
+    let claimed = claimed.ok_or(HandoffAbort::StreamEnded)?;
     let known = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     Ok(HandoffEvent::Answered {
         claimed: Box::new(claimed),

@@ -18,11 +18,14 @@ use crate::sender::error::{CommandError, Error};
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance, Settlement};
+use crate::sender::suspicion::Presence;
 use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 
 /// A stream that waits this long for its peer, or for a read, is reported as lost. This is a
 /// judgement between stalling guests and dropping a sync standby too readily.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
+/// A step that comes this late shows that this host has paused, which is not the peer's fault.
+const OWN_PAUSE: Duration = Duration::from_millis(100);
 /// A lane's read that takes this long is taken to be why the peer is silent. The value is a judgement.
 const SLOW_READ: Duration = Duration::from_millis(100);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
@@ -66,6 +69,8 @@ pub(super) struct ControlLoop<'a> {
     is_attended: bool,
     /// How many frames had been planned when this loop last sent any.
     own_frames: u64,
+    /// The latest time for the next step.
+    due_at: Instant,
 }
 
 /// Shrinks the replication lag before the gate closes.
@@ -106,6 +111,7 @@ impl<'a> ControlLoop<'a> {
             offers_line: false,
             is_attended: false,
             own_frames: 0,
+            due_at: Instant::now(),
         }
     }
 
@@ -122,6 +128,7 @@ impl<'a> ControlLoop<'a> {
             let more_wanted = mirror.volume.sync_acks().more_wanted();
             mirror_config.mark_unchanged();
             let wake_at = self.step(command.take())?;
+            self.due_at = wake_at;
             if wake_at <= Instant::now() {
                 tokio::task::yield_now().await;
                 command = commands.try_recv().ok();
@@ -169,6 +176,10 @@ impl<'a> ControlLoop<'a> {
         let outbound = &mut *line.outbound();
         let taken_frames = outbound.taken_frames();
         self.follow_lanes(outbound, now);
+        let pause = now.saturating_duration_since(self.due_at);
+        if pause >= OWN_PAUSE {
+            outbound.discount_silence(pause, now);
+        }
         if outbound
             .silence(now)
             .min(now.saturating_duration_since(busy_at.get()))
@@ -281,7 +292,7 @@ impl<'a> ControlLoop<'a> {
         } else if outbound.wants_to_copy() {
             now + budget.copy_delay(now).min(SLEEP_MAX)
         } else {
-            outbound.deadline(now)
+            outbound.deadline(now).max(now)
         })
     }
 
@@ -421,7 +432,7 @@ impl<'a> ControlLoop<'a> {
     }
 
     /// Updates the mirror's statistics and status.
-    fn publish(&self, outbound: &Outbound, now: Instant) {
+    fn publish(&self, outbound: &mut Outbound, now: Instant) {
         let mirror = self.stream.mirror;
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
@@ -433,8 +444,14 @@ impl<'a> ControlLoop<'a> {
         let is_yielding = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
             && !self.stream.budget.is_link_bound(now);
+        let lateness = outbound.take_lateness();
+        let is_limping;
         {
             let mut stats = mirror.stats.lock();
+            is_limping = stats.is_limping;
+            stats.lateness.add(lateness);
+            stats.is_destination_slow = outbound.is_destination_slow();
+            stats.cannot_converge = outbound.cannot_converge();
             stats.passes = resume_state.passes;
             stats.bytes_sent = resume_state.bytes_sent;
             stats.bytes_remaining = bytes_remaining;
@@ -464,7 +481,17 @@ impl<'a> ControlLoop<'a> {
         if let Some(idle_state) = outbound.idle_state() {
             *mirror.idle_state.lock() = Some(idle_state);
         }
+        if !lateness.held.is_zero() {
+            mirror.guest_was_held.notify_one();
+        }
+        let is_gone = mirror.note_silence(outbound.silence(now), || {
+            let round_trip = outbound.round_trip();
+            (self.has_sent_cutover || outbound.keeps_guest_waiting())
+                .then_some(Presence::Doubted { round_trip })
+        });
         let is_lost = outbound.silence(now) >= LOST_AFTER
+            || is_gone
+            || is_limping
             || reading_since.is_some_and(|since| now >= since + LOST_AFTER)
             || outbound.is_sync_wait_overdue();
         let status = Status {
@@ -488,6 +515,10 @@ impl Drop for ControlLoop<'_> {
         free_spare_encoders();
         *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;
+        mirror.presence.send_replace(Presence::Assumed);
+        let mut stats = mirror.stats.lock();
+        (stats.is_destination_slow, stats.cannot_converge) = (false, false);
+        drop(stats);
         mirror.report_lost();
     }
 }

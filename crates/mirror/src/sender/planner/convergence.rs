@@ -48,7 +48,7 @@ pub(crate) struct Observation {
     pub negligible_bytes: u64,
     /// The share of the guest's recent writes that went to blocks which it had just written.
     pub rewrites: f64,
-    /// Whether the guest is a whole window ahead of the peer.
+    /// Whether the guest is a whole window ahead of the peer, or the peer is too slow to have room for it.
     pub is_window_full: bool,
 }
 

@@ -50,9 +50,21 @@ pub(crate) enum AckAction {
     Prepared,
 }
 
+/// How one frame has fared, from the socket to its acknowledgement.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Exchange {
+    pub bytes: u64,
+    /// The data that was in flight when the frame was planned.
+    pub bytes_ahead: u64,
+    pub took: Duration,
+    /// The time since the previous acknowledgement.
+    pub since_last: Duration,
+}
+
 #[derive(Debug)]
 struct Entry {
     bytes: u64,
+    bytes_ahead: u64,
     action: AckAction,
     sent_at: Option<Instant>,
 }
@@ -65,6 +77,8 @@ pub(crate) struct InFlight {
     /// How many of the entries have been handed to the socket.
     sent: usize,
     bytes: u64,
+    /// A further bound on `bytes`, for a peer that is very slow.
+    pub width_bytes: u64,
     planned: u64,
     acknowledged_at: Instant,
     /// The peer's silence up to this time was the sender's own fault.
@@ -81,6 +95,7 @@ impl InFlight {
             entries: VecDeque::new(),
             sent: 0,
             bytes: 0,
+            width_bytes: u64::MAX,
             planned: 0,
             acknowledged_at: now,
             excused_at: now,
@@ -111,7 +126,7 @@ impl InFlight {
 
     /// Returns whether another planning round may start. That round may exceed the bound.
     pub(crate) fn has_room(&self) -> bool {
-        self.bytes < self.bytes_max() && self.entries.len() < FRAMES_MAX
+        self.bytes < self.bytes_max().min(self.width_bytes) && self.entries.len() < FRAMES_MAX
     }
 
     pub(crate) fn bytes_max(&self) -> u64 {
@@ -151,6 +166,7 @@ impl InFlight {
     pub(crate) fn plan(&mut self, bytes: u64, action: AckAction) {
         self.entries.push_back(Entry {
             bytes,
+            bytes_ahead: self.bytes,
             action,
             sent_at: None,
         });
@@ -167,9 +183,15 @@ impl InFlight {
     }
 
     /// Removes the oldest frame, and returns its action. Returns `None` if no frame was sent.
-    pub(crate) fn acknowledge(&mut self, now: Instant) -> Option<AckAction> {
+    pub(crate) fn acknowledge(&mut self, now: Instant) -> Option<(AckAction, Exchange)> {
         let sent_at = self.entries.front()?.sent_at?;
         let entry = self.entries.pop_front()?;
+        let exchange = Exchange {
+            bytes: entry.bytes,
+            bytes_ahead: entry.bytes_ahead,
+            took: now.saturating_duration_since(sent_at.max(self.excused_at)),
+            since_last: now.saturating_duration_since(self.acknowledged_at),
+        };
         self.sent -= 1;
         self.bytes -= entry.bytes;
         self.acknowledged_at = now;
@@ -180,6 +202,6 @@ impl InFlight {
             self.period_started = now;
         }
         self.periods[0] += entry.bytes;
-        Some(entry.action)
+        Some((entry.action, exchange))
     }
 }

@@ -1,7 +1,7 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
 //! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
-//! [`early`], [`idle`], [`memory_share`], [`outrun`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! [`early`], [`idle`], [`memory_share`], [`outrun`], [`timing`] and [`verify`]. The other modules are small state machines that it owns, and that do no
 //! I/O.
 //!
 //! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
@@ -16,12 +16,15 @@ mod first_pass;
 mod handoff;
 mod idle;
 mod in_flight;
+mod lateness;
 mod memory_share;
 mod outrun;
 pub(crate) mod pre_sync;
 mod round;
+mod slow_peer;
 mod sparing;
 mod sync_wait;
+mod timing;
 mod verify;
 
 use std::collections::VecDeque;
@@ -41,8 +44,10 @@ use self::first_pass::{FirstPass, Measurement};
 use self::handoff::RunUp;
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
+pub use self::lateness::{BUSY_BYTES_PER_SECOND, LATE_AFTER, Lateness};
 use self::outrun::Pace;
 use self::pre_sync::PreSync;
+use self::slow_peer::SlowPeer;
 use self::sparing::Sparing;
 use self::sync_wait::SyncWait;
 pub use self::verify::Settlement;
@@ -140,6 +145,7 @@ pub struct Outbound {
     items: VecDeque<Item>,
     in_flight: InFlight,
     convergence: Convergence,
+    slow_peer: SlowPeer,
     /// `None` for a move's destination, which keeps no recovery points.
     standby: Option<StandbyState>,
     first_pass: FirstPass,
@@ -190,6 +196,7 @@ struct StandbyState {
     /// The standby durably has every write that was acknowledged to the guest before this time.
     as_of: Option<Instant>,
     sync_wait: SyncWait,
+    lateness: Lateness,
     pace: Pace,
     /// The mirror queue's share of the host's memory, if the queue must keep to one.
     queue_share_bytes: Option<u64>,
@@ -289,6 +296,7 @@ impl Outbound {
             items: VecDeque::new(),
             in_flight: InFlight::new(now),
             convergence: Convergence::default(),
+            slow_peer: SlowPeer::default(),
             standby: is_standby.then(StandbyState::default),
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
@@ -503,7 +511,11 @@ impl Outbound {
     /// `None` if this stream needs no backpressure now.
     pub fn backpressure_limit(&self, now: Instant, allowance: &SendAllowance) -> Option<u64> {
         let pre_sync = match &self.preparation {
-            Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
+            Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(
+                self.volume.backpressure().longest_wait(now),
+                self.volume.backpressure().written(),
+                now,
+            ),
             _ => None,
         };
         if self.standby.is_some()
@@ -515,9 +527,8 @@ impl Outbound {
         let may_slow = must_keep_up && !allowance.is_background && !self.is_stalled;
         let holds = may_slow && self.peer_tracker.backlog().is_mirroring();
         holds.then(|| {
-            pre_sync
-                .unwrap_or(u64::MAX)
-                .min(self.arrived_cost_bytes + self.window(allowance))
+            let by_window = self.arrived_cost_bytes + self.window(allowance);
+            (pre_sync.unwrap_or(u64::MAX)).min(by_window.max(self.slow_peer.least_limit()))
         })
     }
 
@@ -530,15 +541,17 @@ impl Outbound {
         by_limit
             .min(WINDOWS_BYTES_MAX / (allowance.other_moves + 1))
             .clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
+            .min(self.slow_peer.width_bytes())
     }
 
     /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty,
     /// unless they were found by a verification that only counts them.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         expect_within(differing, &self.peer_tracker.backlog())?;
-        let Some(action) = self.in_flight.acknowledge(now) else {
+        let Some((action, exchange)) = self.in_flight.acknowledge(now) else {
             return Err(ProtocolError::TooManyReplies.into());
         };
+        self.time_exchange(exchange, &action, now);
         let mut backlog = self.peer_tracker.backlog();
         let mode = self.verification.as_ref().map(|running| running.mode);
         if !matches!(

@@ -20,6 +20,14 @@ pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
 /// to 480 ms without the wait, and at most 159 ms with it.
 pub(crate) const BUSY_DEVICE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The guest is never limited to less than this, which is 16 writes of 4 KiB.
+const BYTES_PER_SECOND_MIN: u64 = 64 << 10;
+/// A write that has waited for [`LONG_WAIT`], as after a large one, is let in if this rate allows it.
+const LENIENT_BYTES_PER_SECOND: u64 = 1 << 20;
+const LONG_WAIT: Duration = Duration::from_millis(400);
+/// A round that takes this long may never end, so it stops slowing the guest.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Decides how many rounds of syncing precede a handoff.
 ///
 /// Each round is one checkpoint. It has to sync only what arrived during the previous round, so the
@@ -90,12 +98,22 @@ impl PreSync {
         took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
     }
 
-    /// Returns the limit for `Backpressure::written`, if the guest must be slowed. The limit rises
-    /// by at least 1 MiB a second, so it never stops the guest.
-    pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
+    /// Returns the limit for `Backpressure::written`, if the guest must be slowed. It has `written` this much,
+    /// and its next write has `waited` this long. The limit keeps rising, so it never stops the guest.
+    pub(crate) fn backpressure_limit(
+        &self,
+        waited: Duration,
+        written: u64,
+        now: Instant,
+    ) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
-        let rate = self.bytes_per_second?.max(1 << 20);
-        Some(self.written_at_start + (64 << 10) + bytes_in(time, rate))
+        let rate = self.bytes_per_second.filter(|_| time < ROUND_TIMEOUT)?;
+        let limit = |least| self.written_at_start + (64 << 10) + bytes_in(time, rate.max(least));
+        let strict = limit(BYTES_PER_SECOND_MIN);
+        Some(match waited >= LONG_WAIT {
+            true => (written + 1).clamp(strict, limit(LENIENT_BYTES_PER_SECOND)),
+            false => strict,
+        })
     }
 }
 
@@ -113,7 +131,7 @@ mod tests {
         loop {
             let took = fixed + unsynced / disk;
             now += Duration::from_millis(took);
-            let limit = pre_sync.backpressure_limit(now);
+            let limit = pre_sync.backpressure_limit(Duration::ZERO, written, now);
             unsynced = (guest * took).min(limit.map_or(u64::MAX, |limit| limit - written));
             written += unsynced;
             if !pre_sync.needs_another_round(written, Duration::ZERO, now) {
@@ -131,6 +149,12 @@ mod tests {
     fn a_guest_that_outruns_the_disk_is_slowed_until_the_sync_is_short() {
         let (millis, was_slowed) = pre_sync(100_000, 50_000, 1);
         assert!(was_slowed && millis < 50, "{millis} ms");
+    }
+
+    #[test]
+    fn so_is_a_guest_of_200_writes_a_second_on_a_disk_of_100() {
+        let (millis, was_slowed) = pre_sync(800, 400, 10);
+        assert!(was_slowed && millis < 400, "{millis} ms");
     }
 
     #[test]

@@ -14,6 +14,7 @@ use tidewater_volume::{Backlog, Front, RecoveryPoint, StandbyProgress, WriteOp};
 
 use super::convergence::{Mode, Observation};
 use super::in_flight::AckAction;
+use super::slow_peer::SlowPeer;
 use super::sparing::Sparing;
 use crate::pacing::token_bucket::BULK_GUARANTEE;
 use crate::protocol::message::{Blocks, Message};
@@ -36,6 +37,10 @@ impl Outbound {
         self.checkpoints.advance_to(now);
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
+        let allowance = &SendAllowance {
+            frame_bytes: allowance.frame_bytes.min(self.slow_peer.frame_bytes()),
+            ..*allowance
+        };
         self.observe_sync_wait(now);
         if self.is_time_to_sync(now, allowance) {
             return self.plan_round(now, unix_millis, allowance, None, true);
@@ -104,7 +109,8 @@ impl Outbound {
             "the peer cannot have more than was planned"
         );
         let window = self.window(allowance);
-        let is_ahead = self.lag_bytes() >= window;
+        let lag_bytes = self.lag_bytes();
+        let is_ahead = lag_bytes >= window;
         let bytes_remaining = self.bytes_remaining();
         let mut backlog = self.peer_tracker.backlog();
         // The end of a background first pass must mean that the whole disk has been copied.
@@ -117,7 +123,8 @@ impl Outbound {
         let rewrites = backlog.rewrites();
         // Writes ahead of the first pass cost the link nothing.
         let is_window_full = self.planned_cost_bytes - self.arrived_cost_bytes >= window
-            || backlog.queued_write_bytes() >= window;
+            || backlog.queued_write_bytes() >= window
+            || self.slow_peer.is_slow();
         let observation = Observation {
             pass,
             bytes_remaining,
@@ -134,6 +141,14 @@ impl Outbound {
                 .observe_in_background(observation, allowance.may_copy),
             false => self.convergence.observe(observation, now),
         };
+        if allowance.is_background {
+            // Its destination may be reading slowly on purpose.
+            self.slow_peer = SlowPeer::default();
+        } else if mode == Mode::Converging {
+            let written = self.volume.backpressure().written();
+            (self.slow_peer).observe(written, lag_bytes, self.is_stalled, now);
+        }
+        self.in_flight.width_bytes = self.slow_peer.width_bytes();
         // A guest that is far ahead of a stalled peer would have to wait for all of that lag once
         // the peer returned. Its writes are marked as dirty instead.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {

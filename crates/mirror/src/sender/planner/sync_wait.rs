@@ -27,12 +27,34 @@ pub(crate) struct SyncWait {
     /// What guests were waiting for, and when that was first seen.
     followed: Option<(StandbyProgress, Instant)>,
     is_overdue: bool,
+    /// When the standby last confirmed a guest's request.
+    answered_at: Option<Instant>,
 }
 
 impl SyncWait {
     /// Records that the standby has applied a recovery point.
     pub(crate) fn confirm(&mut self, progress: StandbyProgress) {
         self.confirmed = self.confirmed.join(progress);
+    }
+
+    /// Returns for how long guests have waited for `progress`, which is about to be confirmed and `took` this long.
+    /// Time in which they also waited for an earlier point is left out.
+    pub(crate) fn time_ended_by(
+        &mut self,
+        progress: StandbyProgress,
+        took: Duration,
+        now: Instant,
+    ) -> Duration {
+        if progress.ticket <= self.confirmed.ticket {
+            return Duration::ZERO;
+        }
+        let earlier = self.answered_at.replace(now);
+        earlier.map_or(took, |at| took.min(now.saturating_duration_since(at)))
+    }
+
+    /// Whether the standby lacks something that guests have waited for.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.followed.is_some()
     }
 
     /// Takes in what guests want of the standby, which is `None` unless they wait for it.
