@@ -6,6 +6,7 @@ mod direct;
 mod drives;
 mod evacuate;
 mod failover;
+mod faults;
 mod footprint;
 mod guest;
 mod handoff;
@@ -75,6 +76,8 @@ enum Benchmark {
     Standby(standby::Options),
     /// How long it takes to fail over a host whose disks have sync standbys
     Failover(failover::Options),
+    /// What guests feel when a machine dies, freezes or slows down at an evacuation's peak
+    Faults(faults::Options),
     /// How soon a killed agent serves again, when a move and a standby are far behind
     Restart(restart::Options),
     /// A move of ten minutes: its rate, the agents' memory and the guest's latency over time
@@ -117,6 +120,7 @@ fn main() -> Result<()> {
         Benchmark::Footprint(options) => footprint::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
         Benchmark::Failover(options) => failover::round(&setup, options, &mut report),
+        Benchmark::Faults(options) => faults::round(&setup, options, &mut report),
         Benchmark::Restart(options) => restart::round(&setup, options, &mut report),
         Benchmark::LongMove(options) => long_move::round(&setup, options, &mut report),
         Benchmark::Plot { .. } => unreachable!("plotting is no benchmark"),

@@ -98,12 +98,13 @@ impl Timeline {
         longest_gap.max(longest_wait)
     }
 
+    /// The latency of each request that completed in `span`.
+    pub(crate) fn latencies(&self, span: &Range<f64>) -> impl Iterator<Item = f64> + use<'_> {
+        self.during(span).iter().map(|done| done.latency_seconds)
+    }
+
     pub(crate) fn latency_seconds(&self, span: &Range<f64>, percent: usize) -> f64 {
-        percentile(
-            self.during(span).iter().map(|done| done.latency_seconds),
-            percent,
-        )
-        .unwrap_or(f64::NAN)
+        percentile(self.latencies(span), percent).unwrap_or(f64::NAN)
     }
 }
 
