@@ -30,6 +30,9 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |
 | [streams](streams.md) | the copy's task decides how long a stream lives, and whether it may hold a guest |
+| [silent-hosts](silent-hosts.md) | no guest waits a second for a machine that has died or frozen, and none gives up on one that is only busy |
+| [limping-standbys](limping-standbys.md) | when guests stop waiting for a sync standby that is slow, and when they must not |
+| [slow-destinations](slow-destinations.md) | why moves to slow drives never ended, and how a stream narrows itself |
 | [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
 
 ## The data path

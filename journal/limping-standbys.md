@@ -1,0 +1,58 @@
+# Sync standbys that limp
+
+Date: 2027-01-08. Finding: 25. Status: in force.
+
+A standby whose drive did six writes a second answered every request in time, so it was kept, and its guest fell from 320 requests a second to 3.5. With 5% of packets lost, the guest kept a fifth.
+
+Giving a standby up is safe, but it is not free. Until the standby is back, the loss of the owner costs acknowledged writes, and its operator has asked for the opposite. So the rule must leave alone
+every standby that is slow for a reason which the operator could have foreseen.
+
+## Options
+
+| rule | verdict |
+| --- | --- |
+| A shorter timeout for one request | The drive answers in 166 ms. A sound one stalls for that long now and then. |
+| The guest's rate has fallen tenfold | Guests change their rates by themselves, and a standby that limps from the start has no better past. |
+| The wait is ten times the owner's own flush | A standby 2 ms away fails that beside an NVMe drive. A guest that never flushes gives nothing to compare with. |
+| The controller compares hosts | It does, in order to replace standbys. But a cluster of two hosts has no peers to compare, and a bad path is no host's fault. |
+| **The owner rules out each innocent cause** | Chosen. |
+
+## The rule
+
+A confirmation is *late* if it takes 100 ms more than its excuses allow. A standby *limps* once guests have waited for late ones for 3 s more than half of the time, which takes at least 6 s.
+
+| innocent cause | how it is ruled out |
+| --- | --- |
+| The operator's cap | A frame is timed from when it goes to the socket, which is after its wait for tokens. |
+| A guest that writes flat out | The data ahead of a frame gets a second for each 256 KiB. A second in which the standby took 2 MiB does not count. |
+| Distance, or a standing queue | The owner times a handshake with the standby's agent, which needs no drive, and adds the fastest one. |
+| Both drives are slow, or are the same one | The owner times a durable write of its own state file, and allows ten times that. |
+| The owner is short of CPU | It adds twice the longest time by which it has overslept. |
+| A verification, a catch-up or a promotion | Those confirmations are never late. |
+
+The stream's own shortest round trip was the first choice for distance. But every heartbeat needs a sync, so on a new stream to a limping standby it includes the drive. The kernel's figure is wrong behind a proxy.
+
+The verdict only makes the stream count as lost. The owner then claims a new epoch, as it does for a dead standby, and the models already let a stream be lost at any moment. The stream itself goes on.
+
+## Coming back
+
+A standby that nobody waits for catches up, so it would be enrolled again at once. Instead its five heartbeats a second are judged by the same rule. It needs 20 prompt seconds, a late one takes ten of those back, and each relapse doubles
+the need, up to 21 minutes. Behind a guest that never rests there may be no evidence either way, and the standby then gets another chance after ten minutes.
+
+## Measured
+
+`limping_standby_is_waited_for.py`, whose guest wants 200 commits a second. One run each.
+
+| fault | outcome |
+| --- | --- |
+| The standby's drive does 6 writes a second. | Given up after 8 s, and the guest went from 10 commits a second to 181. It stayed out for the 45 s that it limped, and was back 24 s after its repair. |
+| Both drives do 6 writes a second. | Kept, at 0.6 commits a second. |
+| The link is capped at 2 Mb/s. | Kept, at 20 commits a second. |
+
+On a machine with a load of 500 the lossy standby was kept, as it should be when the owner cannot trust its own timing.
+
+## Limits
+
+- A standby that is ten times slower but still answers within 100 ms is kept. Replacing it is the controller's business.
+- The verdict is in the owner's memory. After a handoff or a restart, the guest is slow for another 6 s.
+- An owner whose own network card loses packets gives up all its standbys, since it cannot tell which end is at fault.

@@ -1,0 +1,32 @@
+# Telling a dead host from a busy one
+
+Date: 2027-01-08. Status: in force.
+
+No guest should wait a second for a machine that it can do without. Four waits were longer: 1.5 s for a silent sync standby, 2.2 s for a destination that had been sent the cutover, 1 s
+before a second controller was asked, and etcd's election.
+
+## Options for a standby or a destination
+
+| option | verdict |
+| --- | --- |
+| Shorten the timeouts to 0.6 s | Sound drives stall for that long, above all under the load of an evacuation. Each stall would cost a standby its guarantee. |
+| Ask the kernel whether TCP is being acknowledged | It needs no process to be scheduled. But the kernel of a frozen agent acknowledges, and so does a proxy. |
+| Heartbeats between all hosts that share a disk | They cost something all the time, and the stream's own thread syncs, so they would need another connection. |
+| **Ask the peer's agent, only when a guest is already waiting** | Chosen. It needs no new message, so it works with version 9. |
+
+After 200 ms of silence the owner opens a new connection, and exchanges versions. The agent's main thread answers that, and never waits for a drive. An agent that answers keeps the old, longer timeouts.
+One that has answered neither that nor the stream after another 400 ms and four round trips is *gone*, and its stream counts as lost. Three things protect a machine that is merely starved:
+
+- The 400 ms are counted in sleeps of 50 ms, so the owner's own pause does not count. The stream now also takes its own pauses off the 1.5 s.
+- The last 250 ms begin only when the owner's own drive has made a durable write. Hosts that share storage stall together, and an agent can block on its log.
+- With no guest waiting there is no hurry, and nothing is asked.
+
+The protocol is unchanged. The models already let a stream be lost, and a cutover fail, at any moment.
+
+## The control plane
+
+A compare-and-swap that has had no answer for 150 ms sends its controller a health check, and goes to the next one too if that is unanswered for 300 ms. Simply hedging sooner
+would have doubled the load on a slow registry, and a claim that is made twice costs another epoch.
+
+A guest waits for etcd's election only if the leader fails between the source's last look at the registry and the commit. That look came before the pre-sync, which takes up to 2 s on a busy drive. It is now repeated after a
+pre-sync of over 50 ms, so the window is little more than the pause itself. A shorter `--election-timeout` would shorten the wait, but etcd shares its hosts' drives, and a needless election holds up every handoff.
