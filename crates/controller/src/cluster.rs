@@ -188,16 +188,31 @@ impl Cluster<'_> {
     pub(crate) fn is_off_on_purpose(&self, host: &HostName) -> bool {
         let is_emptied = || {
             (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
-                && self.catalog.live_copies_on(host).next().is_none()
+                && self.roles_on(host).next().is_none()
         };
         let is_patching =
             || self.catalog.rollouts.is_patching(host) && self.has_nothing_to_lose(host);
         !self.is_up(host) && (is_emptied() || is_patching())
     }
 
+    /// Whether the disk has a copy in use, or may have. No order moves any other, and no host stays on for it.
+    pub(crate) fn may_have_copy(&self, record: &DiskRecord) -> bool {
+        !record.deleted && !crate::roll_call::has_found_no_copy(self, record)
+    }
+
+    /// The roles of the live copies on `host`, without those that are known not to exist.
+    fn roles_on(&self, host: &HostName) -> impl Iterator<Item = ownership::Role> {
+        let absent =
+            (self.catalog.on_host(host)).filter(|it| crate::roll_call::has_found_no_copy(self, it));
+        let absent = Vec::from_iter(absent.map(|it| &it.owner));
+        let live = self.catalog.live_copies_on(host);
+        live.filter_map(move |(at, role)| (!absent.contains(&at)).then_some(role))
+    }
+
     /// Whether `host` owns no disk, and had no guest when it was last heard.
     pub(crate) fn has_nothing_to_lose(&self, host: &HostName) -> bool {
-        (self.catalog.live_copies_on(host)).all(|(_, role)| role != ownership::Role::Owner)
+        self.roles_on(host)
+            .all(|role| role != ownership::Role::Owner)
             && (self.host_status(host)).is_none_or(|it| it.guests.values().all(|count| *count == 0))
             && !self.may_have_died_with_guests(host)
     }

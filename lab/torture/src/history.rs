@@ -102,6 +102,12 @@ pub struct History {
     /// When each `rebalance` was started that was not refused.
     #[serde(default)]
     pub rebalancings: Vec<Time>,
+    /// The ids of the evacuations and returns that operators have ordered, in a run with rollouts.
+    #[serde(default)]
+    pub evacuations: BTreeSet<String>,
+    /// When the latest `rollout list` that succeeded was started.
+    #[serde(default)]
+    pub rollouts_listed_at: Time,
 }
 
 impl History {

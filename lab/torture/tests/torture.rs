@@ -89,7 +89,6 @@ fn the_standbys_of_whole_vms_keep_a_point_in_common_under_faults() -> anyhow::Re
 }
 
 #[test]
-#[ignore = "it can meet the two open failures in journal/torture-rollouts.md"]
 fn rollouts_keep_their_limits_under_faults_and_then_complete() -> anyhow::Result<()> {
     promises_hold(Mix::Rollouts, Registry::Etcd, false)
 }

@@ -5,8 +5,8 @@ use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostNa
 
 use super::retiring::has_retiring_copies;
 use crate::cluster::Cluster;
-use crate::standbys;
 use crate::store::Versioned;
+use crate::{roll_call, standbys};
 
 /// One reason why a host must stay on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +69,9 @@ pub(super) fn local_obstacles<'a>(
     let copies = cluster.catalog.on_host(host).flat_map(move |record| {
         let here = record.copies().filter(|(at, _)| at.host == *host);
         let obstacles = here.filter_map(|(at, role)| match role {
-            Role::Owner => Some(Obstacle::Owner),
+            Role::Owner => {
+                (!roll_call::has_found_no_copy(cluster, record)).then_some(Obstacle::Owner)
+            }
             Role::Standby => standby_obstacle(cluster, record, at),
             Role::Incoming => Some(Obstacle::Incoming),
             Role::Retired | Role::Discarded => {

@@ -8,10 +8,10 @@ use tidewater_api::MoveState;
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName};
 
 use super::homes::{home, machine_home, source_of_homes, standbys_host};
-use crate::capacity;
 use crate::cluster::Cluster;
 use crate::standbys::unit;
 use crate::store::{Avoid, Group, Home, Intent, Wish};
+use crate::{capacity, roll_call};
 
 /// Where an intent wants a copy or a machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,7 +107,10 @@ pub(super) fn demand(cluster: &Cluster, intent: &Intent, group: &Group) -> Deman
         }
         return demand;
     };
-    for record in group.records(cluster.catalog).filter(|it| !it.deleted) {
+    for record in group
+        .records(cluster.catalog)
+        .filter(|it| cluster.may_have_copy(it))
+    {
         let is_covered = |at: &CopyLocation| covers(cluster, avoid, record, at);
         // A preparation can do nothing about a disk or a standby before it has arrived.
         let coming = (record.moving.iter()).filter(|job| job.admitted && !intent.is_preparing);
@@ -227,6 +230,7 @@ fn destinations(cluster: &Cluster, intent: &Intent, group: &Group) -> BTreeMap<D
     let is_wanted = |host: &HostName| may_be_filled(cluster, intent, host);
     let still_away = |(disk, home): (&DiskId, &Home)| {
         let record = (catalog.disks.get(disk)).filter(|_| !is_overtaken(cluster, intent, *disk))?;
+        (!roll_call::has_found_no_copy(cluster, record)).then_some(())?;
         // A disk that has arrived once is its operator's to move again.
         let arrived = catalog.completed_move(&intent.id, *disk);
         let has_arrived = |host: &HostName| {

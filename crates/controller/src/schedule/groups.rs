@@ -86,7 +86,7 @@ impl Context<'_> {
         let catalog = cluster.catalog;
         let records = Vec::from_iter(
             key.records(catalog)
-                .filter(|it| !it.deleted)
+                .filter(|it| cluster.may_have_copy(it))
                 .map(|it| &it.value),
         );
         let first = *records.first()?;

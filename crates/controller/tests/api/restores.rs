@@ -387,6 +387,18 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_
     assert!(record.is_written_off(), "{record:?}");
     let alert = until(async || cluster.alert(AlertKind::CopyMissing).await).await;
     assert!(alert.message.contains("disk delete db"), "{alert:?}");
+
+    let order = StartEvacuation {
+        hosts: vec![name("ash")],
+        ..Default::default()
+    };
+    let id = cluster.client.evacuate(&order).await.unwrap().id;
+    until(async || {
+        let shown = cluster.client.evacuation(&id).await.ok()?;
+        (shown.state == EvacuationState::Completed && shown.unsafe_hosts.is_empty()).then_some(())
+    })
+    .await;
+    assert!(cluster.alert(AlertKind::CopyMissing).await.is_some());
 }
 
 /// A roll call that happens to be open hides the flaw, so this deletes many disks.

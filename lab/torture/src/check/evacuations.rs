@@ -39,7 +39,19 @@ pub(super) fn check_safe_hosts(
     }
 }
 
-fn evacuation_id(job: &Move) -> Option<String> {
+pub(super) fn is_background(job: &Move) -> bool {
+    job.other.get("background").is_some_and(|it| it == true)
+}
+
+/// Whether `job` was seen under way. A move that is given another destination is queued again.
+pub(super) fn has_begun(sightings: &[&Seen<Move>], job: &Move) -> bool {
+    sightings
+        .iter()
+        .map(|seen| &seen.value)
+        .any(|seen| seen.to == job.to && seen.state != MoveState::Queued && !seen.state.is_final())
+}
+
+pub(super) fn evacuation_id(job: &Move) -> Option<String> {
     Some(job.other.get("evacuation")?.as_str()?.to_owned())
 }
 
@@ -105,13 +117,8 @@ pub(super) fn has_given_way(
             && says(&format!("{host} is no longer to be filled"))
             && (handoffs.first_evacuation(host, Span { start, ..life })).is_some()
     };
-    // A move that is given another destination is queued again.
-    let has_begun = sightings
-        .iter()
-        .map(|seen| &seen.value)
-        .any(|seen| seen.to == job.to && seen.state != MoveState::Queued && !seen.state.is_final());
-    let is_background = job.other.get("background").is_some_and(|it| it == true);
-    let is_queued = !is_background && !has_begun && evacuation_id(job).is_some();
+    let is_background = is_background(job);
+    let is_queued = !is_background && !has_begun(sightings, job) && evacuation_id(job).is_some();
     if evacuation_id(job).is_some() && returns.iter().any(is_emptied_again) {
         return true;
     } else if !is_background && !is_queued {

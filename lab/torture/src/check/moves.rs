@@ -311,7 +311,7 @@ fn find_contradiction<'a>(
                     && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
                 || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
                 || has_given_way(sightings, end, life, disk, history, handoffs)
-                || super::rollouts::has_given_way(&end.value, life, history)
+                || super::rollouts::has_given_way(sightings, &end.value, life, history)
                 || destroyed
                     .chain(disk.promotions())
                     .any(|cause| cause.overlaps(life));

@@ -4,6 +4,7 @@
 
 use tidewater_rig::{CopyRole, Disk, Move, StandbyState};
 
+use super::evacuations::{evacuation_id, has_begun, is_background};
 use super::verdict::{Breach, Findings};
 use crate::history::{Answer, DiskHistory, History, NEVER, SECOND, Seen, Span};
 use crate::rollouts::history::{Limits, Patch, RolloutHistory};
@@ -138,27 +139,39 @@ pub(super) fn may_be_kept(
                     .is_none_or(|it| it.host != host || it.state == StandbyState::Current)
         });
         sightings().any(|it| it.value.options.keep_standbys)
-            && waiting.is_none_or(|it| it.span.start < during.end)
+            && waiting.map_or(rollout.absent_at, |it| it.span.start) < during.end
             && !has_caught_up
     })
 }
 
-/// Whether `job`, which was aborted during `life`, is one that no operator has started by hand, and names a cause
-/// that a rollout or a rebalancing can have given. Those make and withdraw orders by themselves.
-pub(super) fn has_given_way(job: &Move, life: Span, history: &History) -> bool {
-    const CAUSES: [&str; 4] = [
-        "its evacuation was cancelled",
-        "took its place",
-        "is no longer to be filled",
-        "is being evacuated",
-    ];
+/// Whether `job`, which was aborted during `life`, names a cause that a rollout or a rebalancing can have given.
+/// Those withdraw their own orders, and no operator's. A rollout also closes hosts, and replaces moves that have
+/// not begun.
+pub(super) fn has_given_way(
+    sightings: &[&Seen<Move>],
+    job: &Move,
+    life: Span,
+    history: &History,
+) -> bool {
+    let Some(order) = evacuation_id(job) else {
+        return false;
+    };
+    let says = |text: &str| job.error.as_ref().is_some_and(|error| error.contains(text));
     let was_running = |rollout: &RolloutHistory| {
         let over = rollout.sightings.iter().find(|it| it.value.is_over());
-        // It is first seen some time after it began, and its moves are aborted a moment after it has ended.
-        life.start < over.map_or(NEVER, |it| it.span.end + 30 * SECOND)
+        // Its moves are aborted a moment after it has ended.
+        rollout.absent_at < life.end
+            && life.start < over.map_or(NEVER, |it| it.span.end + 30 * SECOND)
     };
-    job.other.get("evacuation").is_some_and(|id| !id.is_null())
-        && (job.error.as_ref()).is_some_and(|error| CAUSES.iter().any(|it| error.contains(it)))
+    let is_automatic = !history.evacuations.contains(&order);
+    let is_closed = |to: &String| {
+        says(&format!("{to} is no longer to be filled"))
+            || says(&format!("{to} is being evacuated"))
+    };
+    let has_cause = job.to.as_ref().is_some_and(is_closed)
+        || (says("its evacuation was cancelled") && is_automatic)
+        || (says("took its place") && (is_background(job) || !has_begun(sightings, job)));
+    has_cause
         && (history.rollouts.values().any(was_running)
-            || history.rebalancings.iter().any(|at| *at < life.end))
+            || (is_automatic && history.rebalancings.iter().any(|at| *at < life.end)))
 }

@@ -2,11 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Seen, Span};
+use crate::history::{Seen, Span, Time};
 
 /// Everything that is known of one rollout.
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct RolloutHistory {
+    /// The latest time at which it is known not to have existed.
+    #[serde(default)]
+    pub absent_at: Time,
     /// Each sighting of it, until it was over.
     pub sightings: Vec<Seen<Rollout>>,
     /// Each `rollout take` that exited 0.

@@ -75,13 +75,18 @@ fn look(harness: &Harness) -> Result<Option<Rollout>> {
     value?.iter().for_each(|job| harness.saw_move(span, job));
     let Seen { span, value } = harness.ask(|cli| cli.json::<Vec<Rollout>>(&["rollout", "list"]));
     let mut latest = None;
-    for value in value? {
+    let (listed, mut history) = (value?, harness.history.lock());
+    let absent_at = std::mem::replace(&mut history.rollouts_listed_at, span.start);
+    for value in listed {
         latest = latest.or(Some(value.clone()).filter(|it| !it.has_ended()));
-        record(harness, &value.id.clone(), |history| {
-            if !(history.sightings.last()).is_some_and(|last| last.value.is_over()) {
-                history.sightings.push(Seen { span, value });
-            }
-        });
+        let new = || RolloutHistory {
+            absent_at,
+            ..RolloutHistory::default()
+        };
+        let rollout = history.rollouts.entry(value.id.clone()).or_insert_with(new);
+        if !(rollout.sightings.last()).is_some_and(|last| last.value.is_over()) {
+            rollout.sightings.push(Seen { span, value });
+        }
     }
     Ok(latest)
 }
@@ -216,7 +221,9 @@ pub(crate) fn await_completion(harness: &Harness) {
     endings::await_with_operators_stopped(harness, PATIENCE, || {
         endings::complete_held_moves(harness)?;
         let evacuations = harness.ask(|cli| cli.json::<Vec<Evacuation>>(&["evacuation", "list"]));
-        for open in (evacuations.value?.iter()).filter(|it| it.other["ended_at"].is_null()) {
+        let evacuations = evacuations.value?;
+        (harness.history.lock().evacuations).extend(evacuations.iter().map(|it| it.id.clone()));
+        for open in (evacuations.iter()).filter(|it| it.other["ended_at"].is_null()) {
             let order = Order::Cancel(open.id.clone());
             let disk = harness
                 .history

@@ -82,3 +82,43 @@ fn a_host_that_is_handed_out_has_no_copy_in_use_and_no_guest_from_before() {
     assert_eq!(taken("ash", false), [UnsafeHost]);
     assert_eq!(taken("cedar", false), [UnsafeHost]);
 }
+
+#[test]
+fn a_rollout_excuses_only_the_aborts_that_it_can_have_caused() {
+    let abort = |order: &str, state, error, is_running: bool| {
+        breaches(|scenario| {
+            scenario.history.evacuations.insert("operator's".into());
+            for (state, error) in [(state, None), ("aborted", Some(error))] {
+                scenario.show_move_to("birch", state, error);
+                let job = &mut scenario.disk().moves.last_mut().unwrap().value;
+                job.other.insert("evacuation".into(), order.into());
+            }
+            scenario.rollout().absent_at = if is_running { 0 } else { scenario.tick().end };
+            scenario.show_rollout(1, 0, ["waiting"; 3]);
+        })
+    };
+    let (cancelled, replaced) = ("its evacuation was cancelled", "move 7 took its place");
+    assert_eq!(abort("own", "copying", cancelled, true), []);
+    assert_eq!(abort("own", "copying", cancelled, false), [MoveFaked]);
+    assert_eq!(abort("operator's", "copying", cancelled, true), [MoveFaked]);
+    assert_eq!(abort("own", "queued", replaced, true), []);
+    assert_eq!(abort("own", "copying", replaced, true), [MoveFaked]);
+    assert_eq!(
+        abort(
+            "operator's",
+            "copying",
+            "birch is no longer to be filled",
+            true
+        ),
+        []
+    );
+    assert_eq!(
+        abort(
+            "operator's",
+            "copying",
+            "cedar is no longer to be filled",
+            true
+        ),
+        [MoveFaked]
+    );
+}
