@@ -66,6 +66,11 @@ fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
                     && !cluster.is_known_down(&standby.location.host)
                     && !standbys::is_caught_up(cluster, record, &standby.location)
             }
+            // A host that was once ready keeps its place. Its disks must not lack protection while it is held up.
+            Stage::Clearing if are_due(rollout, turn) => {
+                let facts = super::facts(cluster, rollout, &standby.location.host);
+                facts.is_empty || (standby.is_excused && !facts.has_listened)
+            }
             _ => are_due(rollout, turn),
         }
     };

@@ -98,11 +98,10 @@ impl Operator<'_> {
             }
             ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
         }
-        if view
-            .standby
-            .as_ref()
-            .is_some_and(|standby| standby.state != StandbyState::Current)
-        {
+        if view.standby.as_ref().is_some_and(|it| {
+            it.state != StandbyState::Current
+                && !crate::rollouts::is_kept_and_close(self.harness, it)
+        }) {
             bail!("the standby is stuck: {view:?}");
         }
         self.ensure_every_host_serves(view)?;

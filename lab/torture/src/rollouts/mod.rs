@@ -7,7 +7,7 @@ use std::{thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tidewater_rig::{Cli, Cluster, Evacuation, Role, wait_for};
+use tidewater_rig::{Cli, Cluster, Evacuation, Role, Standby, wait_for};
 
 use self::history::{Patch, Rollout, RolloutHistory};
 use crate::{
@@ -89,6 +89,15 @@ fn look(harness: &Harness) -> Result<Option<Rollout>> {
         }
     }
     Ok(latest)
+}
+
+/// Whether `standby` keeps up, on a host that waits for its patch. Guests must not wait for it then, so it cannot be
+/// in sync. No host is patched during a proof of recovery.
+pub(crate) fn is_kept_and_close(harness: &Harness, standby: &Standby) -> bool {
+    let history = harness.history.lock();
+    let mut shown = (history.rollouts.values()).filter_map(|it| Some(&it.sightings.last()?.value));
+    standby.lag_seconds < 1.0
+        && shown.any(|it| it.options.keep_standbys && it.shows(&standby.host, &["ready", "down"]))
 }
 
 /// Starts rollouts, with rebalancings between them. It pauses and resumes some, and cancels a few.

@@ -53,3 +53,29 @@ fn a_kept_standby_exports_no_backup_while_its_host_is_down() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_kept_standby_gets_back_in_sync_while_its_host_is_held_up() -> Result<()> {
+    with_cluster(|cluster| {
+        let until_promotable = || {
+            tidewater_rig::wait_until("the standby to be in sync", TIMEOUT, || {
+                Ok(cluster.operate("disk show db")?["standby"]["can_promote"] == true)
+            })
+        };
+        let until_ready = || {
+            tidewater_rig::wait_until("birch to be ready", TIMEOUT, || {
+                Ok(cluster.operate("rollout list")?[0]["hosts"][0]["state"] == "ready")
+            })
+        };
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        until_promotable()?;
+        cluster.operate("rollout start --host birch --max-out 1 --keep-standbys")?;
+        until_ready()?;
+        let guest =
+            tidewater_acceptance::Connection::open(&cluster.node("birch").follow_uri("db"))?;
+        until_promotable()?;
+        drop(guest);
+        until_ready()
+    })
+}
