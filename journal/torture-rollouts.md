@@ -22,14 +22,21 @@ Two excuses were added, and apply only to a history with a rollout or a rebalanc
 
 Neither was the product's fault. The defects in [bugs/](bugs) from review 1060 on were found by reading.
 
-## Open failures
+## What long runs found
 
 Five short runs passed. Three clusters then ran for 8 minutes with seed 3006408323: 637 faults, 56 patches, 12 completed rollouts and 2 million writes. No limit was broken and no write was lost, but the last rollout of each cluster did not complete.
 
 - In two, a fault had interrupted `disk create`. A roll call then left the disk "at epoch 1" although its copy's directory was gone, so it has `copy_missing` for good. The rollout waits for it, and says so. That is review 1110.
 - In the third, the rollout's intent for one disk failed again and again with no fault in force, because its destination was "no longer to be filled". That was [review 1112](bugs/review-1112-rollout-after-the-clock-goes-back.md), which is fixed.
 
-The short test is ignored until both are settled, since it could meet either.
+With those mended, a run with the same seed found [review 1116](bugs/review-1116-held-up-host-keeps-its-excuses.md). After that fix, one cluster with etcd passed 8 minutes with that seed (225 faults, 7 rollouts), and one with the embedded registry passed 4 minutes with seed 4178237561 (129 faults, 5 rollouts).
+
+## A second reading of the excuses
+
+Both were too wide. Neither had a beginning, so each also covered the time before its rollout. The first also let an operator's evacuation be "cancelled" by nobody, and let a move be replaced after it had begun. Those are breaches again.
+A rebalancing still has no end in the history, and a kept standby's missing alert is still excused while its owner is down.
+
+One excuse was added. No host is patched during a proof of recovery, so a kept standby on a host that is ready or down cannot get in sync. It must be less than a second behind instead.
 
 ## What it leaves out
 
