@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, Cut, DiskId, DiskName,
     DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position,
-    ReplicaNotes,
+    Provisioning, ReplicaNotes,
 };
 use tidewater_version::Version;
 
@@ -384,6 +384,18 @@ pub struct Standing {
     pub tenure: u64,
     /// A keyed hash of these, the host's name and the directory's id, which no host can forge.
     pub proof: u64,
+    /// The last time that a rollout has stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_stop: Option<RolloutStop>,
+}
+
+/// The pause, the halt or the end of a rollout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolloutStop {
+    /// Is higher for a later one.
+    pub number: u64,
+    /// A keyed hash of the number.
+    pub proof: u64,
 }
 
 /// A moment on one controller's monotonic clock.
@@ -520,6 +532,9 @@ pub struct CopyReport {
     /// Why a registry has kept this copy, in case that registry has been lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept: Option<KeepReason>,
+    /// Likewise, the disk's provisioning.
+    #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
+    pub provisioning: Provisioning,
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
@@ -677,6 +692,9 @@ pub struct StandbyReport {
     pub open_id: u64,
     /// How fast the owner sends to the standby.
     pub bytes_per_second: u64,
+    /// How much this owner has sent to the standby. An agent of version 9 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes_sent: Option<u64>,
     /// How much the owner has yet to send to the standby.
     pub bytes_remaining: u64,
     /// As in [`MoveReport::waits_for`], while the standby is not caught up.

@@ -37,7 +37,7 @@ pub struct Config {
     // disks get. See journal/capacity.md.
     /// Refuse a new or larger disk if its host's disks would add up to more than this many times its
     /// space. Without this, nothing is refused, and an alert fires at 20 times
-    #[arg(long, value_name = "FACTOR")]
+    #[arg(long, value_name = "FACTOR", env = "TIDEWATER_OVERCOMMIT_MAX")]
     pub overcommit_max: Option<Overcommit>,
     /// How long moves and evacuations are shown after they end
     #[arg(long, value_name = "DURATION", default_value = "168h", value_parser = parse_retention)]

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, KeepReason, MoveId, ReplicaNotes};
+use tidewater_ownership::{CopyId, KeepReason, MoveId, Provisioning, ReplicaNotes};
 
 use crate::error::VolumeError;
 use crate::storage::{Directory, Slot};
 
 const NOTES_FILE: &str = "notes";
+/// It exists only for a disk that has not always been thin.
+const PROVISIONING_FILE: &str = "provisioning";
 
 /// The facts about a copy that only the registry would otherwise hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct Notes {
     pub kept: Option<KeepReason>,
     /// The baseline of the latest move that needed one. It serves only to show progress.
     pub move_baseline: Option<MoveBaseline>,
+    /// The disk's provisioning. It has a file of its own, so that the others keep their format.
+    #[serde(skip)]
+    pub provisioning: Provisioning,
 }
 
 /// Relates a move's count of bytes to the count of the mirror that carries the move.
@@ -64,7 +69,11 @@ pub struct NotesFile {
 impl NotesFile {
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
         let stored = Slot::open_and_rewrite(&**directory, Path::new(NOTES_FILE))?;
-        let notes = stored.map(|(_, notes)| notes).unwrap_or_default();
+        let provisioning = Slot::open_and_rewrite(&**directory, Path::new(PROVISIONING_FILE))?;
+        let notes = Notes {
+            provisioning: provisioning.map(|(_, it)| it).unwrap_or_default(),
+            ..stored.map(|(_, notes)| notes).unwrap_or_default()
+        };
         Ok(Self {
             directory: Arc::clone(directory),
             durable: Mutex::new(notes),
@@ -87,6 +96,10 @@ impl NotesFile {
                 return Err(VolumeError::Closed.into());
             }
             Slot::create(&*self.directory, Path::new(NOTES_FILE), &notes)?;
+            if notes.provisioning != self.get().provisioning {
+                let name = Path::new(PROVISIONING_FILE);
+                Slot::create(&*self.directory, name, &notes.provisioning)?;
+            }
             *self.durable.lock() = notes;
         }
         Ok(())

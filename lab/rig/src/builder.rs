@@ -116,7 +116,11 @@ impl Cluster {
             with_second_drive: Vec::new(),
             has_adjustable_clocks: false,
             args: Vec::new(),
-            env: Vec::new(),
+            // Tests make huge sparse disks on whatever file system their machine has. A flag overrides this.
+            env: vec![(
+                Role::Controller.into(),
+                ("TIDEWATER_OVERCOMMIT_MAX".into(), "1e12".into()),
+            )],
         }
     }
 }

@@ -171,12 +171,9 @@ impl Cli {
         self.json(&["host", "list"])
     }
 
-    /// Runs `alerts`, which lists the alerts that are firing. `host_overcommitted` is left out, because tests
-    /// make huge sparse disks on whatever file system their machine has.
+    /// Runs `alerts`, which lists the alerts that are firing.
     pub fn alerts(&self) -> Result<Vec<Alert>> {
-        let mut alerts: Vec<Alert> = self.json(&["alerts"])?;
-        alerts.retain(|alert| alert.kind != "host_overcommitted");
-        Ok(alerts)
+        self.json(&["alerts"])
     }
 
     /// Runs `disk create`, which makes an empty disk on `host`.

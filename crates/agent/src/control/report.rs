@@ -435,6 +435,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             notes: ReplicaNotes::default(),
             proof: None,
             kept: None,
+            provisioning: Default::default(),
             may_be_incomplete: false,
             is_retiring: false,
             was_retired_whole: false,

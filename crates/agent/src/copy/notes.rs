@@ -50,6 +50,7 @@ impl LocalCopy {
             && record.epoch == self.volume.epochs().won;
         let updated = self.update_notes(move |notes| {
             notes.kept = notes.kept.or(kept);
+            notes.provisioning = record.provisioning;
             notes.proof = grant
                 .map(|grant| grant.proof)
                 .or(notes.proof)

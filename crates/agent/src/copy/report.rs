@@ -121,6 +121,7 @@ impl LocalCopy {
             in_place_problem: (self.migrating.in_place_problem.lock().clone())
                 .filter(|_| epochs.validity == Validity::Live),
             drive: self.drive.id(),
+            provisioning: notes.provisioning,
             state,
             epochs,
             durable: volume.durable_position(),
@@ -338,6 +339,7 @@ impl LocalCopy {
                 .entry(copy)
                 .or_default()
                 .rate(stats.bytes_sent, now),
+            bytes_sent: Some(stats.bytes_sent),
             bytes_remaining: stats.bytes_remaining,
             waits_for: stats.waits_for,
             is_limping: stats.is_limping,

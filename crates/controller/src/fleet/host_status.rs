@@ -53,8 +53,8 @@ pub(crate) struct HostStatus {
     pub seen: RegistryMark,
     pub certificate_expires_at: Option<u64>,
     pub orders_generation: Option<u64>,
-    /// The cluster's version in the agent's standing.
-    pub remembered_version: Option<tidewater_version::Version>,
+    /// What the agent could remind a registry of.
+    pub standing: Option<tidewater_api::agent::Standing>,
     pub lost_revocation: Option<tidewater_api::Revocation>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
@@ -167,7 +167,7 @@ impl HostStatus {
             seen: report.seen,
             certificate_expires_at: report.certificate_expires_at,
             orders_generation: report.orders_generation,
-            remembered_version: report.standing.map(|it| it.cluster_version),
+            standing: report.standing,
             lost_revocation: report.lost_revocation,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,

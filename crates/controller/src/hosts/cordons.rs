@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::failure::ApiResult;
 use crate::store::{HostEntry, RegistryUpdate};
 
-/// The `entry` of `host`, once that host is cordoned. Whoever cordons a host that is down knows of that, so
+/// The `entry` of `host`, once an operator has cordoned it. Whoever cordons a host that is down knows of that, so
 /// only the guests that have yet to be fenced count from then on.
 pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
     let has_guests = match cluster.is_up(host) {
@@ -16,7 +16,17 @@ pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) ->
     };
     HostEntry {
         cordoned: true,
+        is_cordoned_for_patch: false,
         has_guests,
+        ..entry.clone()
+    }
+}
+
+/// `entry` without its cordon.
+pub(crate) fn uncordoned(entry: &HostEntry) -> HostEntry {
+    HostEntry {
+        cordoned: false,
+        is_cordoned_for_patch: false,
         ..entry.clone()
     }
 }

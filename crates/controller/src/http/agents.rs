@@ -216,6 +216,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        is_cordoned_for_patch: known.is_some_and(|entry| entry.is_cordoned_for_patch),
         cordoned_drives: known
             .map(|it| it.cordoned_drives.clone())
             .unwrap_or_default(),

@@ -10,7 +10,7 @@ use tidewater_ownership::{DriveId, HostName};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::changes::GIVE_UP_SECONDS;
+use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
@@ -93,6 +93,31 @@ async fn evacuate(
     plan_and_show(&controller, &id).await
 }
 
+/// An evacuation, if there was one to check, with what it could not find a place for.
+struct Checked(Option<(Intent, Vec<Blocked>)>);
+
+impl Checked {
+    async fn new(controller: &Controller, entry: Option<Intent>) -> ApiResult<Self> {
+        let Some(entry) = entry else {
+            return Ok(Self(None));
+        };
+        let forecast = forecast(controller, &entry).await?;
+        let blocked = controller.read(|it| intents::unplaced(it, &entry, &forecast, false));
+        Ok(Self(Some((entry, blocked))))
+    }
+
+    /// Refuses `entry`, unless it is the evacuation that was checked, and everything has somewhere to go.
+    fn expect_places(&self, entry: &Intent) -> ApiResult<()> {
+        let (_, blocked) = (self.0.as_ref().filter(|(it, _)| it.wish == entry.wish))
+            .ok_or_else(|| ApiError::unavailable("those hosts have just changed. Try again"))?;
+        blocked.first().map_or(Ok(()), |Blocked { disk, reason }| {
+            Err(ApiError::conflict(format!(
+                "cannot evacuate {disk}, since {reason}"
+            )))
+        })
+    }
+}
+
 /// Stores the evacuation if everything has somewhere to go, and returns its id.
 async fn order(
     controller: &Controller,
@@ -105,27 +130,13 @@ async fn order(
         let entry = propose(cluster, request).ok()?;
         matches!(covering(cluster, &entry), Ok(None)).then_some(entry)
     });
-    let mut blocked = None;
-    if let Some(entry) = &new {
-        let forecast = forecast(controller, entry).await?;
-        blocked =
-            Some(controller.read(|cluster| intents::unplaced(cluster, entry, &forecast, false)));
-    }
+    let checked = Checked::new(controller, new).await?;
     let decision = controller.decide(caller, |cluster| {
         let entry = propose(cluster, request)?;
         if let Some(id) = covering(cluster, &entry)? {
             return Ok((cluster.new_update(), id));
         }
-        let is_checked = new
-            .as_ref()
-            .is_some_and(|checked| checked.wish == entry.wish);
-        let blocked = (blocked.as_ref().filter(|_| is_checked))
-            .ok_or_else(|| ApiError::unavailable("those hosts have just changed. Try again"))?;
-        if let Some(Blocked { disk, reason }) = blocked.first() {
-            return Err(ApiError::conflict(format!(
-                "cannot evacuate {disk}, since {reason}"
-            )));
-        }
+        checked.expect_places(&entry)?;
         let drive = emptied_drive(&entry).map(|(host, drive)| (host.clone(), drive));
         let (mut update, id) = intents::order_evacuation(cluster, entry);
         if let Some((host, drive)) = drive {
@@ -300,7 +311,7 @@ async fn return_evacuation(
 }
 
 /// Lets a prepared evacuation cordon its hosts, send what is left and hand its disks over. It need not
-/// have copied everything yet.
+/// have copied everything yet. It is refused, and goes on preparing, if a disk or a standby has nowhere to go.
 #[utoipa::path(post, path = "/v1/evacuations/{id}/start", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
 async fn start_evacuation(
@@ -308,6 +319,24 @@ async fn start_evacuation(
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
+    controller.await_hosts().await;
+    controller.await_libvirt().await;
+    let guard = controller.ordering_evacuation.lock().await;
+    let started = |entry: &Intent| Intent {
+        state: EvacuationState::Running,
+        is_preparing: false,
+        ..entry.clone()
+    };
+    let prepared = controller.read_current(|cluster| {
+        let entry = cluster.evacuation_entry(&id).ok();
+        let entry = entry.filter(|it| it.is_preparing && !it.state.is_final());
+        // It is checked as a new evacuation that takes the preparation over.
+        Ok(entry.map(|it| Intent {
+            id: new_evacuation_id(),
+            ..started(it)
+        }))
+    });
+    let checked = Checked::new(&controller, prepared.await?).await?;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.evacuation_entry(&id)?;
         if matches!(
@@ -319,15 +348,12 @@ async fn start_evacuation(
         if !entry.is_preparing {
             return Ok((cluster.new_update(), ()));
         }
-        let started = Intent {
-            state: EvacuationState::Running,
-            is_preparing: false,
-            ..entry.value.clone()
-        };
-        let edit = intents::store(cluster, cluster.new_update(), &started);
+        checked.expect_places(entry)?;
+        let edit = intents::store(cluster, cluster.new_update(), &started(entry));
         Ok((edit.note(format!("evacuation {id} is started")), ()))
     });
     decision.await?;
+    drop(guard);
     plan_and_show(&controller, &id).await
 }
 

@@ -147,7 +147,8 @@ async fn resume_rollout(
     set_state(&controller, &caller, &id, RolloutState::Running).await
 }
 
-/// Aborts its moves, and puts its hosts back in use. One that is down is still waited for.
+/// Aborts its moves, and puts its hosts back in use. One that is down is still waited for, and so is one that
+/// an orchestrator may have seen ready.
 #[utoipa::path(post, path = "/v1/rollouts/{id}/cancel", tag = "rollouts", params(("id" = String, Path)),
     responses((status = OK, body = Rollout)))]
 async fn cancel_rollout(
@@ -165,15 +166,7 @@ async fn set_state(
     state: RolloutState,
 ) -> Reply<Rollout> {
     rollout::change(controller, caller, id, |_, draft| draft.set_state(state)).await?;
-    let left: &[_] = match state {
-        RolloutState::Running => &[],
-        RolloutState::Cancelled => &[Stage::Draining, Stage::Clearing, Stage::Ready],
-        _ => &[Stage::Ready],
-    };
-    await_rollout(controller, id, |cluster, it| {
-        it.count(left) == 0 && rollout::have_obeyed(cluster, it)
-    })
-    .await;
+    await_rollout(controller, id, rollout::has_taken_effect).await;
     show(controller, id, false).map(Json)
 }
 

@@ -28,7 +28,11 @@ pub(crate) fn has_noted_homes(cluster: &Cluster, intent: &Intent) -> bool {
 /// The updates that cordon the hosts of an evacuation and note their homes, as far as that has not been done.
 pub(crate) fn take_hosts(cluster: &Cluster, intent: &Intent) -> Vec<RegistryUpdate> {
     let take = |host| {
-        let open = cluster.catalog.hosts.get(host).filter(|it| !it.cordoned);
+        let open = cluster
+            .catalog
+            .hosts
+            .get(host)
+            .filter(|it| !it.cordoned || it.is_cordoned_for_patch);
         let is_noted = is_noted(cluster, intent, host);
         (open.is_some() || !is_noted).then_some(())?;
         let mut update = expect(cluster, cluster.new_update(), &intent.id);

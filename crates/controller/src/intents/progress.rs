@@ -13,7 +13,7 @@ use super::homes::home;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::moves::is_copied;
-use crate::standbys::{bytes_lacking, is_seeded};
+use crate::standbys::{bytes_lacking, is_seeded, standby_report};
 use crate::store::{Group, Intent, Versioned, Wish};
 use crate::{hosts, planner};
 
@@ -245,7 +245,12 @@ pub(crate) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
             if seeding.is_some() || has_seeded(cluster, intent, record, &standby.location.host) {
                 let whole = cluster.copy_report(&record.owner)?.allocated_bytes;
                 let lacking = seeding.map(|at| bytes_lacking(cluster, record, at).unwrap_or(whole));
-                sum = sum.saturating_add(whole.saturating_sub(lacking.unwrap_or(0)));
+                let given = whole.saturating_sub(lacking.unwrap_or(0));
+                // A standby that takes a stale copy over is sent only the changes. Each owner counts its own bytes,
+                // and only a put is sure to move the owner before the standby.
+                let report = standby_report(cluster, record, seeding.unwrap_or(&standby.location));
+                let sent = intent.put().and(report).and_then(|it| it.bytes_sent);
+                sum = sum.saturating_add(sent.map_or(given, |sent| sent.min(given)));
             }
         }
     }

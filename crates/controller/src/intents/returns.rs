@@ -6,7 +6,7 @@ use super::storing::{expect, store};
 use crate::changes::new_evacuation_id;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{HostEntry, Intent, Producer, RegistryUpdate, Wish};
+use crate::store::{Intent, Producer, RegistryUpdate, Wish};
 
 /// Checks that `evacuation` may be returned. If a return of it is under way or has completed, the
 /// result is the id of that return.
@@ -58,10 +58,7 @@ pub(crate) fn existing_return(cluster: &Cluster, evacuation: &Intent) -> ApiResu
 pub(crate) fn uncordons(cluster: &Cluster, evacuation: &Intent) -> Vec<RegistryUpdate> {
     let uncordon = |host| {
         let entry = cluster.catalog.hosts.get(host).filter(|it| it.cordoned)?;
-        let open = HostEntry {
-            cordoned: false,
-            ..entry.value.clone()
-        };
+        let open = crate::hosts::uncordoned(entry);
         let update = cluster.new_update().replace(host, Some(entry), &open);
         Some(update.note(format!("{host} is uncordoned")))
     };

@@ -198,29 +198,32 @@ impl Round {
             .filter_map(|disk| disk.job.as_ref().map(|job| job.rank));
         let mut rank = ranks.fold(FIRST_RANK, u64::max);
         for group in groups.iter() {
-            if self.jobs(group).count() == group.len() {
-                continue;
+            if self.jobs(group).count() < group.len()
+                && let Some(to) = self.choose_or_wait(group)
+            {
+                self.send(group, &to, &mut rank);
             }
-            let Some(to) = self.choose_or_wait(group) else {
-                continue;
-            };
-            for &index in group {
-                if self.disks[index].job.is_none() {
-                    // An agent shares its link among moves of one rank.
-                    rank += u64::from(!self.order(group).all_at_once);
-                    let held = self.is_held(group) || self.order(group).is_preparing;
-                    self.apply(
-                        index,
-                        Step::Start {
-                            to: to.clone(),
-                            rank,
-                            held,
-                        },
-                    );
-                }
-            }
-            self.redirect(group, &to);
         }
+        for (group, to) in self.pack(groups).unwrap_or_default() {
+            for index in group {
+                self.waiting.remove(&self.disks[*index].id);
+            }
+            self.send(group, &to, &mut rank);
+        }
+    }
+
+    /// Gives each of the group's disks a move to `to`. New ones are ranked after `rank`.
+    fn send(&mut self, group: &Group, to: &HostName, rank: &mut u64) {
+        for &index in group {
+            if self.disks[index].job.is_none() {
+                // An agent shares its link among moves of one rank.
+                *rank += u64::from(!self.order(group).all_at_once);
+                let held = self.is_held(group) || self.order(group).is_preparing;
+                let (to, rank) = (to.clone(), *rank);
+                self.apply(index, Step::Start { to, rank, held });
+            }
+        }
+        self.redirect(group, to);
     }
 
     /// Redirects a group if its destination is gone, is being evacuated or no longer suits

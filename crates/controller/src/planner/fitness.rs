@@ -121,7 +121,7 @@ impl Site {
 }
 
 impl Disk {
-    fn seat(&self, purpose: Purpose) -> Seat {
+    pub(super) fn seat(&self, purpose: Purpose) -> Seat {
         match purpose {
             Purpose::Standby => Seat::Standby,
             Purpose::Move if self.takes_machine => Seat::Owner,

@@ -14,6 +14,7 @@ mod ledger;
 mod machines;
 mod mending;
 mod model;
+mod packing;
 mod placement;
 mod precedence;
 mod preparation;

@@ -124,6 +124,30 @@ pub fn place_vm(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
     place_together(sites, disks, Purpose::Move, &Quiet, CANDIDATES_MAX)
 }
 
+/// Chooses the host with the least room that can take all of `disks`. It keeps them out of their standbys' racks if
+/// it can.
+pub(super) fn place_tightly(sites: &Sites, disks: &[&Disk]) -> Option<HostName> {
+    let purpose = Purpose::Move;
+    let all = Vec::from_iter(disks.iter().map(|it| Constraints::new(sites, it, purpose)));
+    let suits = |(host, site): &(&HostName, &Site)| {
+        let is_free = |it: &Constraints| {
+            it.disk.owner != **host
+                && it.disk.standby.as_ref() != Some(host)
+                && is_allowed(&it.disk.only_to, host)
+                && !it.is_leaving(site)
+                && !is_occupied(it.disk, host, purpose)
+        };
+        let candidate = site.candidate(host, disks.iter().any(|it| !it.only_to.is_empty()));
+        all.iter().all(is_free) && sites.check_site(site, candidate, disks, purpose).is_ok()
+    };
+    let cost = |(_, site): &(&HostName, &Site)| {
+        let shares_rack = all.iter().any(|it| it.other_copys_rack == Some(&site.rack));
+        (shares_rack, site.space.room_bytes())
+    };
+    let (host, _) = sites.hosts.iter().filter(suits).min_by_key(cost)?;
+    Some(host.clone())
+}
+
 /// Chooses one host for the standbys of all of a VM's `disks`.
 pub fn place_standbys(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
     place_together(sites, disks, Purpose::Standby, &Quiet, CANDIDATES_MAX)

@@ -1,7 +1,7 @@
 //! Lets the hosts remind a registry that was rolled back of decisions that cannot be undone.
 //!
-//! Those are a revocation, the end of an upgrade, and the passing of a host's name to another machine. The
-//! hosts are told of each with a proof, which they store and report. A registry takes in whatever it has
+//! Those are a revocation, the end of an upgrade, the stop of a rollout, and the passing of a host's name to another
+//! machine. The hosts are told of each with a proof, which they store and report. A registry takes in whatever it has
 //! itself proved and now lacks, before it applies that report.
 
 use tidewater_api::Revocation;
@@ -11,6 +11,7 @@ use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
+use crate::rollout;
 use crate::store::{Catalog, Entry, Generation, RegistryUpdate, revocation_id};
 
 /// Returns the standing in `report`, if this registry has issued it to that very agent.
@@ -22,7 +23,7 @@ pub(crate) fn proven_standing(
     let (standing, agent) = report.standing.zip(report.agent.as_ref())?;
     let (tenure, version) = (standing.tenure, standing.cluster_version);
     let issued = (catalog.generation.as_ref()?).standing(host, agent.directory, tenure, version);
-    (issued == standing).then_some(standing)
+    (issued.proof == standing.proof).then_some(standing)
 }
 
 /// Returns the standing of the registered agent of `host`, unless its `report` has that already.
@@ -34,8 +35,11 @@ pub(crate) fn standing_for(
     let entry = catalog.hosts.get(host)?;
     let (directory, tenure) = (entry.directory?, entry.tenure.unwrap_or(0));
     let generation = catalog.generation.as_ref()?;
-    Some(generation.standing(host, directory, tenure, generation.cluster_version))
-        .filter(|standing| report.standing != Some(*standing))
+    let standing = Standing {
+        last_stop: rollout::last_stop(catalog),
+        ..generation.standing(host, directory, tenure, generation.cluster_version)
+    };
+    (report.standing != Some(standing)).then_some(standing)
 }
 
 /// Whether every host that is up could remind a registry of the cluster's present version.
@@ -44,10 +48,10 @@ pub(crate) fn is_version_remembered(cluster: &Cluster) -> bool {
     let statuses = cluster.fleet.hosts.values();
     statuses
         .filter(|status| status.is_up(cluster.now) && status.agent.is_some())
-        .all(|status| status.remembered_version >= version)
+        .all(|status| status.standing.map(|it| it.cluster_version) >= version)
 }
 
-/// Returns the update that takes in an upgrade or a revocation which `report` proves and the registry lacks.
+/// Returns the update that takes in an upgrade, a stop or a revocation which `report` proves and the registry lacks.
 pub(crate) fn recall(
     cluster: &Cluster,
     host: &HostName,
@@ -70,6 +74,9 @@ pub(crate) fn recall(
                 format!("the registry had forgotten its upgrade to version {cluster_version}");
             return Some(cluster.new_update().put(Generation::ID, &raised).note(note));
         }
+    }
+    if let Some(update) = rollout::recall_stop(cluster, report) {
+        return Some(update);
     }
     let lost = report.lost_revocation.as_ref()?;
     let id = revocation_id(lost.role, &lost.name);

@@ -43,7 +43,11 @@ fn check_failed_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
             .hosts
             .get(host)
             .is_some_and(|entry| entry.cordoned);
-        if let Some(why) = rollout.turn(host).error.as_ref().filter(|_| is_cordoned) {
+        let turn = rollout.turn(host);
+        let mut turns = cluster.catalog.rollouts.all().map(|it| it.turn(host));
+        let is_mended =
+            turns.any(|it| it.stage == Stage::Done && it.times.ended_at > turn.times.ended_at);
+        if let Some(why) = turn.error.as_ref().filter(|_| is_cordoned && !is_mended) {
             let message = format!(
                 "{host} has failed in rollout {id}, and is cordoned: {why}. Once you have repaired it, run \
                  `tidewater rollout done {id} --host {host}`"

@@ -50,7 +50,10 @@ pub(crate) struct Roster(pub BTreeSet<HostName>);
 /// Every change of any rollout expects and rewrites this one entry. So each is decided from all earlier ones, and
 /// no limit can be passed by two steps that each stay within it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sequence {}
+pub(crate) struct Sequence {
+    /// Rises whenever a rollout is paused, halts or ends. It is zero until one has.
+    pub last_stop: u64,
+}
 
 impl Sequence {
     pub(crate) const ID: &str = "sequence";
@@ -70,9 +73,6 @@ pub(crate) struct Turn {
     /// Why the host has failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
-    /// Whether the host's cordon is the rollout's, and so ends once the host is done.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_cordoned: bool,
     /// The host as it was before it went down.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<Baseline>,

@@ -6,6 +6,7 @@
 //!   its result.
 //! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
+//! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
 //! - `strays` returns the disks that the scheduler has no home for.
 //! - `task` runs all of that on the leader. `view` and `alerts` show it, with its `outlook`.
 //!
@@ -21,6 +22,7 @@ mod puts;
 mod standbys;
 mod start;
 mod steering;
+mod stops;
 mod stored;
 mod strays;
 mod task;
@@ -31,10 +33,9 @@ pub(crate) use alerts::{announce, check_rollouts};
 pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
 pub(crate) use facts::facts;
 pub(crate) use outlook::Outlook;
-pub(crate) use puts::have_obeyed;
 pub(crate) use start::{propose, store};
 pub(crate) use steering::dry_run;
+pub(crate) use stops::{has_taken_effect, last_stop, paused_by_restore, recall_stop};
 pub(crate) use stored::{RolloutChange, Rollouts, Stored};
 pub(crate) use task::{Signals, change, run};
-pub(crate) use update::paused_by_restore;
 pub(crate) use view::{show, summary};

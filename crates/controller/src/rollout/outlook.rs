@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::ApiResult;
 use crate::fleet::Seconds;
+use crate::hosts::Obstacle;
 use crate::schedule::{Forecast, Next};
 use crate::{clock, hosts};
 
@@ -146,7 +147,14 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
             // A standby is excused only once its host has a place.
             let is_clear =
                 facts.is_safe || (facts.is_empty && !super::standbys::are_due(rollout, turn));
-            (!is_clear).then(|| hosts::unsafe_reasons(cluster, host).join("; "))
+            let mut reasons = (!is_clear).then(|| hosts::unsafe_reasons(cluster, host))?;
+            let has = |it| hosts::power_off_obstacles(cluster, host).any(|(kind, _)| kind == it);
+            if has(Obstacle::Guest) && !has(Obstacle::Domain) {
+                let advice =
+                    "a rollout migrates only libvirt's VMs, so move or disconnect those guests";
+                reasons.push(advice.to_owned());
+            }
+            Some(reasons.join("; "))
         }
         Stage::Ready
             if options.exec

@@ -174,7 +174,7 @@ pub(super) fn order(
 }
 
 /// Whether the intents are paused, or are gone together with their moves, if the rollout's state asks for that.
-pub(crate) fn have_obeyed(cluster: &Cluster, rollout: Stored) -> bool {
+pub(super) fn have_obeyed(cluster: &Cluster, rollout: Stored) -> bool {
     let is_withdrawn = |id: &String| cluster.catalog.intents.get(id).is_none();
     let mut makers = cluster
         .moves_under_way()

@@ -9,7 +9,7 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 
-use super::entries::{RolloutEntry, Roster};
+use super::entries::{RolloutEntry, Roster, Stage};
 use super::update::in_sequence;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
@@ -34,8 +34,8 @@ pub(crate) fn propose(
     for other in cluster.catalog.rollouts.active() {
         let (id, state) = (other.id(), other.entry.state);
         let mut shared = other.parts.roster.intersection(&hosts);
-        if let Some(host) = shared.find(|host| !state.is_final() || other.turn(host).stage.is_out())
-        {
+        let is_down = |host| matches!(other.turn(host).stage, Stage::Down | Stage::Patched);
+        if let Some(host) = shared.find(|host| !state.is_final() || is_down(host)) {
             return Err(ApiError::conflict(match state.is_final() {
                 true => format!(
                     "{host} is not back from rollout {id}. Wait for it, or run `tidewater rollout skip {id} --host {host}`"

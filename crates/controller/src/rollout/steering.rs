@@ -61,8 +61,12 @@ pub(super) async fn steer(
     let work = began.elapsed();
     let next = scheduler.next(controller, &roll).await;
     for hosts in next.drain.chunks(TURNS_PER_STEP_MAX) {
-        edit(controller, id, |_, draft| {
-            hosts.iter().for_each(|host| draft.drain(host))
+        edit(controller, id, |cluster, draft| {
+            // A cancelled rollout hands a host on, unless that has gone down after all.
+            let turn = |host| cluster.catalog.rollouts.turn_of(host);
+            (hosts.iter())
+                .filter(|host| turn(host).is_none_or(|it| it.stage < Stage::Down))
+                .for_each(|host| draft.drain(host))
         })
         .await?;
     }

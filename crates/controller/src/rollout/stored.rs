@@ -112,7 +112,7 @@ impl Rollouts {
         let before = self.parts_of(id).set_turn(&host, after);
         if stage.is_some_and(Stage::is_out) {
             self.out.insert(host.clone(), id.to_owned());
-        } else if before.is_out() {
+        } else if self.out.get(&host).is_some_and(|holder| holder == id) {
             self.out.remove(&host);
         }
         let rollout = id.to_owned();
@@ -143,6 +143,11 @@ impl Rollouts {
     pub(crate) fn active(&self) -> impl Iterator<Item = Stored<'_>> {
         self.all()
             .filter(|it| !it.entry.state.is_final() || it.count(Stage::OUT) > 0)
+    }
+
+    /// The [`Sequence::last_stop`].
+    pub(super) fn last_stop(&self) -> u64 {
+        self.sequence.as_ref().map_or(0, |it| it.last_stop)
     }
 
     pub(crate) fn has_hosts_out(&self) -> bool {

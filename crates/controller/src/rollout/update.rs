@@ -1,7 +1,6 @@
 //! Turns a step of the machine into a transaction, together with all that follows from it.
 
 use jiff::SignedDuration;
-use serde_json::value::{RawValue, to_raw_value};
 use tidewater_api::RolloutState;
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
@@ -13,15 +12,20 @@ use super::machine::Draft;
 use super::stored::Stored;
 use crate::cluster::Cluster;
 use crate::intents;
-use crate::store::{Avoid, Entry, HostEntry, Intent, Producer, RegistryUpdate, Wish};
+use crate::store::{Avoid, HostEntry, Intent, Producer, RegistryUpdate, Wish};
 use crate::{clock, hosts};
 
 /// An empty update, which commits only if no rollout has changed since.
 pub(super) fn in_sequence(cluster: &Cluster) -> RegistryUpdate {
+    with_last_stop(cluster, cluster.catalog.rollouts.last_stop())
+}
+
+/// Like [`in_sequence`], but it also sets [`Sequence::last_stop`].
+pub(super) fn with_last_stop(cluster: &Cluster, last_stop: u64) -> RegistryUpdate {
     let read = cluster.catalog.rollouts.sequence.as_ref();
     cluster
         .new_update()
-        .replace(Sequence::ID, read, &Sequence {})
+        .replace(Sequence::ID, read, &Sequence { last_stop })
 }
 
 /// The update that stores `draft`.
@@ -33,13 +37,17 @@ pub(super) fn of(cluster: &Cluster, draft: Draft) -> RegistryUpdate {
         ..
     } = draft;
     let id = stored.id();
-    let mut update = in_sequence(cluster).put(id, &entry);
+    let update = match entry.state != stored.entry.state && entry.state != RolloutState::Running {
+        true => with_last_stop(cluster, super::stops::next_stop(cluster)),
+        false => in_sequence(cluster),
+    };
+    let mut update = update.put(id, &entry);
     if entry.state != stored.entry.state {
         update = update.note(format!("rollout {id} is {}", entry.state));
     }
-    for (host, mut turn) in turns {
+    for (host, turn) in turns {
         update = close_or_open(cluster, update, stored, &host, turn.stage);
-        update = cordon(cluster, update, &host, stored.turn(&host).stage, &mut turn);
+        update = cordon(cluster, update, &host, stored.turn(&host).stage, turn.stage);
         let note = format!("{host} is {:?} in rollout {id}", turn.stage);
         update = update.put(&*turn_id(id, &host), &turn).note(note);
     }
@@ -49,7 +57,7 @@ pub(super) fn of(cluster: &Cluster, draft: Draft) -> RegistryUpdate {
 /// A host is avoided for exactly as long as it is out. The intent moves nothing, because the scheduler does that.
 fn close_or_open(
     cluster: &Cluster,
-    update: RegistryUpdate,
+    mut update: RegistryUpdate,
     rollout: Stored,
     host: &HostName,
     stage: Stage,
@@ -57,6 +65,11 @@ fn close_or_open(
     let id = format!("{}-{host}", rollout.id());
     match (rollout.turn(host).stage.is_out(), stage.is_out()) {
         (false, true) => {
+            // A cancelled rollout may still hold the host, which must not be open in between.
+            if let Some(former) = cluster.catalog.rollouts.holding(host) {
+                update = close_or_open(cluster, update, former, host, Stage::Waiting)
+                    .put(&*turn_id(former.id(), host), &Turn::default());
+            }
             let wish = Wish::Avoid(Avoid {
                 hosts: [host.clone()].into(),
                 keep_standbys: rollout.entry.options.keep_standbys,
@@ -73,28 +86,27 @@ fn close_or_open(
 }
 
 /// Cordons a host that has gone down and is given up on, because its patch may be bad or may still reboot it.
-/// Only such a cordon is lifted when the host is done after all.
+/// Only such a cordon is lifted when the host is done after all, in this rollout or another.
 fn cordon(
     cluster: &Cluster,
     update: RegistryUpdate,
     host: &HostName,
     before: Stage,
-    turn: &mut Turn,
+    after: Stage,
 ) -> RegistryUpdate {
     let Some(entry) = cluster.catalog.hosts.get(host) else {
         return update;
     };
-    let changed = match (before, turn.stage) {
+    let changed = match (before, after) {
         (_, Stage::Failed) | (Stage::Down | Stage::Patched, Stage::Skipped) if !entry.cordoned => {
-            hosts::cordoned(cluster, host, entry)
+            HostEntry {
+                is_cordoned_for_patch: true,
+                ..hosts::cordoned(cluster, host, entry)
+            }
         }
-        (_, Stage::Done) if turn.has_cordoned => HostEntry {
-            cordoned: false,
-            ..entry.value.clone()
-        },
+        (_, Stage::Done) if entry.is_cordoned_for_patch => hosts::uncordoned(entry),
         _ => return update,
     };
-    turn.has_cordoned = changed.cordoned;
     update.replace(host, Some(entry), &changed)
 }
 
@@ -128,18 +140,4 @@ pub(super) fn expired(cluster: &Cluster, keep: SignedDuration) -> Option<Registr
         update = update.delete::<Roster>(id).delete::<RolloutEntry>(id);
     }
     Some(update)
-}
-
-/// The value with which a backup's entry is restored, if that is a running rollout. It may have been halted or
-/// cancelled since, so no host is rebooted on the backup's word.
-pub(crate) fn paused_by_restore(key: &str, json: &RawValue) -> Option<Box<RawValue>> {
-    key.strip_prefix(&RolloutEntry::key(""))?;
-    let mut entry: RolloutEntry = serde_json::from_str(json.get()).ok()?;
-    (entry.state == RolloutState::Running).then(|| {
-        entry.state = RolloutState::Paused;
-        entry.reason = Some(
-            "the registry was restored, and may not know all that has been patched".to_owned(),
-        );
-        to_raw_value(&entry).ok()
-    })?
 }

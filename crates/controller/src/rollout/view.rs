@@ -178,6 +178,12 @@ fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<Strin
     let facts = || facts(cluster, draft.stored, host);
     let wait = match draft.turn(host).stage {
         Stage::Draining if facts().is_empty => draft.closure().or_else(|| draft.lack_of_place()),
+        Stage::Clearing if draft.awaits_report(draft.turn(host)) => {
+            let id = draft.stored.id();
+            return Some(format!(
+                "it was ready, so its patch may have begun. If it has not, run `tidewater rollout skip {id} --host {host}`"
+            ));
+        }
         Stage::Clearing => draft.closure(),
         Stage::Draining if draft.entry.state != RolloutState::Running => return draft.closure(),
         Stage::Patched => return facts().lack.map(str::to_owned),

@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::AgentKey;
-use tidewater_api::agent::{CopyReport, Registration, Standing};
+use tidewater_api::agent::{CopyReport, Registration, RolloutStop, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
 use tidewater_api::{Problem, Revocation};
@@ -226,6 +226,9 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
+    /// Whether the cordon is only for a patch that has failed or was given up, and so ends with any that succeeds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cordoned_for_patch: bool,
     /// The drives that take no new copies, although the host does.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,
@@ -390,7 +393,15 @@ impl Generation {
             cluster_version,
             tenure,
             proof: short_hash(&format!("{first} {second} standing {facts}")),
+            last_stop: None,
         }
+    }
+
+    /// The stop of a rollout that has this `number`, with its proof.
+    pub(crate) fn rollout_stop(&self, number: u64) -> RolloutStop {
+        let [first, second] = self.secret;
+        let proof = short_hash(&format!("{first} {second} stop {number}"));
+        RolloutStop { number, proof }
     }
 
     /// The proof that this registry has stored `revocation`.

@@ -448,6 +448,7 @@ impl State {
                 durable: start_of(record.epoch),
                 open_id: 0,
                 bytes_per_second: 0,
+                bytes_sent: None,
                 bytes_remaining: 0,
                 error: None,
             })
@@ -594,6 +595,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         notes: ReplicaNotes::default(),
         proof: None,
         kept: None,
+        provisioning: Default::default(),
         common_point_taken_at: None,
         awaited_standby: None,
         point_taken_at: (role == Role::Standby)

@@ -185,6 +185,21 @@ fn no_host_is_promised_more_than_it_has_room_for() {
 }
 
 #[test]
+fn disks_that_fit_only_if_they_are_packed_all_get_a_place() {
+    let mut sites = sites(["s", "a", "b", "c"]);
+    let room_bytes = 4 * tidewater_space::copy_bytes(TERABYTE);
+    (sites.hosts.values_mut()).for_each(|site| site.space = crate::space(room_bytes));
+    let mut all = disks("s", 0..6);
+    (all[4].allocated_bytes, all[5].allocated_bytes) = (4 * TERABYTE, 4 * TERABYTE);
+    let plan = plan(sites, all);
+    assert!(plan.disks.iter().all(|disk| disk.job.is_some()));
+    let mut promises = plan.sites.hosts.values().map(|it| it.space.total());
+    assert!(promises.all(|it| it.promised_bytes <= room_bytes));
+    let mut waits = plan.waiting.iter();
+    assert!(!waits.any(|(_, wait)| matches!(wait, Wait::NoDestination(_))));
+}
+
+#[test]
 fn placement_keeps_copies_apart_and_likes_old_bytes() {
     let mut sites = sites(["a1", "a2", "b1", "b2"]);
     let mut disk = disks("a1", 0..1).remove(0);

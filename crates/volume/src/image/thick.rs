@@ -1,6 +1,6 @@
 //! A thick image, which has a block for every byte, so that no write to it needs free space.
 //!
-//! Nothing about this is stored with the copy. The agent says so whenever it has opened one, and
+//! The record decides that. The agent says so whenever it has opened a copy, and
 //! [`crate::Volume::provision`] then also makes good any holes that a recovery has punched.
 
 use std::io;

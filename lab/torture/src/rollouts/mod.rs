@@ -7,7 +7,7 @@ use std::{thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tidewater_rig::{Cli, Cluster, Evacuation, Role, Standby, wait_for};
+use tidewater_rig::{Cli, Cluster, Evacuation, Role, Standby, StandbyMode, StandbyState, wait_for};
 
 use self::history::{Patch, Rollout, RolloutHistory};
 use crate::{
@@ -96,7 +96,8 @@ fn look(harness: &Harness) -> Result<Option<Rollout>> {
 pub(crate) fn is_kept_and_close(harness: &Harness, standby: &Standby) -> bool {
     let history = harness.history.lock();
     let mut shown = (history.rollouts.values()).filter_map(|it| Some(&it.sightings.last()?.value));
-    standby.lag_seconds < 1.0
+    (standby.mode, standby.state) == (StandbyMode::Sync, StandbyState::Behind)
+        && standby.lag_seconds < 1.0
         && shown.any(|it| it.options.keep_standbys && it.shows(&standby.host, &["ready", "down"]))
 }
 
@@ -153,12 +154,14 @@ fn attend(harness: &Harness, nemesis: &Nemesis, host: &str, mut random: Rng) -> 
         let is_patched = record(harness, id, |it| {
             it.patches.iter().any(|it| it.host == host)
         });
-        if span.start < acted_at || is_patched || shown.shows(host, &["draining"]) {
+        let is_draining = shown.shows(host, &["draining"]);
+        if span.start < acted_at || is_patched || (is_draining && !shown.has_ended()) {
             continue;
         } else if shown.shows(host, &["ready"]) {
             patch(harness, nemesis, id, host, &mut random)?;
         } else {
-            // A fault has silenced the host while it was ready, or the answer to a take was lost.
+            // A fault has silenced the host while it was ready, the answer to a take was lost, or the rollout was
+            // cancelled before the take.
             let verb = if shown.has_ended() { "done" } else { "retry" };
             if let Outcome::Unknown(_) = run(harness, &format!("rollout {verb} {id} --host {host}"))
             {

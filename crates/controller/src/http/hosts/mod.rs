@@ -19,7 +19,6 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::store::HostEntry;
 use crate::{checks, hosts};
 
 /// How long to wait for a report that is known to be new. That takes two, and they come a second apart.
@@ -155,10 +154,7 @@ async fn set_cordon(
         }
         let changed = match cordoned {
             true => hosts::cordoned(cluster, host, entry),
-            false => HostEntry {
-                cordoned,
-                ..entry.value.clone()
-            },
+            false => hosts::uncordoned(entry),
         };
         let note = format!(
             "{host} is {}",

@@ -11,7 +11,7 @@
 //! - No host but the canaries has a place until the canaries are done.
 //! - A host is handed out only while the rollout runs, a window is open, and nothing depends on the host.
 //! - A host that was ever ready keeps its place until it is back, has failed, or an operator says otherwise. An
-//!   orchestrator need not say that it has begun to patch it.
+//!   orchestrator need not say that it has begun to patch it, so not even a cancellation opens it at once.
 
 mod commands;
 #[cfg(test)]
@@ -27,8 +27,8 @@ use tidewater_ownership::HostName;
 use super::entries::{Baseline, RolloutEntry, Stage, Turn};
 use super::stored::Stored;
 
-/// How many turns one step may change. Each takes up to three of a transaction's 127 operations.
-pub(super) const TURNS_PER_STEP_MAX: usize = 32;
+/// How many turns one step may change. Each takes up to four of a transaction's 127 operations.
+pub(super) const TURNS_PER_STEP_MAX: usize = 30;
 /// How long a host may be ready with nobody taking it, before that needs an operator. It is a judgement.
 pub(super) const UNTAKEN_MAX: SignedDuration = SignedDuration::from_mins(30);
 
@@ -154,6 +154,15 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Whether the rollout was cancelled while an orchestrator may have been patching the host of `turn`. Workers
+    /// always take a host first. An orchestrator gets as long as a patch may take.
+    pub(crate) fn awaits_report(&self, turn: &Turn) -> bool {
+        let options = &self.entry.options;
+        let is_recent =
+            |at| self.now.duration_since(at).as_secs_f64() <= options.host_timeout_seconds;
+        turn.may_be_patching() && !options.exec && self.entry.ended_at.is_some_and(is_recent)
+    }
+
     /// Ends the rollout if every host has had its turn. The caller must know that no move is still to come.
     pub(crate) fn complete(&mut self) {
         if self.entry.state == RolloutState::Running && self.stored.hosts_left() == 0 {
@@ -198,7 +207,13 @@ impl<'a> Draft<'a> {
             }
             Stage::Clearing | Stage::Ready if turn.may_be_patching() && facts.is_off => Stage::Down,
             Stage::Draining | Stage::Clearing | Stage::Ready if self.entry.state.is_final() => {
-                Stage::Waiting
+                if self.awaits_report(turn) && turn.stage == Stage::Clearing {
+                    return;
+                } else if self.awaits_report(turn) {
+                    Stage::Clearing
+                } else {
+                    Stage::Waiting
+                }
             }
             Stage::Ready if !is_open() || (facts.has_listened && !facts.is_safe) => Stage::Clearing,
             // Sync standbys protect less for as long as their host is ready.

@@ -226,23 +226,29 @@ fn a_patched_host_is_back_only_by_a_later_report_that_lacks_nothing() {
 }
 
 #[test]
-fn a_cancelled_rollout_keeps_only_the_hosts_that_are_down() {
-    let options = RolloutOptions {
-        max_out: 2,
-        canary: 0,
-        ..RolloutOptions::default()
-    };
-    let mut world = World::new(2, options);
-    world.settle();
-    world.take(0, "a", well()).unwrap();
-    world
-        .step(|draft| draft.set_state(RolloutState::Cancelled))
-        .unwrap();
-    world.settle();
-    assert_eq!(
-        [world.stage(0), world.stage(1)],
-        [Stage::Down, Stage::Waiting]
-    );
+fn a_cancelled_rollout_keeps_only_the_hosts_that_may_be_being_patched() {
+    for (exec, untaken) in [(true, Stage::Waiting), (false, Stage::Clearing)] {
+        let options = RolloutOptions {
+            max_out: 3,
+            max_down: Some(2),
+            canary: 0,
+            exec,
+            ..RolloutOptions::default()
+        };
+        let mut world = World::new(3, options);
+        world.settle();
+        world.take(0, "a", well()).unwrap();
+        world
+            .step(|draft| draft.set_state(RolloutState::Cancelled))
+            .unwrap();
+        world.settle();
+        let stages = [0, 1, 2].map(|it| world.stage(it));
+        assert_eq!(stages, [Stage::Down, untaken, Stage::Waiting]);
+        assert!(world.take(1, "a", well()).is_err());
+        world.now += SignedDuration::from_hours(2);
+        world.settle();
+        assert_eq!(world.stage(1), Stage::Waiting);
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub(crate) enum RolloutCommand {
     Pause(Id),
     /// Continue a rollout that is paused or halted. Hosts that have failed stay so
     Resume(Id),
-    /// End a rollout, abort its moves, and put its hosts back in use. VMs stay where they are
+    /// End a rollout, abort its moves, and put its hosts back in use unless their patches may have begun. VMs stay where they are
     Cancel(Id),
     /// Patch a rollout's hosts as `rollout start --exec` does. Several workers may run at once
     Work {

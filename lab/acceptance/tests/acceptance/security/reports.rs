@@ -88,6 +88,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         notes: Default::default(),
         proof: Some(u64::MAX),
         kept: None,
+        provisioning: Default::default(),
         disk,
         name: record.name.clone(),
         copy,
