@@ -10,10 +10,10 @@ const VAIN_SEARCHES_MAX: usize = 128;
 
 impl Planner<'_> {
     /// Takes out as many hosts as the limits and the room allow, in the strategy's order.
-    pub(crate) fn admit(&mut self) {
+    pub(crate) fn admit(&mut self, efforts: &[Effort]) {
         let mut out = self.count(Stage::is_out);
         let mut is_worth_waiting = false;
-        for &effort in self.efforts() {
+        for &effort in efforts {
             if out >= self.terms.limits.max_out {
                 return;
             }
@@ -60,6 +60,44 @@ impl Planner<'_> {
                 }
             }
         }
+    }
+
+    /// Lets the hosts that lack berths wait again, if some host can then be emptied, which may be one of them.
+    pub(crate) fn retreat(&mut self, effort: Effort) {
+        let mut stuck = self.stuck_hosts();
+        stuck.retain(|host| self.pinned_on(*host).is_none());
+        if stuck.is_empty() {
+            return;
+        }
+        let mut other = self.clone();
+        (0..other.layout.books.len()).for_each(|host| other.drop_berths_on(host));
+        for &host in &stuck {
+            (other.layout.fleet.hosts[host].stage, other.back_in[host]) = (Stage::Waiting, 0.0);
+        }
+        other.strategy.order.splice(..0, stuck.iter().copied());
+        other.admit(&[effort]);
+        if !other.is_idle() {
+            let round = &mut other.round;
+            round.retreat =
+                Vec::from_iter(stuck.iter().copied().filter(|it| !round.drain.contains(it)));
+            round.drain.retain(|host| !stuck.contains(host));
+            round.compromises += round.retreat.len();
+            *self = other;
+        }
+    }
+
+    /// Whether nothing but the limit on their number, and perhaps a lack of room, keeps `host` from going out.
+    pub(crate) fn is_free_to_go_out(&self, host: usize) -> bool {
+        self.layout.books[host].arriving.is_empty()
+            && self.has_quorum_without(host, Stage::is_out)
+            && self.hindrance(host).is_none()
+    }
+
+    /// Takes `host` out with no berths, for a plan.
+    pub(crate) fn put_out(&mut self, host: usize) {
+        self.layout.fleet.hosts[host].stage = Stage::Draining;
+        self.give_last_turn(host);
+        self.round.drain.push(host);
     }
 
     /// What keeps `host` in, however much room there is.

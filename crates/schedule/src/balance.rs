@@ -3,7 +3,7 @@
 //! A host's *fill* is what its copies take, over what they could take. Every move here makes the sum of
 //! the squares of the fills smaller, each weighted by its host's size, so the moves come to an end.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use crate::choice::Effort;
 use crate::fleet::{Fleet, Move, Slot, Stage, Way};
@@ -223,13 +223,13 @@ impl Layout {
         absent
     }
 
-    /// Fills the hosts that are back with their own disks, which need only their changes. A copy that had to go to the
+    /// Fills those of `homes` that are back with their own disks, which need only their changes. A copy that had to go to the
     /// rack of its owner or its standby comes back too.
-    fn bring_some_home(&mut self, rules: &dyn Rules) -> Vec<Move> {
+    pub(crate) fn bring_some_home(&mut self, rules: &dyn Rules, homes: Range<usize>) -> Vec<Move> {
         let mut moves = Vec::new();
         let mean = self.mean_fill();
-        for home in 0..self.books.len() {
-            if self.fleet.hosts[home].stage != Stage::Done || self.books[home].owed_bytes == 0 {
+        for home in homes {
+            if self.fleet.hosts[home].stage != Stage::Done || self.owed_bytes(home) == 0 {
                 continue;
             }
             for slot in self.absent_from(home) {
@@ -286,9 +286,8 @@ impl Planner<'_> {
             return self.bring_all_home();
         }
         if self.is_returning {
-            self.round
-                .moves
-                .extend(self.layout.bring_some_home(self.rules));
+            let homes = 0..self.layout.books.len();
+            (self.round.moves).extend(self.layout.bring_some_home(self.rules, homes));
         }
         if self.count(|stage| stage == Stage::Waiting || stage.is_out()) == 0 {
             let moves = self

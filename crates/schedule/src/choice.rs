@@ -28,10 +28,23 @@ pub(crate) enum Effort {
     Patient,
     /// Copies may be moved off patched hosts to make room.
     MakeRoom,
+    /// So they may off hosts that are still to be patched, and are not out.
+    Shuffle,
     /// A VM may be handed over more than twice.
     MoreHandoffs,
     /// A disk may end in the rack of its standby.
     SharedRack,
+}
+
+impl Effort {
+    pub(crate) const USUAL: &[Self] = &[Self::Prompt, Self::Patient, Self::MakeRoom];
+    /// The efforts of a rollout that is stuck. With each, it tries a retreat before it goes on to the next.
+    pub(crate) const LAST_RESORTS: &[Self] = &[
+        Self::MakeRoom,
+        Self::Shuffle,
+        Self::MoreHandoffs,
+        Self::SharedRack,
+    ];
 }
 
 /// How a host is chosen.
@@ -135,7 +148,7 @@ impl Layout {
     }
 
     /// The rate at which `from` would copy to `to`, alone or beside the transfers under way.
-    fn rate(&self, from: usize, to: usize, is_alone: bool) -> f64 {
+    pub(crate) fn rate(&self, from: usize, to: usize, is_alone: bool) -> f64 {
         let (source, destination) = (&self.fleet.hosts[from], &self.fleet.hosts[to]);
         let mut rate = source.bytes_per_second;
         let mut pass = |link: f64, senders: &Senders| {
@@ -161,15 +174,6 @@ impl Layout {
 }
 
 impl Planner<'_> {
-    /// The efforts that this round may make, the least first.
-    pub(crate) fn efforts(&self) -> &'static [Effort] {
-        use Effort::{MakeRoom, MoreHandoffs, Patient, Prompt, SharedRack};
-        match self.terms.may_compromise {
-            true => &[Prompt, Patient, MakeRoom, MoreHandoffs, SharedRack],
-            false => &[Prompt, Patient, MakeRoom],
-        }
-    }
-
     /// Whether a copy on `from` may count on the room of `to`. A host that is out may wait only for those
     /// that went out before it, or that wait for nothing.
     pub(crate) fn may_count_on(&self, from: usize, to: usize) -> bool {
@@ -306,15 +310,17 @@ impl Planner<'_> {
                     + strategy.detour * place.data_bytes / host.bytes_per_second;
             }
         }
+        let owed_bytes = if self.is_returning {
+            layout.owed_bytes(to)
+        } else {
+            0
+        };
         if way == Way::Copy {
-            let fill = book.fill_with(need + book.owed_bytes * i64::from(self.is_returning));
+            let fill = book.fill_with(need + owed_bytes);
             price += whole * CROWDING_WEIGHT * f64::from(fill > CROWDED_FILL);
             price += whole * (strategy.evenness * fill - strategy.evenness.min(0.0));
         }
-        if self.is_returning
-            && need > 0
-            && to != place.home
-            && book.spare_bytes - need < book.owed_bytes
+        if self.is_returning && need > 0 && to != place.home && book.spare_bytes - need < owed_bytes
         {
             price += whole
                 * if self.terms.limits.go_home {

@@ -84,6 +84,8 @@ pub struct Place {
     pub data_bytes: f64,
     /// What they take of a host's room.
     pub space_bytes: i64,
+    /// The part of that which does not become room again when they leave.
+    pub residue_bytes: i64,
     /// Their move, if one has been ordered.
     pub transfer: Option<Transfer>,
     /// The host on which an earlier round set room aside for them.
@@ -152,8 +154,10 @@ pub struct Terms {
     pub limits: Limits,
     /// Whether hosts may go out and down now.
     pub may_start: bool,
-    /// Whether a rollout that is stuck may hand a VM over a third time, or put it in its standby's rack.
+    /// Whether a rollout that is stuck may make [`Round::compromises`](crate::Round::compromises).
     pub may_compromise: bool,
+    /// Whether it may follow a plan, which counts on every host to come back.
+    pub may_plan: bool,
     /// Sets of hosts, each with how many of them may be down at once.
     pub quorums: Vec<(Vec<usize>, usize)>,
 }
@@ -164,7 +168,32 @@ impl From<Limits> for Terms {
             limits,
             may_start: true,
             may_compromise: true,
+            may_plan: true,
             quorums: Vec::new(),
+        }
+    }
+}
+
+impl Terms {
+    /// These terms, for a rollout that is never paused and waits for no host that has failed.
+    pub(crate) fn unhindered(&self) -> Self {
+        Self {
+            may_start: true,
+            may_compromise: true,
+            ..self.clone()
+        }
+    }
+}
+
+impl Host {
+    /// In how many seconds the host should be back, if it is down. The longer it is overdue, the longer it is likely
+    /// to stay away.
+    pub(crate) fn seconds_down_left(&self) -> Option<f64> {
+        match self.stage {
+            Stage::Down { seconds } => {
+                Some((self.reboot_seconds - seconds).abs().max(f64::EPSILON))
+            }
+            _ => None,
         }
     }
 }
@@ -198,6 +227,11 @@ impl Place {
             space_bytes,
             ..Self::default()
         }
+    }
+
+    /// The room that their host gains when they leave.
+    pub(crate) fn freed_bytes(&self) -> i64 {
+        self.space_bytes - self.residue_bytes
     }
 
     /// The host that the copies are going to, or have a berth on.

@@ -1,5 +1,7 @@
 //! Where every copy is, is going, and has a berth, and what that leaves of each host's room.
 
+use std::cell::OnceCell;
+
 use crate::fleet::{Fleet, Group, Host, Move, Place, Slot, Transfer, Way};
 
 /// A rollout hands no VM over more often than this, unless it could not go on otherwise.
@@ -47,8 +49,8 @@ pub(crate) struct Book {
     pub limit_bytes: i64,
     /// The room that it will have once every transfer has ended and every berth is taken.
     pub spare_bytes: i64,
-    /// The part of that room which its natives would take if they came back.
-    pub owed_bytes: i64,
+    /// Its [`Layout::owed_bytes`], if those have been counted since they last changed.
+    owed_bytes: OnceCell<i64>,
 }
 
 /// The hosts that copy through one link, each with its number of transfers.
@@ -109,7 +111,6 @@ impl Layout {
                 this.enter(slot);
             }
         }
-        (0..this.books.len()).for_each(|host| this.count_owed(host));
         (this, berths)
     }
 
@@ -121,7 +122,7 @@ impl Layout {
         if let Some(transfer) = place.transfer {
             self.list_transfer(slot, transfer);
             if transfer.way != Way::Handover {
-                self.books[place.host].spare_bytes += place.space_bytes;
+                self.books[place.host].spare_bytes += place.freed_bytes();
                 self.books[transfer.to].limit_bytes += place.space_bytes;
             }
         }
@@ -266,12 +267,13 @@ impl Layout {
 
     fn shift(&mut self, slot: Slot, to: usize, bytes: i64) {
         let Place { host, home, .. } = *self.place(slot);
-        self.books[host].spare_bytes += bytes;
+        self.books[host].spare_bytes += bytes.signum() * self.place(slot).freed_bytes();
         self.books[to].spare_bytes -= bytes;
-        self.count_owed(home);
+        self.books[home].owed_bytes.take();
     }
 
-    fn count_owed(&mut self, host: usize) {
+    /// The room that the natives of `host` would take if they came back.
+    pub(crate) fn owed_bytes(&self, host: usize) -> i64 {
         let may_return = |slot: &&Slot| {
             let (group, place) = (self.group(**slot), self.place(**slot));
             let is_away = (group.places.iter()).all(|it| it.target().unwrap_or(it.host) != host);
@@ -280,7 +282,8 @@ impl Layout {
             is_away && (self.go_home || (has_handoff && has_seed()))
         };
         let away = self.books[host].natives.iter().filter(may_return);
-        self.books[host].owed_bytes = away.map(|slot| self.place(*slot).space_bytes).sum();
+        let count = || away.map(|slot| self.place(*slot).space_bytes).sum();
+        *self.books[host].owed_bytes.get_or_init(count)
     }
 
     /// Notes that `slot` has been ordered to `to`.
@@ -312,7 +315,7 @@ impl Layout {
             }
         }
         (self.books[host].stale).retain(|stale| groups[*stale].seeds.contains(&host));
-        self.count_owed(host);
+        self.books[host].owed_bytes.take();
     }
 
     fn list_transfer(&mut self, slot: Slot, transfer: Transfer) {
@@ -349,7 +352,7 @@ impl Layout {
         if transfer.way == Way::Handover {
             self.relocate(Slot { place: 1, ..slot }, from);
         } else {
-            self.fleet.hosts[from].room_bytes += self.place(slot).space_bytes;
+            self.fleet.hosts[from].room_bytes += self.place(slot).freed_bytes();
             self.fleet.groups[slot.group].seeds.push(from);
             self.books[from].stale.push(slot.group);
             self.books[from].has_lost_copies = true;

@@ -4,12 +4,15 @@
 //!
 //! - [`next`] decides what to do now. It needs only the present state, so it goes on after any failure.
 //! - [`forecast`] plays the rest of a rollout in a fluid model, which makes the same decisions.
-//! - [`improve`] tries other [`Strategy`]s in that model, and keeps the best.
+//! - A [`Search`] tries other [`Strategy`]s in that model, and keeps the best.
 //! - [`rebalance`] chooses the moves that mend broken rules and even out how full the hosts are.
 //!
 //! A host goes out only once every copy that must leave it has a *berth*: room that is set aside on another
 //! host, which has it now or is sure to have it later. So hosts that are out never wait for each other in a
 //! circle. When a copy's turn comes, it may still go to a better host than its berth.
+//!
+//! A small fleet has few choices, and one poor choice can cost a third handoff much later. So while all goes well it
+//! follows a *plan*, which the model has played to the end. Berths take over whenever there is none.
 //! `journal/rollout-schedule.md` compares the designs.
 
 mod admission;
@@ -19,7 +22,10 @@ mod fleet;
 mod layout;
 mod model;
 mod packing;
+mod plan;
 mod round;
+mod search;
+mod sketch;
 mod strategy;
 
 pub use balance::{Reason, Rebalancing, rebalance};
@@ -27,5 +33,8 @@ pub use fleet::{Fleet, Group, Host, Limits, Move, Place, Slot, Stage, Terms, Tra
 pub use layout::{Layout, Rules};
 pub use model::{Forecast, Turn, forecast};
 pub use packing::Obstacle;
+pub use plan::Step;
 pub use round::{Round, next};
-pub use strategy::{Strategy, improve};
+pub use search::Search;
+pub use sketch::Habit;
+pub use strategy::Strategy;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crate::fleet::{Fleet, Slot, Stage, Terms, Way};
 use crate::layout::{HANDOFFS_MAX, Layout, Rules};
 use crate::packing::Obstacle;
+use crate::plan::Step;
 use crate::round::Planner;
 use crate::strategy::{Strategy, turn_seconds};
 
@@ -17,22 +18,22 @@ pub(crate) const START_SECONDS: f64 = 0.08;
 /// The time from its last byte until its source may go down.
 pub(crate) const FINISH_SECONDS: f64 = 0.2;
 /// The share of a link that carries data.
-const GOODPUT: f64 = 0.93;
+pub(crate) const GOODPUT: f64 = 0.93;
 /// How fast a host compares copies, unless its link is faster still. That is a guess of four disks at 1 GB/s each.
 pub(crate) const COMPARE_BYTES_PER_SECOND: f64 = 4e9;
 /// The share of a disk that has changed when it comes back to a stale copy. It is a guess.
-const CHANGED_SHARE: f64 = 0.02;
+pub(crate) const CHANGED_SHARE: f64 = 0.02;
 
 /// A guest that writes more than this share of the link is taken to be slowed to it.
 const WRITE_SHARE_MAX: f64 = 0.9;
 /// With more groups than this, events that are close together are taken in one step.
-const EXACT_GROUPS_MAX: usize = 2000;
+pub(crate) const EXACT_GROUPS_MAX: usize = 2000;
 /// A host's turn then has about this many steps, and is about one step too long.
 const STEPS_PER_TURN: f64 = 100.0;
 /// The model gives up after this many rounds for each group and host, in case returns keep displacing each other.
 const ROUNDS_PER_ITEM_MAX: usize = 20;
 /// Less than this of a transfer, or of a second, is nothing.
-const NOTHING: f64 = 1e-9;
+pub(crate) const NOTHING: f64 = 1e-9;
 
 /// What the rest of a rollout will take.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +46,10 @@ pub struct Forecast {
     pub handoffs: usize,
     /// How many handoffs will have been a group's third or later.
     pub excess_handoffs: usize,
+    /// The sum of the [`Round::compromises`](crate::Round::compromises).
+    pub compromises: usize,
+    /// All that will be decided, in order.
+    pub steps: Vec<Step>,
     /// How many standbys will be in the rack of their owner.
     pub shared_racks: usize,
     /// By how much the hosts will be fuller or emptier than they should.
@@ -70,30 +75,14 @@ pub struct Turn {
 
 /// Plays the rest of the rollout, as if it were never paused and nothing failed.
 pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Strategy) -> Forecast {
-    let terms = Terms {
-        may_start: true,
-        may_compromise: true,
-        ..terms.clone()
-    };
+    let terms = terms.unhindered();
     let turns = turn_seconds(fleet, terms.limits);
     let step_seconds_min = match fleet.groups.len() > EXACT_GROUPS_MAX {
         true => turns.iter().sum::<f64>() / turns.len() as f64 / STEPS_PER_TURN,
         false => 0.0,
     };
-    let mut model = Model {
-        planner: Planner::new(fleet.clone(), rules, &terms, strategy.clone()),
-        links: Links::new(fleet),
-        due_at: vec![0.0; fleet.groups.len()],
-        turns: vec![Turn::default(); fleet.hosts.len()],
-        down: Vec::from_iter(
-            (0..turns.len()).filter(|it| matches!(fleet.hosts[*it].stage, Stage::Down { .. })),
-        ),
-        forecast: Forecast::default(),
-    };
-    for host in &mut model.planner.layout.fleet.hosts {
-        host.room_bytes += std::mem::take(&mut host.freeing_bytes);
-    }
-    for _ in 0..ROUNDS_PER_ITEM_MAX * (1 + fleet.groups.len() + fleet.hosts.len()) {
+    let mut model = Model::new(fleet, rules, &terms, strategy);
+    'rounds: for _ in 0..ROUNDS_PER_ITEM_MAX * (1 + fleet.groups.len() + fleet.hosts.len()) {
         model.decide();
         let began = model.forecast.seconds;
         let mut has_news = false;
@@ -106,11 +95,36 @@ pub fn forecast(fleet: &Fleet, rules: &dyn Rules, terms: &Terms, strategy: &Stra
             match model.advance(limit, step_seconds_min / 4.0) {
                 Some(is_news) => has_news |= is_news,
                 None if has_news => break,
-                None => return model.conclude(),
+                None if model.planner.strategy.plan.is_empty() => break 'rounds,
+                None => {
+                    model.planner.strategy.plan.clear();
+                    break;
+                }
             }
         }
     }
-    model.conclude()
+    model.forecast.concluded(&model.planner.layout)
+}
+
+/// Plays the next `seconds` of the rollout. Returns the scheduler as it is then, and the steps that it has taken.
+pub(crate) fn play_for<'a>(
+    fleet: &Fleet,
+    rules: &'a dyn Rules,
+    terms: &'a Terms,
+    strategy: &Strategy,
+    seconds: f64,
+) -> (Planner<'a>, Vec<Step>) {
+    let mut model = Model::new(fleet, rules, terms, strategy);
+    while model.forecast.seconds + NOTHING < seconds {
+        model.decide();
+        if model
+            .advance(seconds - model.forecast.seconds, 0.0)
+            .is_none()
+        {
+            break;
+        }
+    }
+    (model.planner, model.forecast.steps)
 }
 
 struct Model<'a> {
@@ -260,12 +274,35 @@ impl Flow {
     }
 }
 
-impl Model<'_> {
+impl<'a> Model<'a> {
+    fn new(fleet: &Fleet, rules: &'a dyn Rules, terms: &'a Terms, strategy: &Strategy) -> Self {
+        let mut planner = Planner::new(fleet.clone(), rules, terms, strategy.clone());
+        let mut down = Vec::new();
+        for (index, host) in planner.layout.fleet.hosts.iter_mut().enumerate() {
+            host.room_bytes += std::mem::take(&mut host.freeing_bytes);
+            if let Some(left) = host.seconds_down_left() {
+                let seconds = host.reboot_seconds - left;
+                host.stage = Stage::Down { seconds };
+                down.push(index);
+            }
+        }
+        Self {
+            planner,
+            links: Links::new(fleet),
+            due_at: vec![0.0; fleet.groups.len()],
+            turns: vec![Turn::default(); fleet.hosts.len()],
+            down,
+            forecast: Forecast::default(),
+        }
+    }
+
     fn decide(&mut self) {
         let now = self.forecast.seconds;
         loop {
             self.note_empty_hosts();
             let round = self.planner.decide();
+            self.forecast.compromises += round.compromises;
+            (self.forecast.steps).append(&mut self.planner.steps);
             for order in &round.moves {
                 self.due_at[order.slot.group] = now + START_SECONDS;
                 self.forecast.handoffs += usize::from(order.slot.is_owner());
@@ -369,22 +406,24 @@ impl Model<'_> {
         });
         Some(!ended.is_empty() || self.down.len() < down)
     }
+}
 
-    fn conclude(self) -> Forecast {
-        let layout = &self.planner.layout;
+impl Forecast {
+    /// Adds what follows from the `layout` in which the rollout ends.
+    pub(crate) fn concluded(self, layout: &Layout) -> Self {
         let groups = layout.fleet.groups.iter();
         let slots = layout.books.iter().flat_map(|book| &book.residents);
         let shares_rack = |slot: &&Slot| {
             !slot.is_owner() && layout.shares_rack(**slot, layout.place(**slot).host)
         };
-        Forecast {
+        Self {
             excess_handoffs: groups
                 .map(|it| usize::from(it.handoffs.saturating_sub(HANDOFFS_MAX)))
                 .sum(),
             shared_racks: slots.filter(shares_rack).count(),
             uneven_bytes: layout.uneven_bytes(),
             fills: layout.books.iter().map(|book| book.fill_with(0)).collect(),
-            ..self.forecast
+            ..self
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use crate::choice::{Aim, Effort};
-use crate::fleet::{Move, Slot};
+use crate::fleet::{Move, Slot, Stage};
 use crate::layout::HANDOFFS_MAX;
 use crate::round::Planner;
 
@@ -103,7 +103,7 @@ impl Planner<'_> {
         };
         let mut hosts = Vec::from_iter((0..layout.books.len()).filter(may_serve).filter_map(lack));
         hosts.sort_unstable();
-        let tries = if effort >= Effort::MoreHandoffs {
+        let tries = if effort > Effort::MakeRoom {
             16 * CLEARINGS_MAX
         } else {
             CLEARINGS_MAX
@@ -113,12 +113,15 @@ impl Planner<'_> {
         hosts.into_iter().any(|to| self.clear(slot, to, effort))
     }
 
-    /// The copies that may be moved off `host` to make room. None is taken off a host that is still to be
-    /// patched, which would then count as out.
+    /// The copies that may be moved off `host` to make room. To take one off a host that is still to be patched
+    /// is a compromise, because that host does not count as out.
     fn evictable(&self, host: usize, effort: Effort) -> impl Iterator<Item = Slot> {
         let layout = &self.layout;
-        let is_lasting = |host: usize| layout.fleet.hosts[host].stage.is_lasting();
-        let residents = match effort >= Effort::MakeRoom && is_lasting(host) {
+        let may_send = move |host: usize| match layout.fleet.hosts[host].stage {
+            Stage::Waiting => effort >= Effort::Shuffle,
+            stage => stage.is_lasting(),
+        };
+        let residents = match effort >= Effort::MakeRoom && may_send(host) {
             true => &layout.books[host].residents[..],
             false => &[],
         };
@@ -128,7 +131,7 @@ impl Planner<'_> {
         };
         residents.iter().copied().filter(move |slot| {
             let has_handoffs = !slot.is_owner() || layout.group(*slot).handoffs <= handoffs_max;
-            layout.is_at_rest(*slot) && is_lasting(layout.sender(*slot)) && has_handoffs
+            layout.is_at_rest(*slot) && may_send(layout.sender(*slot)) && has_handoffs
         })
     }
 

@@ -7,6 +7,7 @@ use crate::choice::{Aim, Effort};
 use crate::fleet::{Fleet, Move, Slot, Stage, Terms, Way};
 use crate::layout::{Layout, Rules};
 use crate::packing::Obstacle;
+use crate::plan::Step;
 use crate::strategy::Strategy;
 
 /// Moves are ordered until a link has work for this long, which covers the time between two rounds.
@@ -22,6 +23,8 @@ const SECOND_THOUGHTS_MAX: usize = 4;
 pub struct Round {
     /// The waiting hosts that go out.
     pub drain: Vec<usize>,
+    /// The draining hosts that wait again, so that others can use their room or their places. They do so first.
+    pub retreat: Vec<usize>,
     /// The ready hosts that go down.
     pub down: Vec<usize>,
     /// The moves to order, the most urgent first.
@@ -30,6 +33,9 @@ pub struct Round {
     pub blocked: BTreeMap<usize, Obstacle>,
     /// Whether no move is under way, and none must follow once the hosts are back.
     pub is_settled: bool,
+    /// How much of this is done only because the rollout would otherwise be stuck: a retreat, a move off a host that
+    /// is not out, a VM's third handoff, or a move into its standby's rack.
+    pub compromises: usize,
 }
 
 /// Decides what to do now, and changes `fleet` as if that had been ordered.
@@ -38,12 +44,21 @@ pub struct Round {
 /// back in the next round. Otherwise they are worked out again, and a very tight fit may not be found twice.
 pub fn next(fleet: &mut Fleet, rules: &dyn Rules, terms: &Terms, strategy: &mut Strategy) -> Round {
     let mut planner = Planner::new(std::mem::take(fleet), rules, terms, strategy.clone());
+    // The caller may fail to carry the round out, so nothing is forgotten until `fleet` shows that it was done.
+    let plan = planner.strategy.plan.clone();
     let round = planner.decide();
-    (*fleet, *strategy) = (planner.layout.fleet, planner.strategy);
+    (*fleet, *strategy) = (
+        planner.layout.fleet,
+        Strategy {
+            plan,
+            ..planner.strategy
+        },
+    );
     round
 }
 
 /// The state of the scheduler within a round. The model keeps it from one round to the next.
+#[derive(Clone)]
 pub(crate) struct Planner<'a> {
     pub layout: Layout,
     pub rules: &'a dyn Rules,
@@ -64,6 +79,8 @@ pub(crate) struct Planner<'a> {
     pub is_returning: bool,
     /// The copies that may have been given a berth to make room for another.
     pub evicted: Vec<Slot>,
+    /// What the last round has decided, in order.
+    pub steps: Vec<Step>,
     /// How many berths have been sought.
     pub searches: usize,
     turns: usize,
@@ -101,10 +118,16 @@ impl<'a> Planner<'a> {
             reboot_factor: 1.0,
             is_returning: false,
             evicted: Vec::new(),
+            steps: Vec::new(),
             searches: 0,
             turns,
         };
-        this.restore(berths);
+        this.review_plan();
+        this.restore(if this.strategy.plan.is_empty() {
+            berths
+        } else {
+            Vec::new()
+        });
         this
     }
 
@@ -130,20 +153,27 @@ impl<'a> Planner<'a> {
 
     pub(crate) fn decide(&mut self) -> Round {
         self.survey();
-        self.mend_berths();
+        let is_planned = !self.strategy.plan.is_empty();
+        if !is_planned {
+            self.mend_berths();
+        }
         if self.terms.may_start {
             self.power_down();
-            self.admit();
         }
-        let draining = self.in_turn(Stage::Draining);
-        draining.into_iter().for_each(|host| self.feed(host));
-        let is_balanced = self.restore_balance();
+        match is_planned {
+            true => self.follow_plan(),
+            false => self.follow_berths(),
+        }
+        let is_balanced = !is_planned && self.restore_balance();
         if !self.is_idle() {
             let hosts = &self.layout.fleet.hosts;
             (self.round.blocked)
                 .retain(|host, why| why.is_lasting() || hosts[*host].stage != Stage::Waiting);
         }
         self.round.is_settled = is_balanced && self.is_still();
+        let outs = self.round.drain.iter().map(|host| Step::Out(*host));
+        self.steps =
+            Vec::from_iter(outs.chain(self.round.moves.iter().map(|it| self.step_of(*it))));
         // A move that has little to send should not wait behind one that has much.
         let is_copy = |it: &Move| {
             self.layout
@@ -154,6 +184,33 @@ impl<'a> Planner<'a> {
         self.round.moves.sort_by_key(is_copy);
         self.layout.settle();
         std::mem::take(&mut self.round)
+    }
+
+    fn follow_berths(&mut self) {
+        if self.terms.may_start {
+            self.admit(Effort::USUAL);
+        }
+        if self.terms.may_compromise {
+            self.compromise();
+        }
+        self.salvage();
+        let draining = self.in_turn(Stage::Draining);
+        draining.into_iter().for_each(|host| self.feed(host));
+    }
+
+    /// Does the least harm that gets a stuck rollout going again.
+    fn compromise(&mut self) {
+        for &effort in Effort::LAST_RESORTS {
+            if self.is_idle() {
+                self.pack_stuck_hosts(effort);
+            }
+            if self.is_idle() && self.terms.may_start {
+                self.admit(&[effort]);
+            }
+            if self.is_idle() && self.terms.may_start {
+                self.retreat(effort);
+            }
+        }
     }
 
     /// Works out what the choices of this round rest on.
@@ -174,9 +231,7 @@ impl<'a> Planner<'a> {
             *back_in = match host.stage {
                 Stage::Draining => f64::INFINITY,
                 Stage::Ready => host.reboot_seconds * self.reboot_factor,
-                // The longer a host is overdue, the longer it is likely to stay away.
-                Stage::Down { seconds } => (host.reboot_seconds - seconds).abs().max(f64::EPSILON),
-                _ => 0.0,
+                _ => host.seconds_down_left().unwrap_or(0.0),
             };
         }
         self.roomiest.sort_by_key(|host| {
@@ -192,44 +247,53 @@ impl<'a> Planner<'a> {
 
     /// Finds berths for the copies on draining hosts that have none, as after a failure.
     fn mend_berths(&mut self) {
+        for host in self.in_turn(Stage::Draining) {
+            if !self.layout.fleet.hosts[host].is_up {
+                self.drop_berths_on(host);
+                self.round.blocked.insert(host, Obstacle::Silent);
+            }
+        }
+        (Effort::USUAL[1..].iter()).for_each(|effort| self.pack_stuck_hosts(*effort));
+    }
+
+    /// The draining hosts that are up, and for which this round has yet to find all berths. Each comes after those
+    /// that it may count on.
+    pub(crate) fn stuck_hosts(&self) -> Vec<usize> {
         let mut stuck = self.in_turn(Stage::Draining);
-        // Each host is looked at after those that it may count on.
-        stuck.sort_by_cached_key(|host| self.unordered(*host).next().is_some());
-        for host in
-            Vec::from_iter(stuck.extract_if(.., |host| !self.layout.fleet.hosts[*host].is_up))
-        {
-            self.drop_berths_on(host);
-            self.round.blocked.insert(host, Obstacle::Silent);
+        stuck.retain(|it| self.layout.fleet.hosts[*it].is_up && self.back_in[*it].is_infinite());
+        stuck.sort_by_key(|host| self.unordered(*host).next().is_some());
+        stuck
+    }
+
+    fn without_berth(&self, host: usize) -> Vec<Slot> {
+        let has_none = |slot: &Slot| self.layout.place(*slot).berth.is_none();
+        self.unordered(host).filter(has_none).collect()
+    }
+
+    fn pack_stuck_hosts(&mut self, effort: Effort) {
+        for host in self.stuck_hosts() {
+            if effort > Effort::MakeRoom && !self.is_idle() {
+                return;
+            } else if effort > Effort::Patient {
+                self.give_last_turn(host);
+            }
+            if self.pinned_on(host).is_none()
+                && self.pack(&mut self.without_berth(host), effort).is_ok()
+            {
+                self.back_in[host] = self.expected_back_in(host);
+                self.order_evictions();
+            } else {
+                self.drop_berths_on(host);
+            }
         }
-        let lacks_berth = |this: &Self, host| {
-            Vec::from_iter(
-                this.unordered(host)
-                    .filter(|it| this.layout.place(*it).berth.is_none()),
-            )
-        };
-        for &effort in &self.efforts()[1..] {
-            stuck.retain(|&host| {
-                if effort > Effort::MakeRoom && !self.is_idle() {
-                    return true;
-                } else if effort > Effort::Patient {
-                    self.give_last_turn(host);
-                }
-                let is_packed = self.pinned_on(host).is_none()
-                    && self.pack(&mut lacks_berth(self, host), effort).is_ok();
-                if is_packed {
-                    self.back_in[host] = self.expected_back_in(host);
-                    self.order_evictions();
-                } else {
-                    self.drop_berths_on(host);
-                }
-                !is_packed
-            });
-        }
-        // What can leave such a host does so meanwhile.
-        for host in stuck {
+    }
+
+    /// Says why hosts are stuck, and lets what can leave them do so meanwhile.
+    fn salvage(&mut self) {
+        for host in self.stuck_hosts() {
             let pinned = self.pinned_on(host);
             self.round.blocked.extend(pinned.map(|it| (host, it)));
-            for slot in lacks_berth(self, host) {
+            for slot in self.without_berth(host) {
                 if !self.berth(slot, Aim::Berth, Effort::Patient) {
                     let obstacle = self.obstacle(slot);
                     self.round.blocked.entry(host).or_insert(obstacle);
@@ -238,7 +302,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn drop_berths_on(&mut self, host: usize) {
+    pub(crate) fn drop_berths_on(&mut self, host: usize) {
         for slot in self.layout.books[host].expected.clone() {
             self.layout.set_berth(slot, None);
         }
@@ -275,7 +339,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn may_begin(&self, slot: Slot, to: usize) -> bool {
+    pub(crate) fn may_begin(&self, slot: Slot, to: usize) -> bool {
         let (host, need) = (&self.layout.fleet.hosts[to], self.layout.need(slot, to));
         let mut places = self.layout.group(slot).places.iter();
         !host.stage.is_out()
@@ -284,7 +348,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether a move of `slot` to `to` needs no link, or its link will soon be idle.
-    fn is_due(&self, slot: Slot, to: usize) -> bool {
+    pub(crate) fn is_due(&self, slot: Slot, to: usize) -> bool {
         let (layout, sender) = (&self.layout, self.layout.sender(slot));
         let whole =
             layout.books[sender].limit_bytes as f64 / layout.fleet.hosts[sender].bytes_per_second;
@@ -294,6 +358,11 @@ impl<'a> Planner<'a> {
     }
 
     pub(crate) fn order(&mut self, order: Move) {
+        let layout = &self.layout;
+        let is_early = layout.fleet.hosts[layout.place(order.slot).host].stage == Stage::Waiting
+            && !self.terms.limits.go_home;
+        let is_harmful = layout.effort_for(order.slot, order.to) > Some(Effort::Prompt);
+        self.round.compromises += usize::from(is_early || is_harmful);
         self.layout.begin(order);
         self.round.moves.push(order);
     }

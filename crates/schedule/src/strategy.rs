@@ -1,22 +1,12 @@
-//! The order of the hosts and the weights of the scheduler's choices, and the search for better ones.
-//!
-//! No one setting suits every fleet. A roomy one should spread its disks and take them back, and a full
-//! one must pack them tightly to keep room for its largest. So the settings are tried in the model.
+//! The order of the hosts, and the weights of the scheduler's choices.
 
 use std::collections::VecDeque;
 
 use fastrand::Rng;
 
-use crate::fleet::{Fleet, Limits, Stage, Terms};
-use crate::layout::Rules;
-use crate::model::{Forecast, forecast};
-
-/// What a byte costs, beside the time that it takes: this share of that time again.
-const BYTES_WEIGHT: f64 = 0.7;
-/// A handoff costs as much as sending this share of an average group.
-const HANDOFF_SHARE: f64 = 0.05;
-/// A third handoff, or a standby in its owner's rack, costs as much as sending this many average groups.
-const BREACH_GROUPS: f64 = 50.0;
+use crate::fleet::{Fleet, Limits, Stage};
+use crate::plan::Step;
+use crate::sketch::Habit;
 
 /// How the scheduler makes its choices. Any strategy is safe, and a poor one only costs time or bytes.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +23,10 @@ pub struct Strategy {
     pub evenness: f64,
     /// A host is passed over if waits and slow paths would make its turn longer by more than this share.
     pub patience: f64,
+    /// The steps to the end of the rollout. While there are any, they take the place of all the above.
+    pub plan: Vec<Step>,
+    /// Each host's habit in the best sketch so far, from which the next search starts.
+    pub habits: Vec<Habit>,
 }
 
 /// How long each host would be out, if it had to wait for nothing.
@@ -88,6 +82,8 @@ impl Strategy {
             trespass: 0.5,
             evenness: 0.2,
             patience: 0.05,
+            plan: Vec::new(),
+            habits: Vec::new(),
         }
     }
 
@@ -95,6 +91,7 @@ impl Strategy {
     pub(crate) fn fit_to(&mut self, fleet: &Fleet) {
         let mut is_missing =
             Vec::from_iter(fleet.hosts.iter().map(|it| it.stage == Stage::Waiting));
+        self.habits.resize(fleet.hosts.len(), Habit::default());
         self.order.extend(waiting(fleet));
         self.order
             .retain(|host| is_missing.get_mut(*host).is_some_and(std::mem::take));
@@ -102,7 +99,7 @@ impl Strategy {
 
     /// The strategy to try at the `attempt`th step of a search. The changes that matter most come first,
     /// since a large fleet has time for only a few.
-    fn varied(&self, attempt: usize, random: &mut Rng) -> Self {
+    pub(crate) fn varied(&self, attempt: usize, random: &mut Rng) -> Self {
         let mut next = self.clone();
         let hosts = self.order.len();
         let mut pick = |values: &[f64]| values[random.usize(..values.len())];
@@ -110,16 +107,7 @@ impl Strategy {
             0 => next.returns_from = if self.returns_from == 0 { hosts } else { 0 },
             1 => (next.returns_from, next.detour, next.trespass) = (hosts, 0.3, 1.0),
             2 => next.evenness = -self.evenness,
-            _ if hosts > 1 && !attempt.is_multiple_of(4) => {
-                let (from, to) = (random.usize(..hosts), random.usize(..hosts));
-                match random.bool() {
-                    true => next.order.swap(from, to),
-                    false => {
-                        let host = next.order.remove(from);
-                        next.order.insert(to, host);
-                    }
-                }
-            }
+            _ if hosts > 1 && !attempt.is_multiple_of(4) => reorder(&mut next.order, random),
             _ => match attempt / 4 % 5 {
                 0 => next.detour = pick(&[0.0, 0.2, 0.5, 1.0, 2.0, 4.0]),
                 1 => next.evenness = pick(&[-1.0, -0.2, 0.05, 0.2, 1.0]),
@@ -129,6 +117,17 @@ impl Strategy {
             },
         }
         next
+    }
+}
+
+/// Gives one host of `order` another place, or exchanges two.
+pub(crate) fn reorder(order: &mut Vec<usize>, random: &mut Rng) {
+    let (from, to) = (random.usize(..order.len()), random.usize(..order.len()));
+    if random.bool() {
+        order.swap(from, to);
+    } else {
+        let host = order.remove(from);
+        order.insert(to, host);
     }
 }
 
@@ -154,40 +153,4 @@ fn spread_over_racks(fleet: &Fleet, mut queue: VecDeque<usize>, max_out: usize) 
             left[back.rack] += back.bytes_per_second;
         }
     }
-}
-
-/// Tries changes to `strategy` for as long as `may_go_on` says so, and keeps each that the model finds
-/// no worse. Returns the forecast for the strategy that it leaves, which `may_go_on` is given too.
-pub fn improve(
-    fleet: &Fleet,
-    rules: &dyn Rules,
-    terms: &Terms,
-    strategy: &mut Strategy,
-    seed: u64,
-    mut may_go_on: impl FnMut(&Forecast) -> bool,
-) -> Forecast {
-    let hosts = fleet.hosts.len().max(1);
-    let all_links: f64 = fleet.hosts.iter().map(|host| host.bytes_per_second).sum();
-    let bytes_per_second = all_links / hosts as f64 * terms.limits.max_out.clamp(1, hosts) as f64;
-    let all_data: f64 = fleet.groups.iter().map(|it| it.places[0].data_bytes).sum();
-    let group_bytes = all_data / fleet.groups.len().max(1) as f64;
-    let price = |it: &Forecast| {
-        let groups = HANDOFF_SHARE * it.handoffs as f64
-            + BREACH_GROUPS * (it.excess_handoffs + it.shared_racks) as f64;
-        let bytes = BYTES_WEIGHT * it.bytes + 2.0 * it.uneven_bytes + groups * group_bytes;
-        (it.blocked.len(), it.seconds + bytes / bytes_per_second)
-    };
-    let mut random = Rng::with_seed(seed);
-    strategy.fit_to(fleet);
-    let mut best = forecast(fleet, rules, terms, strategy);
-    let mut attempt = 0;
-    while may_go_on(&best) {
-        let other = strategy.varied(attempt, &mut random);
-        let outcome = forecast(fleet, rules, terms, &other);
-        if price(&outcome) <= price(&best) {
-            (*strategy, best) = (other, outcome);
-        }
-        attempt += 1;
-    }
-    best
 }

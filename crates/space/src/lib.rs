@@ -21,8 +21,11 @@ const MIB: u64 = 1 << 20;
 
 /// The space that a copy takes beside an image of `data_bytes`: its small files, its logs, and the file
 /// system's map of the image.
+///
+/// The longest logs are a standby's two segments of 16 MiB. A disk of under 4 GiB may have longer logs than are
+/// counted here, but only on a drive with plenty of free space.
 pub fn overhead_bytes(data_bytes: u64) -> u64 {
-    48 * KIB + (data_bytes / 128).min(16 * MIB) + data_bytes / 4096
+    48 * KIB + (data_bytes / 128).min(32 * MIB) + data_bytes / 4096
 }
 
 /// The space that a copy takes in all, if its image takes `data_bytes`.

@@ -20,6 +20,8 @@ use crate::{clock, hosts};
 
 /// How many journeys are copied in one hold of the lock. It is a judgement.
 const JOURNEYS_PER_HOLD: usize = 2048;
+/// A host that is held up for less than this may only be syncing, and is no reason to change a plan. It is a judgement.
+const HELD_UP_SECONDS_MIN: f64 = 5.0;
 
 /// Reads in slices. A host may move on meanwhile, and that calls for another round.
 pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll> {
@@ -50,6 +52,11 @@ pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll>
             may_start: Draft::new(rollout, Timestamp::now()).closure().is_none(),
             quorums: cluster.fleet.control_plane.quorums(),
             reboot_seconds: patch_seconds(cluster, rollout),
+            seconds_down: rollout
+                .seconds_down()
+                .map(|(host, it)| (host.clone(), it))
+                .collect(),
+            seconds_held_up: seconds_held_up(cluster, rollout),
         }
     })
 }
@@ -101,9 +108,7 @@ fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage
         }
         Stage::Draining => schedule::Stage::Ready,
         Stage::Clearing | Stage::Ready | Stage::Down | Stage::Patched => schedule::Stage::Down {
-            seconds: turn
-                .times
-                .down_at
+            seconds: (turn.times.down_at.or(turn.ready_at))
                 .map_or(0.0, |at| clock::age(at).as_secs_f64()),
         },
         Stage::Done => schedule::Stage::Done,
@@ -114,18 +119,25 @@ fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage
 
 /// How long each of the rollout's hosts is expected to be down, if there is anything to go by.
 fn patch_seconds(cluster: &Cluster, rollout: Stored) -> Option<f64> {
-    let earlier = || {
-        let measured = cluster
+    rollout.entry.options.patch_seconds.or_else(|| {
+        let others = cluster
             .catalog
             .rollouts
             .all()
-            .filter(|it| it.count(&[Stage::Done]) > 0);
-        measured
-            .max_by_key(|it| it.entry.started_at)?
-            .mean_seconds_down()
-    };
-    let known = rollout
-        .mean_seconds_down()
-        .or(rollout.entry.options.patch_seconds);
-    known.or_else(earlier)
+            .filter(|it| it.id() != rollout.id());
+        let measured = others.filter(|it| it.seconds_down().next().is_some());
+        let latest = measured.max_by_key(|it| it.entry.started_at)?;
+        let sum: f64 = latest.seconds_down().map(|(_, seconds)| seconds).sum();
+        Some(sum / latest.seconds_down().count() as f64)
+    })
+}
+
+fn seconds_held_up(cluster: &Cluster, rollout: Stored) -> BTreeMap<HostName, f64> {
+    let outlook = cluster.fleet.rollouts.get(rollout.id());
+    let held = rollout.hosts_in(Stage::OUT).filter_map(|host| {
+        let hindrance = outlook?.hindrance(cluster, rollout, host)?;
+        let seconds = cluster.now - hindrance.since;
+        (hindrance.is_unforeseen && seconds >= HELD_UP_SECONDS_MIN).then(|| (host.clone(), seconds))
+    });
+    held.collect()
 }

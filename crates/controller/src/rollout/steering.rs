@@ -60,6 +60,12 @@ pub(super) async fn steer(
     let roll = Arc::new(input::gather(controller, source)?);
     let work = began.elapsed();
     let next = scheduler.next(controller, &roll).await;
+    for hosts in next.retreat.chunks(TURNS_PER_STEP_MAX) {
+        edit(controller, id, |_, draft| {
+            hosts.iter().for_each(|host| draft.retreat(host))
+        })
+        .await?;
+    }
     for hosts in next.drain.chunks(TURNS_PER_STEP_MAX) {
         edit(controller, id, |cluster, draft| {
             // A cancelled rollout hands a host on, unless that has gone down after all.

@@ -240,24 +240,13 @@ impl<'a> Stored<'a> {
             .saturating_sub(self.count(Stage::ENDED))
     }
 
-    /// The mean time for which the hosts that are done were down.
-    pub(crate) fn mean_seconds_down(self) -> Option<f64> {
-        let times = self
-            .parts
-            .turns
-            .values()
-            .filter(|it| it.stage == Stage::Done)
-            .map(|it| it.times);
-        let downs = times.filter_map(|it| {
-            Some(
-                it.ended_at?
-                    .duration_since(it.down_at?)
-                    .as_secs_f64()
-                    .max(0.0),
-            )
-        });
-        let (sum, count) = downs.fold((0.0, 0.0), |(sum, count), down| (sum + down, count + 1.0));
-        (count > 0.0).then(|| sum / count)
+    /// How long each host that is done was down.
+    pub(crate) fn seconds_down(self) -> impl Iterator<Item = (&'a HostName, f64)> {
+        self.hosts_in(&[Stage::Done]).filter_map(move |host| {
+            let times = self.turn(host).times;
+            let down = times.ended_at?.duration_since(times.down_at?);
+            Some((host, down.as_secs_f64().max(0.0)))
+        })
     }
 
     /// When the rollout's windows will have been open for `work` from `now` on, and one is open.

@@ -2,12 +2,14 @@
 //!
 //! `survey` turns the records and the reports into the scheduler's plain data, with `groups` for each VM, and
 //! `rules` answers its questions about placement. A [`Scheduler`] asks it what a rollout should do next, and has it
-//! search for a better strategy meanwhile. `words` says what it has found in an operator's terms.
+//! search for a better strategy meanwhile. `speeds` learns how long things take, and
+//! `words` says what it has found in an operator's terms.
 
 mod groups;
 mod rules;
 mod scheduler;
 mod search;
+mod speeds;
 mod survey;
 mod words;
 
@@ -30,8 +32,12 @@ pub(crate) struct Roll {
     pub may_start: bool,
     /// Sets of hosts, each with how many of them may be down at once.
     pub quorums: Vec<(Vec<HostName>, usize)>,
-    /// How long a host is down, if that is known.
+    /// How long a host was expected to be down before any was back, if there was anything to go by.
     pub reboot_seconds: Option<f64>,
+    /// How long each host that is back was down.
+    pub seconds_down: BTreeMap<HostName, f64>,
+    /// For how long each host that is out has been held up by something else than its moves, such as a guest.
+    pub seconds_held_up: BTreeMap<HostName, f64>,
     /// The groups that it has moved or is moving.
     pub journeys: BTreeMap<Group, Journey>,
 }
@@ -68,6 +74,8 @@ pub(crate) struct Wish {
 /// What a rollout should do now.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Next {
+    /// The draining hosts that wait again, before any goes out.
+    pub retreat: Vec<HostName>,
     /// The hosts that go out.
     pub drain: Vec<HostName>,
     /// The new moves, the most urgent first.
@@ -85,7 +93,7 @@ pub(crate) struct Next {
 pub(crate) struct Forecast {
     pub seconds: f64,
     pub bytes: u64,
-    /// How long each host was taken to be down.
+    /// How long a host was taken to be down, on average.
     pub reboot_seconds: f64,
     /// In how many seconds each host goes out, goes down and is back.
     pub hosts: Vec<(HostName, f64, f64, f64)>,

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::HostName;
-use tidewater_schedule::{self as pure, Fleet, Move, Slot, Stage, Strategy, Terms};
+use tidewater_schedule::{self as pure, Fleet, Move, Search, Slot, Stage, Strategy, Terms};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 use super::search::{self, Found};
+use super::speeds::Speeds;
 use super::survey::Survey;
 use super::{Journey, Next, Role, Roll, Wish};
 use crate::controller::Controller;
@@ -28,14 +29,9 @@ const PATIENCE_SECONDS_MAX: f64 = 300.0;
 const SHUNNING: Duration = Duration::from_secs(30);
 /// For how long a host that has fallen silent is expected back. It is a judgement.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
-/// With nothing to go by, a host is taken to be down for this share of the time that it takes to empty one. A fixed
-/// guess would dwarf the moves of a small fleet, and the first hosts would be chosen as if those were free.
-const REBOOT_SHARE: f64 = 0.5;
-/// The guess lies between the restart of an agent, and a server's usual patch and reboot.
-const REBOOT_SECONDS_MIN: f64 = 2.0;
-const REBOOT_SECONDS_MAX: f64 = 900.0;
-/// Once moves have been watched for this long, no link is counted on for much more than the best that was seen.
-const WATCHING: Duration = Duration::from_secs(10);
+/// A compromise is made only once it has seemed necessary for this long. By then the reports have shown the room that
+/// the last moves have freed, and a search has looked for another way.
+const STUCK_TIME_MIN: Duration = Duration::from_secs(4);
 
 /// Decides for one rollout.
 #[derive(Debug, Default)]
@@ -50,8 +46,9 @@ pub(crate) struct Scheduler {
     shunned: BTreeMap<(Group, HostName), Instant>,
     /// Since when each host that should be up has been silent.
     silent: BTreeMap<HostName, Instant>,
-    /// The most that any host has been seen to send, and when one was first seen to.
-    fastest: Option<(f64, Instant)>,
+    /// Since when every round has wanted a compromise.
+    stuck_since: Option<Instant>,
+    speeds: Speeds,
 }
 
 /// The last round.
@@ -119,7 +116,7 @@ impl Scheduler {
         .await;
         let given_up = self.give_up_hindered(&mut survey);
         self.recall(&mut survey);
-        self.set_speeds(&mut survey, roll);
+        self.speeds.apply(&mut survey, roll);
         let may_compromise = self.may_compromise(&survey);
         let (terms, survey, work) = (
             terms(&survey, roll, may_compromise),
@@ -127,26 +124,30 @@ impl Scheduler {
             began.elapsed(),
         );
 
-        let mut strategy = self.strategy(&survey, &terms).await;
+        let (known, new) = self.strategies(&survey, &terms).await;
         let began = Instant::now();
         let (rules, its_terms) = (Arc::clone(&survey), terms.clone());
-        let (mut round, fleet, strategy) = joined(spawn_blocking(move || {
-            let mut fleet = rules.fleet.clone();
-            (
-                pure::next(&mut fleet, &*rules, &its_terms, &mut strategy),
-                fleet,
-                strategy,
-            )
+        let (mut round, mut fleet, strategy) = joined(spawn_blocking(move || {
+            decide(&rules, &its_terms, known, new)
         }))
         .await;
-        if self.search.is_none() && self.found.as_ref().is_none_or(Found::is_old) {
+        let is_waiting = self.must_wait(&round);
+        if is_waiting {
+            fleet.clone_from(&survey.fleet);
+            round = pure::Round {
+                blocked: round.blocked,
+                ..pure::Round::default()
+            };
+        }
+        if self.search.is_none() && (is_waiting || self.found.as_ref().is_none_or(Found::is_old)) {
             self.searches += 1;
+            let (survey, strategy) = (Arc::clone(&survey), strategy.clone());
             self.search = Some(search::begin(
-                Arc::clone(&survey),
-                fleet.clone(),
+                survey,
                 terms,
-                strategy.clone(),
+                strategy,
                 self.searches,
+                is_waiting,
             ));
         }
 
@@ -171,11 +172,13 @@ impl Scheduler {
         round.moves.extend(staying);
         let moves = wishes(&survey, &fleet, &round.moves);
         let drain = Vec::from_iter(round.drain.iter().map(|host| survey.name(*host)));
-        tracing::trace!(?drain, ?moves, ?round.blocked, ?fleet.hosts, "decided");
+        let retreat = Vec::from_iter(round.retreat.iter().map(|host| survey.name(*host)));
+        tracing::trace!(?drain, ?retreat, ?moves, ?round.blocked, ?fleet.hosts, "decided");
         self.last = Some(Last {
             blocked: survey.reasons(&round.blocked),
             is_settled: round.is_settled && outline.2.is_empty(),
-            was_quiet: !roll.may_start || (moves.is_empty() && drain.is_empty()),
+            was_quiet: !roll.may_start
+                || (moves.is_empty() && drain.is_empty() && retreat.is_empty()),
             ended: Instant::now(),
             work: work + began.elapsed(),
             survey,
@@ -184,6 +187,7 @@ impl Scheduler {
             outline,
         });
         Next {
+            retreat,
             drain,
             moves,
             ..self.standing(roll)
@@ -203,23 +207,35 @@ impl Scheduler {
         }
     }
 
-    /// The best strategy that is known. Only the first round waits for a search.
-    async fn strategy(&mut self, survey: &Arc<Survey>, terms: &Terms) -> Strategy {
-        let search = match (self.search.take_if(|it| it.is_finished()), &self.last) {
-            (Some(search), _) => search,
-            (None, Some(last)) => return search::carry_over(&last.strategy, &last.survey, survey),
-            (None, None) => {
-                let strategy = Strategy::new(&survey.fleet, terms.limits);
-                search::begin(
-                    Arc::clone(survey),
-                    survey.fleet.clone(),
-                    terms.clone(),
-                    strategy,
-                    0,
-                )
-            }
+    /// The strategy of the last round, and any that a search has found since. Only the first round waits for one.
+    async fn strategies(
+        &mut self,
+        survey: &Arc<Survey>,
+        terms: &Terms,
+    ) -> (Strategy, Option<Strategy>) {
+        let Some(last) = &self.last else {
+            let strategy = Strategy::new(&survey.fleet, terms.limits);
+            let search = search::begin(Arc::clone(survey), terms.clone(), strategy, 0, true);
+            return (
+                self.found.insert(joined(search).await).strategy_for(survey),
+                None,
+            );
         };
-        self.found.insert(joined(search).await).strategy_for(survey)
+        let known = search::carry_over(&last.strategy, &last.survey, survey);
+        match self.search.take_if(|it| it.is_finished()) {
+            Some(search) => (
+                known,
+                Some(self.found.insert(joined(search).await).strategy_for(survey)),
+            ),
+            None => (known, None),
+        }
+    }
+
+    /// Whether `round` has a compromise for which it is too early.
+    fn must_wait(&mut self, round: &pure::Round) -> bool {
+        let since = self.stuck_since.unwrap_or_else(Instant::now);
+        self.stuck_since = (round.compromises > 0).then_some(since);
+        round.compromises > 0 && since.elapsed() < STUCK_TIME_MIN
     }
 
     /// Whether no host has only just failed. The rollout would rather wait a little for such a host than do
@@ -257,7 +273,7 @@ impl Scheduler {
         for (group, facts) in
             groups.filter(|(it, _)| it.places.iter().any(|place| place.berth.is_some()))
         {
-            if let Ok(index) = survey.groups.binary_search_by(|it| it.key.cmp(&facts.key)) {
+            if let Some(index) = survey.group_index(&facts.key) {
                 for (now, then) in survey.fleet.groups[index]
                     .places
                     .iter_mut()
@@ -307,10 +323,7 @@ impl Scheduler {
         }
         self.shunned.retain(|_, since| since.elapsed() < SHUNNING);
         for (key, host) in self.shunned.keys() {
-            if let (Ok(group), Some(host)) = (
-                survey.groups.binary_search_by(|it| it.key.cmp(key)),
-                survey.index(host),
-            ) {
+            if let (Some(group), Some(host)) = (survey.group_index(key), survey.index(host)) {
                 survey.groups[group]
                     .shunned
                     .push((host, "has just failed to take it"));
@@ -318,41 +331,35 @@ impl Scheduler {
         }
         given_up
     }
+}
 
-    /// Says how long reboots take, and slows the links to what moves are seen to reach, as when drives hold them back.
-    fn set_speeds(&mut self, survey: &mut Survey, roll: &Roll) {
-        let Fleet { hosts, groups, .. } = &mut survey.fleet;
-        let (mut rates, mut seconds) = (vec![0.0; hosts.len()], 0.0);
-        for (owner, facts) in groups.iter().map(|it| &it.places[0]).zip(&survey.groups) {
-            rates[owner.host] += facts.measured_bytes_per_second;
-            seconds += owner.data_bytes / hosts[owner.host].bytes_per_second;
+/// Runs one round, with the `new` strategy if there is one. A plan may have been overtaken while it was sought, so it
+/// must first beat the `known` strategy from the present state.
+fn decide(
+    survey: &Survey,
+    terms: &Terms,
+    known: Strategy,
+    new: Option<Strategy>,
+) -> (pure::Round, Fleet, Strategy) {
+    let mut strategy = match new {
+        Some(new) if new.plan.is_empty() && known.plan.is_empty() => new,
+        Some(new) => {
+            Search::new(&survey.fleet, survey, terms)
+                .choose(known, [new])
+                .0
         }
-        if let Some(rate) = rates
-            .into_iter()
-            .reduce(f64::max)
-            .filter(|rate| *rate > 0.0)
-        {
-            let (fastest, _) = self.fastest.get_or_insert_with(|| (rate, Instant::now()));
-            *fastest = fastest.max(rate);
-        }
-        let fastest = self
-            .fastest
-            .filter(|(_, since)| since.elapsed() >= WATCHING);
-        let guess = (REBOOT_SHARE * seconds / hosts.len() as f64)
-            .clamp(REBOOT_SECONDS_MIN, REBOOT_SECONDS_MAX);
-        for (host, facts) in hosts.iter_mut().zip(&survey.hosts) {
-            host.reboot_seconds = roll.reboot_seconds.unwrap_or(guess);
-            let seen = fastest
-                .map(|(rate, _)| 1.1 * rate)
-                .filter(|it| *it < host.bytes_per_second || !facts.has_uplink);
-            host.bytes_per_second = seen.unwrap_or(host.bytes_per_second);
-        }
-    }
+        None => known,
+    };
+    let mut fleet = survey.fleet.clone();
+    let round = pure::next(&mut fleet, survey, terms, &mut strategy);
+    (round, fleet, strategy)
 }
 
 fn terms(survey: &Survey, roll: &Roll, may_compromise: bool) -> Terms {
     let indices = |hosts: &[HostName]| hosts.iter().filter_map(|host| survey.index(host)).collect();
+    let is_overdue = |host: &pure::Host| matches!(host.stage, Stage::Down { seconds } if seconds > 2.0 * host.reboot_seconds + SILENCE_MAX.as_secs_f64());
     Terms {
+        may_plan: roll.seconds_held_up.is_empty() && !survey.fleet.hosts.iter().any(is_overdue),
         limits: roll.limits,
         may_start: roll.may_start,
         may_compromise,

@@ -2,17 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::HostName;
-use tidewater_schedule::{self as pure, Fleet, Strategy, Terms};
+use tidewater_schedule::{self as pure, Fleet, Move, Search, Slot, Stage, Step, Strategy, Terms};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::Forecast;
 use super::survey::Survey;
 
-/// How long a search goes on. For 18 hosts that is about a hundred tries, and ten times as many gain 3%.
-const SEARCH_TIME: Duration = Duration::from_millis(250);
+/// How long a search goes on. For 18 hosts that is about 2,000 sketches on each thread.
+const SEARCH_TIME: Duration = Duration::from_millis(300);
+/// A search has a thread for this many groups, up to [`THREADS_MAX`] and a quarter of the processors.
+const GROUPS_PER_THREAD: usize = 20;
+const THREADS_MAX: usize = 4;
+/// A search leaves alone what the rollout will do in this time, which it has done when the search ends.
+const FIXED_SECONDS: f64 = 0.6;
 /// It goes on for up to this long while it has made fewer than [`TRIES_MIN`], or has found no way to the end.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 /// The first tries change the settings that matter most.
@@ -35,43 +41,97 @@ pub(super) struct Found {
     work: Duration,
 }
 
-/// Begins a search from the state `fleet`, whose indices are those of `survey`.
+/// Begins the rollout's search with this `number`. Unless the rollout `is_waiting`, it goes on meanwhile.
 pub(super) fn begin(
     survey: Arc<Survey>,
-    fleet: Fleet,
     terms: Terms,
-    mut strategy: Strategy,
-    seed: u64,
+    strategy: Strategy,
+    number: u64,
+    is_waiting: bool,
 ) -> JoinHandle<Found> {
     let began = Instant::now();
     spawn_blocking(move || {
-        let (mut tries, tries_max) = (0, TRIES_PER_HOST * strategy.order.len());
-        let forecast = pure::improve(&fleet, &*survey, &terms, &mut strategy, seed, |best| {
-            tries += 1;
-            match tries < TRIES_MIN || !best.blocked.is_empty() {
-                true => tries < 10 * tries_max && began.elapsed() < SEARCH_TIME_MAX,
-                false => tries < tries_max && began.elapsed() < SEARCH_TIME,
+        let search = || Search::new(&survey.fleet, &*survey, &terms);
+        let stages = survey.fleet.hosts.iter().map(|it| it.stage);
+        let tries_max = TRIES_PER_HOST
+            * stages
+                .filter(|it| matches!(it, Stage::Waiting | Stage::Draining))
+                .count();
+        let improve = |thread: usize| {
+            let (mut tries, seed) = (0, number << 8 | thread as u64);
+            let fixed_seconds = if is_waiting { 0.0 } else { FIXED_SECONDS };
+            search().improve(strategy.clone(), fixed_seconds, seed, |best| {
+                tries += 1;
+                match tries < TRIES_MIN || !best.blocked.is_empty() || best.compromises > 0 {
+                    true => tries < 10 * tries_max && began.elapsed() < SEARCH_TIME_MAX,
+                    false => tries < tries_max && began.elapsed() < SEARCH_TIME,
+                }
+            })
+        };
+        let (strategy, forecast) = thread::scope(|scope| {
+            let threads = 1..if search().may_plan() {
+                threads(&survey.fleet)
+            } else {
+                1
+            };
+            let others = Vec::from_iter(threads.map(|it| scope.spawn(move || improve(it).0)));
+            let own = improve(0);
+            match others.is_empty() {
+                true => own,
+                false => search().choose(
+                    own.0,
+                    others
+                        .into_iter()
+                        .map(|it| it.join().expect("a search does not panic")),
+                ),
             }
         });
-        tracing::debug!(tries, forecast.seconds, forecast.bytes, work = ?began.elapsed(), ?strategy, "searched");
+        let (steps, work) = (strategy.plan.len(), began.elapsed());
+        tracing::debug!(
+            forecast.seconds,
+            forecast.bytes,
+            forecast.compromises,
+            steps,
+            ?work,
+            "searched"
+        );
         Found {
             survey,
             strategy,
             forecast,
             began,
-            work: began.elapsed(),
+            work,
         }
     })
 }
 
-/// Translates `strategy` from the hosts' indices in one survey to those in another.
+fn threads(fleet: &Fleet) -> usize {
+    let processors = thread::available_parallelism().map_or(1, usize::from);
+    (fleet.groups.len() / GROUPS_PER_THREAD)
+        .min(THREADS_MAX)
+        .min(processors / 4)
+}
+
+/// Translates `strategy` from the indices of one survey to those of another.
 pub(super) fn carry_over(strategy: &Strategy, from: &Survey, to: &Survey) -> Strategy {
-    let order = strategy
-        .order
-        .iter()
-        .filter_map(|host| to.index(&from.hosts[*host].name));
+    let host = |host: usize| to.index(&from.hosts[host].name);
+    let order = |it: Move| {
+        let group = to.group_index(&from.groups[it.slot.group].key)?;
+        to.fleet.groups[group].places.get(it.slot.place)?;
+        Some(Move {
+            slot: Slot { group, ..it.slot },
+            to: host(it.to)?,
+        })
+    };
+    let plan = strategy.plan.iter().filter_map(|step| match *step {
+        Step::Out(it) => host(it).map(Step::Out),
+        Step::Leave(it) => order(it).map(Step::Leave),
+        Step::Shift(it) => order(it).map(Step::Shift),
+    });
     Strategy {
-        order: order.collect(),
+        order: strategy.order.iter().filter_map(|it| host(*it)).collect(),
+        plan: plan.collect(),
+        habits: strategy.habits.clone(),
         ..*strategy
     }
 }
@@ -108,15 +168,12 @@ impl Found {
                 from_now(turn.back_at),
             )
         });
+        let hosts = &self.survey.fleet.hosts;
+        let reboots = hosts.iter().map(|it| it.reboot_seconds);
         self.forecast.blocked.is_empty().then(|| Forecast {
             seconds: from_now(self.forecast.seconds),
             bytes: self.forecast.bytes as u64,
-            reboot_seconds: self
-                .survey
-                .fleet
-                .hosts
-                .first()
-                .map_or(0.0, |it| it.reboot_seconds),
+            reboot_seconds: reboots.sum::<f64>() / hosts.len().max(1) as f64,
             hosts: turns.collect(),
         })
     }

@@ -184,6 +184,10 @@ impl Survey {
         self.hosts.binary_search_by(|it| it.name.cmp(host)).ok()
     }
 
+    pub(super) fn group_index(&self, key: &Group) -> Option<usize> {
+        self.groups.binary_search_by(|it| it.key.cmp(key)).ok()
+    }
+
     pub(crate) fn name(&self, host: usize) -> HostName {
         self.hosts[host].name.clone()
     }

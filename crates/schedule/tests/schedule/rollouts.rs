@@ -1,7 +1,7 @@
 //! Rollouts from their first host to their last.
 
 use fastrand::Rng;
-use tidewater_schedule::{Limits, Obstacle, Slot, Stage, Strategy, forecast, improve};
+use tidewater_schedule::{Limits, Obstacle, Search, Slot, Stage, Strategy, forecast};
 
 use crate::world::{Apart, World, add, fill, hosts, limits};
 
@@ -89,6 +89,75 @@ fn a_fleet_that_is_ninety_percent_full_is_patched_without_a_deadlock() {
 }
 
 #[test]
+fn a_plan_completes_with_two_handoffs_a_vm_in_whatever_order_things_end() {
+    let mut plans = 0;
+    for seed in 2000..2100 {
+        let mut world = any_world(seed);
+        if seed % 2 == 0 {
+            add(&mut world.fleet, 18, &[5]);
+            fill(&mut world.fleet, 10, &mut world.random);
+        }
+        let (search, mut tries) = (Search::new(&world.fleet, &world.rules, &world.terms), 0..2);
+        (world.strategy, _) = search.improve(world.strategy.clone(), 1.0, seed, |_| {
+            tries.next().is_some()
+        });
+        if !world.strategy.plan.is_empty() {
+            plans += 1;
+            world.terms.may_compromise = false;
+            let last = world.play(|world| {
+                let waiting = world.count(|it| it == Stage::Waiting);
+                assert!(waiting == 0 || !world.strategy.plan.is_empty());
+            });
+            assert!(world.strategy.plan.is_empty() && world.handoffs_max() <= 2);
+            if !world.terms.limits.go_home {
+                world.assert_completed(&last);
+            }
+        }
+    }
+    assert!(plans >= 80, "{plans}");
+}
+
+#[test]
+fn hosts_that_need_each_others_room_take_turns() {
+    let mut fleet = hosts(3, 1);
+    for host in 0..3 {
+        add(&mut fleet, 40, &[host]);
+    }
+    // The third host's guests have filled it since the others went out.
+    fleet.hosts[2].room_bytes = 0;
+    (fleet.hosts[0].stage, fleet.hosts[1].stage) = (Stage::Draining, Stage::Draining);
+    let mut world = World::new(fleet, limits(2));
+    let last = world.play(|_| {});
+    world.assert_completed(&last);
+    assert!(world.handoffs_max() <= 2);
+}
+
+#[test]
+fn a_host_that_cannot_be_emptied_after_all_gives_its_place_to_the_others() {
+    let mut fleet = hosts(3, 1);
+    fleet.hosts[0].room_bytes += 100;
+    add(&mut fleet, 150, &[0]);
+    add(&mut fleet, 10, &[1]);
+    fleet.hosts[0].stage = Stage::Draining;
+    let mut world = World::new(fleet, limits(1));
+    assert!(world.play(|_| {}).blocked.contains_key(&0));
+    assert_eq!(world.count(|it| it == Stage::Done), 2);
+}
+
+#[test]
+fn a_fleet_begins_although_every_host_has_a_vm_that_fits_no_gap() {
+    let mut fleet = hosts(14, 1);
+    for host in 0..14 {
+        add(&mut fleet, 30, &[host]);
+        (0..20).for_each(|_| _ = add(&mut fleet, 3, &[host]));
+    }
+    let mut world = World::new(fleet, limits(3));
+    let last = world.play(|_| {});
+    world.assert_completed(&last);
+    assert!(world.handoffs_max() <= 2);
+}
+
+#[test]
 fn room_is_made_for_a_vm_that_fits_nowhere() {
     let mut fleet = hosts(4, 1);
     let giant = add(&mut fleet, 90, &[0]);
@@ -146,15 +215,10 @@ fn the_model_ends_near_the_bound_and_in_balance() {
         let unprotected = fleet.groups.iter().filter(|it| !it.can_hand_over);
         let least_bytes: f64 = unprotected.map(|it| it.places[0].data_bytes).sum();
         let bound = (least_bytes / 10.0 + 2.0 * count as f64) / max_out as f64;
-        let (mut strategy, mut tries) = (Strategy::new(&fleet, limits(max_out)), 0..1200 / count);
-        let found = improve(
-            &fleet,
-            &Apart::default(),
-            &limits(max_out).into(),
-            &mut strategy,
-            0,
-            |_| tries.next().is_some(),
-        );
+        let (strategy, mut tries) = (Strategy::new(&fleet, limits(max_out)), 0..1200 / count);
+        let (rules, terms) = (Apart::default(), limits(max_out).into());
+        let search = Search::new(&fleet, &rules, &terms);
+        let (_, found) = search.improve(strategy, 0.0, 0, |_| tries.next().is_some());
         assert_eq!((found.turns.len(), found.excess_handoffs), (count, 0));
         assert!(
             (bound..1.25 * bound).contains(&found.seconds),

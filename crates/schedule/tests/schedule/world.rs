@@ -163,7 +163,7 @@ impl World {
         for &Move { slot, to } in &round.moves {
             let from = &hosts[groups[slot.group].places[slot.place].host];
             assert!(
-                from.stage != Stage::Waiting || limits.go_home,
+                from.stage != Stage::Waiting || limits.go_home || round.compromises > 0,
                 "{slot:?} leaves a host that is in"
             );
             assert!(

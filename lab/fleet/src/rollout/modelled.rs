@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tidewater_schedule::{
-    Fleet, Forecast, Group, Host, Layout, Limits, Place, Rules, Slot, Stage, Strategy, improve,
+    Fleet, Forecast, Group, Host, Layout, Limits, Place, Rules, Search, Slot, Stage, Strategy,
 };
 use tidewater_space::{Account, FillMax, copy_bytes};
 
@@ -86,12 +86,17 @@ fn fleet_of(description: &Description, links: &Links) -> Fleet {
             .iter()
             .map(|mib| copy_bytes(mib * MIB).cast_signed())
             .sum();
+        let data_bytes = (vm.mib() * MIB).cast_signed();
+        let files_bytes = vm.disks_mib.len() as u64 * copy_bytes(0);
         let places = [links.homes[index]]
             .into_iter()
             .chain(links.standbys[index])
             .map(|host| {
-                fleet.hosts[host].room_bytes -= space_bytes;
-                Place::new(host, (vm.mib() * MIB) as f64, space_bytes)
+                fleet.hosts[host].room_bytes -= data_bytes + files_bytes.cast_signed();
+                Place {
+                    residue_bytes: space_bytes - data_bytes,
+                    ..Place::new(host, data_bytes as f64, space_bytes)
+                }
             });
         fleet.groups.push(Group {
             places: places.collect(),
@@ -123,9 +128,10 @@ fn play(description: &Description, options: &Options, seed: u64) -> Forecast {
         Start::OutAndBack => strategy.returns_from = usize::MAX,
     }
     let mut tries = 0..options.tries;
-    improve(&fleet, &links, &limits.into(), &mut strategy, seed, |_| {
-        tries.next().is_some()
-    })
+    let terms = limits.into();
+    let search = Search::new(&fleet, &links, &terms);
+    let (_, forecast) = search.improve(strategy, 0.0, seed, |_| tries.next().is_some());
+    forecast
 }
 
 pub(super) fn run(options: &Options, seed: u64, figures: &Figures) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The state machine of a rollout. It reads no clock and no report, and writes nothing.
 //!
 //! ```text
-//! Waiting ─▶ Draining ⇄ Clearing ⇄ Ready ─▶ Down ─▶ Patched ─▶ Done
+//! Waiting  ⇄ Draining ⇄ Clearing ⇄ Ready ─▶ Down ─▶ Patched ─▶ Done
 //!                                            ╰────────┴──────▶ Failed
 //! ```
 //!
@@ -151,6 +151,13 @@ impl<'a> Draft<'a> {
             && self.closure().is_none()
         {
             self.enter(host, Stage::Draining);
+        }
+    }
+
+    /// Lets a draining host wait again, and so take disks.
+    pub(crate) fn retreat(&mut self, host: &HostName) {
+        if self.turn(host).stage == Stage::Draining && self.closure().is_none() {
+            self.enter(host, Stage::Waiting);
         }
     }
 
