@@ -26,7 +26,7 @@ if IS_CONTROL: tw(f'disk create db --host ash --size 4M {vm}')
 else:
     ash.kill(); ash.wait(); hosts.remove('ash')
     command = spawn(f'{BIN} disk create db --host ash --size 4M {vm}')
-    await_('the record', lambda: tw('disk list'))
+    await_('the record', lambda: len(tw('disk list')) == 2)
     for process in controller, command: process.kill(); process.wait()
     agent('ash'); start()
     await_('the roll call', lambda: any(it['kind'] == 'copy_missing' for it in tw('alerts')))
