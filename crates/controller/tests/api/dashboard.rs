@@ -253,7 +253,8 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
 
         browser.type_into("#search", "disk-3999").await;
         browser.see("#disks", "disk-39999").await;
-        browser.click("a[href$=host-1995]").await;
+        // The hosts have a feed of their own, so their links may get the search later.
+        browser.click("a[href$='disk-3999&host=host-1995']").await;
         browser
             .see("#disks tbody tr:only-child", "disk-39995")
             .await;
