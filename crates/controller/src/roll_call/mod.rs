@@ -124,18 +124,28 @@ pub(crate) fn attendance(
     }
 }
 
-/// Returns whether the roll call of an attached disk is put off, because the registry has just restarted and a
-/// replica has yet to answer. That replica may have stored a fence which the owner never heard of. It decides
-/// nothing else, so it gets only the time that a host which is up needs.
-pub(crate) fn awaits_replicas_fences(cluster: &Cluster, disk: DiskId) -> bool {
+/// Returns whether the roll call of `disk` is put off, because the registry has just restarted and one of these
+/// has yet to answer:
+///
+/// - a replica of an attached disk, which may have stored a fence that the owner never heard of;
+/// - a recorded owner that another copy has succeeded, which is kept unless it says that it has handed the disk on.
+///
+/// Neither decides who owns the disk, so they get only the time that a host which is up needs.
+pub(crate) fn awaits_late_answers(cluster: &Cluster, disk: DiskId) -> bool {
     let since = cluster.fleet.generation_since;
     let is_silent =
         |at: &CopyLocation| attendance(cluster, disk, since, &at.host) == Attendance::Silent;
+    let may_lack_fence =
+        |record: &DiskRecord| !record.attachments.is_unused() && record.replicas().any(is_silent);
+    let may_keep_owner = |record: &DiskRecord| {
+        reported_copies(cluster, disk)
+            .any(|(at, copy)| *at != record.owner && copy.epochs.won > record.epoch)
+            && is_silent(&record.owner)
+    };
     cluster.seconds_in_generation() < UP_SECONDS
         && cluster.catalog.disks.get(&disk).is_some_and(|record| {
             !cluster.catalog.is_settled(record)
-                && !record.attachments.is_unused()
-                && record.replicas().any(is_silent)
+                && (may_lack_fence(record) || may_keep_owner(record))
         })
 }
 

@@ -132,7 +132,7 @@ fn record_unknown_disks(
 fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> Vec<RegistryUpdate> {
     let mut settled = Vec::<RegistryUpdate>::new();
     for &disk in disks {
-        if roll_call::awaits_replicas_fences(&state.current(), disk) {
+        if roll_call::awaits_late_answers(&state.current(), disk) {
             continue;
         }
         let earlier = state.fleet.roll_calls.open.remove(&disk);
