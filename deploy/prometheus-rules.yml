@@ -17,11 +17,17 @@ groups:
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
       - alert: TidewaterNeedsAttention
-        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|move_stuck|vm_stuck|certificate_expiry|patch_failed|rollout_.*"}) > 0
+        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|drive_slow|path_slow|move_stuck|vm_stuck|certificate_expiry|patch_failed|rollout_.*"}) > 0
         labels:
           severity: warning
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
+      - alert: TidewaterOwnerUnreachable
+        expr: max(tidewater_alerts{kind="owner_unreachable"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A guest hangs, because its host cannot reach its disk. Run `tidewater alerts` to see which.
       - alert: TidewaterGuestFailing
         expr: max(tidewater_alerts{kind="guest_failing"}) > 0
         labels:

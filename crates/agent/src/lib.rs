@@ -12,6 +12,7 @@
 //! | `peer` | connects to other agents, and authorizes the connections that they make |
 //! | `export` | serves disks to guests over NBD and vhost-user, and forwards to a remote owner |
 //! | `drives` | knows which drives the host has, which of them are missing, and where each copy is |
+//! | `health` | measures the drives, and the paths to other hosts |
 //! | `context` | holds what all of those share, including the registry client and the record cache |
 //!
 //! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
@@ -23,6 +24,7 @@ mod control;
 mod copy;
 mod drives;
 mod export;
+mod health;
 mod host;
 mod meter;
 mod metrics;

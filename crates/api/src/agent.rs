@@ -22,6 +22,7 @@ use tidewater_ownership::{
 use tidewater_version::Version;
 
 use crate::drives::{DriveList, DriveOrders, DriveReport, Placement, SpaceReport};
+use crate::health::{Health, SlowVerdict};
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -235,6 +236,9 @@ pub struct Report {
     /// data directory.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<DriveReport>,
+    /// How fast the drives and the paths to other hosts are. An agent of version 9 does not say.
+    #[serde(default, skip_serializing_if = "Health::is_empty")]
+    pub health: Health,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
     /// The disks that have a guest on this host which gets only errors.
@@ -442,6 +446,9 @@ pub struct Receipt {
     /// The fleet is so large that a host whose standbys are idle is to report only once a second.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_fewer_reports: bool,
+    /// The host's drives and paths that have been found slow. The host repeats these for a later leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub verdicts: Vec<SlowVerdict>,
     /// The agent's standing, if the report has another or none. The host stores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standing: Option<Standing>,

@@ -143,6 +143,16 @@ impl Client {
         self.send_without_body(Method::GET, &path).await
     }
 
+    /// Like [`Client::peers`], for one `peer`.
+    pub async fn peer(&self, host: &HostName, peer: &HostName) -> ClientResult<Option<String>> {
+        let path = format!("/v1/agents/{host}/peers");
+        let found = self.call(RetryPolicy::Brief, Method::GET, &path, |request| {
+            request.query(&[("name", peer)])
+        });
+        let mut found: BTreeMap<HostName, String> = found.await?;
+        Ok(found.remove(peer))
+    }
+
     /// Reads a disk's current record from the registry, with the addresses of the hosts in it.
     pub async fn locate(&self, disk: &DiskName) -> ClientResult<LocatedRecord> {
         let path = format!("/v1/disks/{disk}/location");

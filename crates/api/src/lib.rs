@@ -9,6 +9,7 @@ pub mod agent;
 mod client;
 pub mod drives;
 mod failover;
+pub mod health;
 pub mod libvirt;
 pub mod metrics;
 mod operator;

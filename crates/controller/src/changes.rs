@@ -79,6 +79,7 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
         started_at: clock::unix_seconds(),
         background: false,
         is_return: false,
+        may_go_elsewhere: false,
     }
 }
 

@@ -61,6 +61,15 @@ pub struct Config {
     /// should outlast a host's reboot
     #[arg(long, value_name = "DURATION", default_value = "15m")]
     pub replace_standby_after: OrNever,
+    /// Avoid a drive or a path, and raise an alert, once its last five seconds have been far slower than
+    /// its peers' for this long, or `never`
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "2s",
+        env = "TIDEWATER_AVOID_SLOW_AFTER"
+    )]
+    pub avoid_slow_after: OrNever,
     /// Compare each disk with its standby this often, or `never`. A difference raises an alert
     #[arg(long, value_name = "DURATION", default_value = "30d")]
     pub scrub_interval: OrNever,

@@ -204,20 +204,22 @@ fn reused_id() -> ApiError {
 
 impl Controller {
     pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
+        let mut state = State::new(
+            security.is_tls(),
+            config.waive_after,
+            config.replace_standby_after.0,
+            crate::capacity::Policy {
+                fill_max: config.fill_max,
+                overcommit_max: config.overcommit_max,
+            },
+        );
+        state.fleet.health.patience = config.avoid_slow_after.0.map(|it| it.as_secs_f64());
         Self {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
             last_catch_up: tokio::sync::Mutex::default(),
             rebalancing: tokio::sync::Mutex::default(),
-            state: StateLock::new(State::new(
-                security.is_tls(),
-                config.waive_after,
-                config.replace_standby_after.0,
-                crate::capacity::Policy {
-                    fill_max: config.fill_max,
-                    overcommit_max: config.overcommit_max,
-                },
-            )),
+            state: StateLock::new(state),
             config,
             security,
             address,

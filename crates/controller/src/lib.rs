@@ -12,7 +12,7 @@
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //!
 //! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `rollout`, `upgrades`,
-//! [`placement`], `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
+//! [`placement`], `health`, `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
 //! `intents` says where copies should be, and `reconciler` brings them there with the hosts and links that
 //! [`planner`] allots. `tasks` starts the background work, and `http` acts on request.
 //!
@@ -33,6 +33,7 @@ mod failover;
 mod failure;
 mod fleet;
 mod followers;
+mod health;
 mod host_tasks;
 mod hosts;
 mod http;

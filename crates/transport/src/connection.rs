@@ -2,7 +2,8 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
@@ -10,6 +11,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsStream;
 
 use crate::cert_proof::ClientCertProof;
+use crate::gauge::Gauge;
 use crate::identity::Identity;
 use crate::read_ahead::ReadAhead;
 use crate::revocation::Revocations;
@@ -35,6 +37,8 @@ pub struct Connection {
     cert_proof: Option<ClientCertProof>,
     /// Under TLS, the revocations that this process knows of.
     revocations: Option<watch::Receiver<Revocations>>,
+    /// A duplicate of the socket for its [`Gauge`], which is closed with the connection.
+    gauged: Option<Arc<OwnedFd>>,
 }
 
 #[derive(Debug)]
@@ -61,6 +65,12 @@ impl Connection {
             return None;
         };
         Some(stream.peer_addr().ok()?.ip())
+    }
+
+    /// Returns a gauge for the connection, in place of any earlier one.
+    pub fn gauge(&mut self) -> io::Result<Gauge> {
+        let duplicate = Arc::new(self.as_fd().try_clone_to_owned()?);
+        Ok(Gauge(Arc::downgrade(self.gauged.insert(duplicate))))
     }
 
     /// Whether the connection is over a Unix socket.
@@ -110,6 +120,7 @@ impl Connection {
             peer,
             cert_proof,
             revocations: Some(revocations),
+            gauged: None,
         }
     }
 
@@ -173,6 +184,7 @@ impl From<TcpStream> for Connection {
             peer: None,
             cert_proof: None,
             revocations: None,
+            gauged: None,
         }
     }
 }
@@ -184,6 +196,7 @@ impl From<UnixStream> for Connection {
             peer: None,
             cert_proof: None,
             revocations: None,
+            gauged: None,
         }
     }
 }

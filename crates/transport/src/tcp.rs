@@ -100,7 +100,7 @@ pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result
     })
 }
 
-fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
+pub(crate) fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
     // SAFETY: the struct is all integers, for which zeroes are valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = length_of(&info);

@@ -109,6 +109,9 @@ impl Version {
 
     /// The first version whose agents measure what their guests wait for.
     pub const GUEST_WAITS: Self = Self(10);
+    /// The first version whose agents probe a move's destination for their guests, and that stores whether
+    /// an operator has named that destination.
+    pub const DETOURS: Self = Self(10);
 
     /// The first version that has rollouts.
     pub const ROLLOUTS: Self = Self(10);

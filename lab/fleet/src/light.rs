@@ -233,6 +233,7 @@ impl Agent {
             fillings: BTreeMap::new(),
             filled_drives: BTreeMap::new(),
             activity: None,
+            health: Default::default(),
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
             addresses: Vec::new(),

@@ -416,11 +416,17 @@ impl Builder {
         if self.are_agents_nice && node.role() == Role::Agent {
             args.insert(0, std::mem::replace(&mut program, "nice".into()).into());
         }
-        Ok(Launch {
-            program,
-            args,
-            env: chosen(&self.env, node),
-        })
+        // A simulated drive is a file on this machine's own, and really limps whenever other tests stall that.
+        // A shaped link is slow on purpose. A test that wants either to be avoided sets this variable itself.
+        let is_simulated = self.file_systems.is_some() || self.namespaces;
+        let setting = "TIDEWATER_AVOID_SLOW_AFTER";
+        let lenience = (is_simulated && env::var_os(setting).is_none())
+            .then(|| (setting.into(), "never".into()));
+        let env = lenience
+            .into_iter()
+            .chain(chosen(&self.env, node))
+            .collect();
+        Ok(Launch { program, args, env })
     }
 }
 

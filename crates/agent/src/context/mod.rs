@@ -43,6 +43,8 @@ pub(crate) use self::common_points::Holder;
 use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;
+use crate::health::Monitor;
+use crate::peer::sessions::Sessions;
 
 /// The agent's configuration and its host-wide resources. There is one, and any thread may use it.
 #[derive(Debug)]
@@ -79,6 +81,8 @@ pub(crate) struct Context {
     pub guest_waits: guest_waits::GuestWaits,
     /// Whether an arriving copy has been made to pause in this period.
     pub has_held_copies_back: AtomicBool,
+    pub sessions: Sessions,
+    pub health: Monitor,
     pub common_points: CommonPoints,
     /// Bounds what the readers of this host's standbys hold.
     pub readers: Arc<ReaderBudget>,
@@ -117,6 +121,8 @@ impl Context {
             guests: Guests::default(),
             guest_waits: guest_waits::GuestWaits::default(),
             has_held_copies_back: false.into(),
+            sessions: Sessions::default(),
+            health: Monitor::default(),
             common_points: CommonPoints::default(),
             readers: Arc::default(),
             config,

@@ -133,6 +133,10 @@ pub(crate) async fn keep_reporting(
                 let raise = |known: &mut Option<_>| known.replace(version) != Some(version);
                 context.cluster_version.send_if_modified(raise);
                 wants_fewer_reports = receipt.wants_fewer_reports;
+                // A leader that has not taken the report in has not learnt the earlier verdicts either.
+                if !receipt.wants_every_copy {
+                    *context.health.verdicts.lock() = receipt.verdicts;
+                }
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
                 }
@@ -279,6 +283,7 @@ impl Reporter {
                 .copies
                 .retain(|copy| last_sent.get(&copy.copy) != Some(copy));
             report.changed_since = Some(report.number - 1);
+            report.health.abridge();
         }
         copies
     }
@@ -337,13 +342,14 @@ impl Reporter {
             system: Some(tidewater_api::agent::System::read()),
             space,
             drives,
+            health: context.health.measure(&context.drives, now),
             guests,
             foreign_disks,
             failing_guests: context.guests.failing(&known),
             absent_guests,
             found_sockets: host.found_sockets.lock().clone(),
             mute_guests: context.guests.mute(&known),
-            forwarders: host.sessions.forwarders(),
+            forwarders: context.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             longest_socket_name: Some(longest_socket_name(host)),
             attachments: host.attachment_numbers(),

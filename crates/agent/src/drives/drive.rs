@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 
 use super::pressure::Pressure;
 use super::space::{Space, file_bytes_max};
+use crate::health::DriveMeter;
 use crate::host::import::taken;
 
 /// Names the host that a `--data` directory belongs to.
@@ -31,6 +32,9 @@ const LABEL_FILE: &str = "drive";
 /// How many of a drive's copies may be opening, or storing their first epoch, at once. The number is a
 /// judgement.
 const STARTS_AT_ONCE: usize = 3;
+/// An exercise ends after this many probes, or after this time. The first probe may find the drive asleep.
+const EXERCISE_PROBES: usize = 8;
+const EXERCISE_TIME: Duration = Duration::from_millis(100);
 
 /// Says which drive of which host a directory is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +96,7 @@ pub(crate) struct Drive {
     /// The space that is set aside on the drive.
     pub reserve: Arc<Reserve>,
     pub pressure: Pressure,
+    pub meter: DriveMeter,
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
@@ -248,6 +253,7 @@ impl Candidate {
             file_bytes_max: file_bytes_max(&root),
             reserve,
             pressure: Pressure::default(),
+            meter: DriveMeter::under(&self.directory),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
             arriving: Mutex::default(),
@@ -344,6 +350,13 @@ impl Drive {
     pub(crate) fn probe(&self) -> io::Result<()> {
         self.directory.set_modified(SystemTime::now())?;
         sync_plain(&self.directory)
+    }
+
+    /// Gives the drive a little work, by which its speed can be measured.
+    pub(crate) fn exercise(&self) -> io::Result<()> {
+        let began = Instant::now();
+        let mut probes = (0..EXERCISE_PROBES).take_while(|_| began.elapsed() < EXERCISE_TIME);
+        probes.try_for_each(|_| self.probe())
     }
 
     /// Returns whether the stored label has exactly this `list`.

@@ -334,6 +334,7 @@ impl Drives {
     ) -> Result<Arc<Drive>, DriveError> {
         let placement = self.state.lock().placements.get(&copy).copied();
         let bytes = placement.map_or(copy_bytes(bytes), |placement| placement.bytes);
+        let has_slow = self.usable().iter().any(|drive| drive.meter.is_judged());
         let merit = |drive: &Arc<Drive>| {
             let free_bytes =
                 (drive.space().free_bytes).saturating_sub(drive.reserve.headroom_bytes());
@@ -346,6 +347,7 @@ impl Drives {
                 drive
                     .id()
                     .is_none_or(|id| !self.orders.borrow().cordoned.contains(&id)),
+                !drive.meter.is_judged() && (is_preferred || free_bytes >= bytes || !has_slow),
                 is_preferred,
                 placement.is_some_and(|placement| drive.id() == Some(placement.drive)),
                 free_bytes >= bytes,

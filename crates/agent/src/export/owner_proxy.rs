@@ -35,6 +35,7 @@ use super::own_copy::OwnCopy;
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
+use crate::health::Search;
 use crate::host::Host;
 use crate::peer::forwarding::Pacer;
 use crate::peer::handshake::{
@@ -95,6 +96,8 @@ pub(crate) struct OwnerProxy {
     outstanding: Outstanding,
     /// Held by the request that is looking for the owner.
     searching: tokio::sync::Mutex<()>,
+    /// Tells the controller if the owner cannot be reached.
+    search: Mutex<Weak<Search>>,
     hung_up: CancellationToken,
 }
 
@@ -183,6 +186,7 @@ impl OwnerProxy {
             route_dropped: Notify::new(),
             outstanding: Outstanding::default(),
             searching: tokio::sync::Mutex::new(()),
+            search: Mutex::default(),
             hung_up: CancellationToken::new(),
         }
     }
@@ -338,6 +342,7 @@ impl OwnerProxy {
                 *self.known_to.lock() = Some(remote.owner);
             }
         }
+        let search = self.join_search();
         let mut backoff = Backoff::up_to(RETRY_MAX);
         for tries in 0.. {
             let record = self.record();
@@ -349,7 +354,7 @@ impl OwnerProxy {
             }
             let tried = self.owner();
             let found = tokio::select! {
-                found = self.connect(record.id, &tried) => found,
+                found = self.connect(record.id, &tried, &search) => found,
                 replaced = self.until_replaced(tried.copy) => replaced.map(|()| None)?,
             };
             match found {
@@ -376,11 +381,17 @@ impl OwnerProxy {
         Err(must_disconnect("the owner may have lost unflushed writes"))
     }
 
+    fn join_search(&self) -> Arc<Search> {
+        let (outages, disk) = (&self.host.context.health.outages, self.record().id);
+        outages.join(&mut self.search.lock(), disk)
+    }
+
     /// Tries to make a route to `owner`. There is none until the owner has
     /// grown to the size that the guest was told.
-    async fn connect(&self, disk: DiskId, owner: &Redirect) -> Option<Route> {
+    async fn connect(&self, disk: DiskId, owner: &Redirect, search: &Search) -> Option<Route> {
         let context = &self.host.context;
         if owner.host == *context.name() {
+            search.note_answer();
             let copy = self.host.disk(disk)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
             return (self.accepts_size(copy.volume.size_bytes()))
@@ -418,6 +429,11 @@ impl OwnerProxy {
         let dialled = dial_at(context, &owner.host, address, &hello)
             .await
             .map(|(connection, response, _)| (connection, response));
+        match &dialled {
+            Err(error) if error.is_refusal() => search.note_answer(),
+            Err(_) => search.note_failure(&owner.host),
+            Ok(_) => {}
+        }
         let (connection, no_loss_since) = match dialled {
             Ok((
                 connection,
@@ -486,7 +502,7 @@ impl OwnerProxy {
     }
 
     /// Waits until the requests that are waiting on `remote` should be tried again on a new route.
-    async fn until_lost(&self, remote: &Remote) {
+    async fn until_lost(&self, remote: &Remote, search: &Search) {
         let watch = remote.watch.lock().await;
         let replaced = async {
             let began = Instant::now();
@@ -507,14 +523,23 @@ impl OwnerProxy {
                 sleep(OWNER_CHECK_INTERVAL).await;
             }
         };
+        let note_answer = || search.note_answer();
         tokio::select! {
             () = replaced => {}
-            () = watch.until_silent(&remote.client, &self.outstanding) => {}
+            () = watch.until_silent(&remote.client, &self.outstanding, note_answer) => {
+                search.note_failure(&self.owner().host);
+            }
         }
     }
 
     /// Sends a request to a remote owner. Returns `None` if it must be tried again on a new route.
-    async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
+    /// A request that is slow joins the `search`.
+    async fn forward(
+        &self,
+        remote: &Remote,
+        request: &Request,
+        search: &mut Option<Arc<Search>>,
+    ) -> Option<Result<Reply, Error>> {
         remote.pacer.note_request();
         if let Request::Write { data, .. } = request {
             let bytes = data.len() as u64;
@@ -537,7 +562,7 @@ impl OwnerProxy {
             Err(_) => tokio::select! {
                 biased;
                 reply = &mut reply => reply?,
-                () = Box::pin(self.until_lost(remote)) => return None,
+                () = Box::pin(self.until_lost(remote, search.insert(self.join_search()))) => return None,
             },
         };
         *remote.heard_at.lock() = Instant::now();
@@ -572,6 +597,7 @@ impl BlockDevice for OwnerProxy {
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
         let mut counted = None;
+        let mut search = None;
         let _write = request.is_write().then(|| Arc::clone(&self.writes));
         let refusal = loop {
             let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
@@ -611,9 +637,11 @@ impl BlockDevice for OwnerProxy {
                 }
                 Some(Route::Remote(remote, _)) => {
                     counted.get_or_insert_with(|| self.outstanding.add(&request));
-                    let forwarded = self
-                        .hung_up
-                        .run_until_cancelled(self.forward(remote, &request));
+                    let forwarded = self.hung_up.run_until_cancelled(self.forward(
+                        remote,
+                        &request,
+                        &mut search,
+                    ));
                     let reply = Box::pin(forwarded).await.flatten();
                     if reply.is_none() && request.is_write() {
                         self.group.revoke_sessions(remote.session_number);
@@ -627,6 +655,7 @@ impl BlockDevice for OwnerProxy {
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
                 Some(reply) => return reply,
             }
+            search.get_or_insert_with(|| self.join_search());
             let searched = self
                 .hung_up
                 .run_until_cancelled(self.search(route.as_ref().map(Arc::downgrade)));

@@ -76,10 +76,17 @@ impl SocketWatch {
     }
 
     /// Pings the owner through `client`, and returns once nothing has crossed the connection for too long.
-    pub(super) async fn until_silent(&self, client: &Client, outstanding: &Outstanding) {
+    /// A ping follows the requests, so its answer shows that the path has carried those.
+    pub(super) async fn until_silent(
+        &self,
+        client: &Client,
+        outstanding: &Outstanding,
+        on_answer: impl Fn(),
+    ) {
         // There is one ping at a time, because a proxy on the way may acknowledge what it never delivers.
         let ping = async {
             while client.execute(PING).await != Err(ClientError::Disconnected) {
+                on_answer();
                 sleep(INTERVAL).await;
             }
             pending().await

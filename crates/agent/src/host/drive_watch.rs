@@ -167,10 +167,15 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
         host.add_found(attach(context, mount).await?);
         return Ok(());
     };
-    if must_probe {
+    if must_probe || drive.meter.wants_exercise() {
+        let probe = if must_probe {
+            Drive::probe
+        } else {
+            Drive::exercise
+        };
         let drive = Arc::clone(&drive);
         // Only the time matters here. The copies report their own errors.
-        if let Err(error) = unblock(move || drive.probe()).await {
+        if let Err(error) = unblock(move || probe(&drive)).await {
             tracing::debug!(%error, "cannot probe a slow drive");
         }
     }

@@ -33,7 +33,6 @@ use crate::context::{Context, KnownDisks, RecordCache};
 use crate::copy::LocalCopy;
 use crate::export::{Connections, OldList, Runs, find_sockets};
 use crate::host::disk::Disk;
-use crate::peer::sessions::Sessions;
 
 /// The disks on this host, and the guests that are connected to it. There is one for each agent.
 ///
@@ -50,7 +49,6 @@ pub(crate) struct Host {
     guests: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
-    pub sessions: Sessions,
     /// The processes that use each disk through an attachment to this host.
     pub runs: Mutex<HashMap<DiskId, Arc<Runs>>>,
     pub old_list: OldList,
@@ -86,7 +84,6 @@ impl Host {
             unsettled: Mutex::default(),
             guests: Mutex::default(),
             connections: Connections::default(),
-            sessions: Sessions::default(),
             runs: Mutex::default(),
             attached: Mutex::default(),
             sockets: Mutex::default(),
@@ -188,6 +185,11 @@ impl Host {
             host: Arc::clone(self),
             disk,
         }
+    }
+
+    /// Whether a guest on this host is connected to the disk.
+    pub(crate) fn has_guest(&self, id: DiskId) -> bool {
+        self.guests.lock().keys().any(|(_, disk)| *disk == id)
     }
 
     /// Returns the live attachments to this host, according to the cached records.

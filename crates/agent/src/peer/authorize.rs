@@ -20,6 +20,7 @@ use crate::peer::handshake::{
     BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
     read_hello, send_response,
 };
+use crate::peer::reach;
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
 /// shorter than the handshake's timeout, so that the peer is told the reason for a refusal.
@@ -105,6 +106,10 @@ impl PeerAuthorizer {
         }
         match hello.request {
             PeerRequest::RetiredBoot => return Err(PeerResponse::Boot),
+            PeerRequest::Reach(ref to) => {
+                return Err(reach::answer(&self.host, hello, to, peer).await);
+            }
+            PeerRequest::Probe(_) => return Err(reach::echo()),
             PeerRequest::RetiredIsGuestRunning | PeerRequest::RetiredHasHypervisor => {
                 return Err(PeerResponse::Refused("this version cannot tell".into()));
             }
@@ -239,6 +244,8 @@ impl PeerAuthorizer {
                 (from, epoch)
             }
             PeerRequest::RetiredIsGuestRunning
+            | PeerRequest::Reach(_)
+            | PeerRequest::Probe(_)
             | PeerRequest::RetiredBoot
             | PeerRequest::RetiredHasHypervisor => {
                 unreachable!("handled above")

@@ -138,6 +138,10 @@ pub enum PeerRequest {
         /// How far the owner's writes reach.
         position: Position,
     },
+    /// An owner that is about to hand over asks a guest's host whether that can reach this one.
+    Reach(HostName),
+    /// A guest's host tries the path to a move's destination, with this padding.
+    Probe(Vec<u8>),
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -238,6 +242,10 @@ pub enum PeerResponse {
     Boot,
     /// Only agents of version 9 send this, and only to each other.
     RetiredHasHypervisor,
+    /// Whether the host that was asked about has answered a probe.
+    Reach(bool),
+    /// The answer to a probe, with padding of its own.
+    Probe(Vec<u8>),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -284,6 +292,17 @@ impl DialError {
     /// Returns whether the peer is too old for the request.
     pub(crate) fn is_unsupported(&self) -> bool {
         matches!(self, Self::Handshake { cause: HandshakeError::Io(error), .. } if error.kind() == io::ErrorKind::Unsupported)
+    }
+
+    /// Returns whether the peer was reached, and may serve the request later.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::Handshake {
+                cause: HandshakeError::Refused(_),
+                ..
+            }
+        )
     }
 
     /// Returns whether the caller lacks the right to connect, which an operator must put right.
@@ -359,7 +378,10 @@ async fn connect(
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
-        response => Ok((connection, response, version)),
+        response => {
+            context.health.paths.watch(host, &mut connection);
+            Ok((connection, response, version))
+        }
     }
 }
 
@@ -405,6 +427,9 @@ fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
         }
         PeerRequest::Tail { .. } if version < Version::TAILS => {
             "no flush rests on the tail of so old a standby"
+        }
+        PeerRequest::Reach(_) | PeerRequest::Probe(_) if version < Version::DETOURS => {
+            "so old an agent takes no part in probes"
         }
         _ => return Ok(()),
     };

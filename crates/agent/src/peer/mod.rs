@@ -8,6 +8,7 @@ pub(crate) mod access;
 mod authorize;
 pub(crate) mod forwarding;
 pub mod handshake;
+pub(crate) mod reach;
 pub(crate) mod sessions;
 pub(crate) mod socket_route;
 
@@ -47,7 +48,13 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     }
 }
 
-async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::Result<()> {
+async fn serve_grant(mut connection: Connection, grant: Grant, host: &Host) -> io::Result<()> {
+    let paths = &host.context.health.paths;
+    match &grant {
+        Grant::Stream { record, .. } => paths.watch(&record.owner.host, &mut connection),
+        Grant::Forward { session, .. } => paths.watch(&session.through, &mut connection),
+        _ => {}
+    }
     match grant {
         Grant::Stream {
             copy,
@@ -62,7 +69,8 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
             guest,
             relay,
         } => {
-            host.sessions
+            host.context
+                .sessions
                 .forward(&host.connections, connection, copy, session, guest, relay)
                 .await
         }

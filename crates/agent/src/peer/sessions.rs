@@ -5,7 +5,7 @@
 //! that gives up on a write raises the number of its sessions, and the owner serves a session only
 //! once every request of the sessions that it revokes has ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
@@ -153,6 +153,13 @@ impl Sessions {
             open.stop.run_until_cancelled(ended.cancelled()).await?;
         }
         Some(open)
+    }
+
+    /// The hosts that have sessions with `copy`.
+    pub(crate) fn forwarders_to(&self, copy: CopyId) -> BTreeSet<HostName> {
+        let sessions = self.0.lock();
+        let own = (sessions.iter().filter_map(Weak::upgrade)).filter(|open| open.copy == copy);
+        own.map(|open| open.session.through.clone()).collect()
     }
 
     /// For each disk, the host at the other end of each session.

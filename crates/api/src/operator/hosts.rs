@@ -34,6 +34,9 @@ pub struct Host {
     pub protocol_version: Version,
     /// Nothing is placed on a cordoned host.
     pub cordoned: bool,
+    /// Describes each of the host's drives and paths that is far slower than its peers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slow: Vec<String>,
     /// Whether the host has no owner, incoming copy or standby, and no guest is attached to it.
     pub safe_to_power_off: bool,
     /// What keeps the host from being powered off. Not in lists.

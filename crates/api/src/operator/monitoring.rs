@@ -50,6 +50,10 @@ pub enum AlertKind {
     FailoverHeldBack,
     /// One of a host's drives is missing or has failed, or a `--drive` cannot be used.
     DriveUnavailable,
+    /// One of a host's drives works, but far more slowly than its peers.
+    DriveSlow,
+    /// The network between a host and others loses packets, or carries far less than it should.
+    PathSlow,
 
     // Trouble with the registry.
     /// A member of etcd is down or has no quorum, or the embedded store's file cannot be written.
@@ -76,6 +80,8 @@ pub enum AlertKind {
     // What the trouble above does to guests, standbys and moves.
     /// A guest gets only errors, because it was fenced or its unflushed writes may have been lost.
     GuestFailing,
+    /// A guest hangs, because its host cannot reach the disk's owner although both are up.
+    OwnerUnreachable,
     /// A disk has no standby any more, or no host can take over from a standby that is out of service.
     StandbyLost,
     /// A standby that had a recovery point has lost it.
@@ -84,7 +90,7 @@ pub enum AlertKind {
     StandbyError,
     /// A standby may be more than 5 seconds behind its owner.
     StandbyLag,
-    /// A move's two hosts have had no contact for a minute.
+    /// A move has been without contact, or has come no closer to its end, for a minute.
     MoveStuck,
     /// A VM's migrations or restarts keep failing, or its host's libvirt service does not report.
     VmStuck,
@@ -118,6 +124,8 @@ impl AlertKind {
         Self::HostDown,
         Self::FailoverHeldBack,
         Self::DriveUnavailable,
+        Self::DriveSlow,
+        Self::PathSlow,
         Self::RegistryUnhealthy,
         Self::RevocationLost,
         Self::CopyMissing,
@@ -128,6 +136,7 @@ impl AlertKind {
         Self::CopyKept,
         Self::CopyDiffers,
         Self::GuestFailing,
+        Self::OwnerUnreachable,
         Self::StandbyLost,
         Self::StandbyReseeding,
         Self::StandbyError,

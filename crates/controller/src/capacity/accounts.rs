@@ -10,9 +10,9 @@ use tidewater_space::{Account, Margins};
 use super::stale::{Fate, fate};
 use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
-use crate::hosts;
 use crate::planner::{DriveKey, Holding, Ledger, Need};
 use crate::store::Versioned;
+use crate::{health, hosts};
 
 /// How long both ends of a move may take to report its handoff. It is a judgement.
 const SETTLING_SECONDS: u64 = 3;
@@ -38,7 +38,9 @@ pub(super) fn ledger_without_relocations(cluster: &Cluster, host: &HostName) -> 
         enter_need(cluster, host, record, &mut ledger);
     }
     for (drive, account) in &mut ledger.drives {
-        if drive.is_some_and(|id| hosts::is_drive_cordoned(cluster, host, id)) {
+        if drive.is_some_and(|id| hosts::is_drive_cordoned(cluster, host, id))
+            || health::is_drive_avoided(cluster, host, *drive)
+        {
             account.reserved_bytes = account.capacity_bytes.saturating_sub(account.load_bytes());
         }
     }

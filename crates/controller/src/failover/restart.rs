@@ -162,6 +162,7 @@ fn choose_host<'a>(
             rack: cluster.catalog.rack_of(host)?,
             up: true,
             is_closed: false,
+            is_insisted_on: true,
             has_room: true,
             traits: &placement::traits(cluster, host),
             compute: Some(&compute),

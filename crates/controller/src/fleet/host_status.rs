@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tidewater_api::Filling;
 use tidewater_api::agent::{
-    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, RegistryMark, Report,
+    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Phase, RegistryMark, Report,
     StandbyReport, System,
 };
 use tidewater_api::drives::{DriveReport, SpaceReport};
@@ -225,6 +225,15 @@ impl HostStatus {
         }
         self.former_incarnation == Some(report.incarnation)
             && measured.is_none_or(|measured| measured <= self.received)
+    }
+
+    /// Whether one of the host's moves needs no headway now, because it is held or leaves the link to other copies.
+    pub(super) fn is_move_at_rest(&self, own: &MoveReport) -> bool {
+        let moves = self.moves.values().map(|it| it.copy_bytes_per_second);
+        let seedings = self.standbys.values().filter(|it| !it.caught_up);
+        let mut rates = moves.chain(seedings.map(|it| it.bytes_per_second));
+        own.phase == Phase::Ready
+            || (own.error.is_none() && rates.any(|rate| rate / 4 > own.copy_bytes_per_second))
     }
 
     /// Whether this report arrived within [`UP_SECONDS`].

@@ -6,6 +6,7 @@
 
 mod activities;
 mod failovers;
+mod headway;
 mod host_status;
 mod lag;
 mod libvirt;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use self::activities::shown_period;
 pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
+use headway::Headway;
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
@@ -37,6 +39,7 @@ use tidewater_ownership::{
 
 use crate::clock;
 use crate::events::EventLog;
+use crate::health::Judge;
 use crate::store::{Catalog, Ending};
 
 /// How many reasons for failed creations are kept for the requests that wait for them. The value
@@ -87,6 +90,7 @@ pub(crate) struct Fleet {
     unreported_guests: HashMap<HostName, BTreeSet<DiskName>>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
+    pub health: Judge,
     pub control_plane: crate::hosts::ControlPlane,
     pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::Question>,
     /// The outlook of each rollout that has not ended, by its id.
@@ -159,6 +163,7 @@ pub(crate) struct MoveProgress {
     pub least_remaining_bytes: u64,
     pub advanced: Seconds,
     pub pace: Pace,
+    pub headway: Headway,
     /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
@@ -232,6 +237,7 @@ impl Fleet {
             unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
+            health: Judge::default(),
             control_plane: Default::default(),
             power_off_questions: HashMap::new(),
             rollouts: HashMap::new(),
@@ -265,6 +271,7 @@ impl Fleet {
         let mut fleet = Self::new(catalog);
         fleet.events.inherit(&self.events, catalog);
         fleet.control_plane = self.control_plane.unprobed();
+        fleet.health = Judge::new(self.health.patience);
         let copies = catalog.disks.values().flat_map(|record| record.copies());
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);
@@ -402,6 +409,11 @@ impl Fleet {
                 pending.outcome = Some(outcome);
             }
         }
+        let (health, is_full) = (
+            std::mem::take(&mut report.health),
+            report.changed_since.is_none(),
+        );
+        self.health.observe(catalog, host, health, is_full, now);
         self.index_guests(host, &report.guests);
         self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
@@ -635,6 +647,14 @@ impl Fleet {
             }
             progress.is_heard = true;
             (progress.pace).observe(status.received, report.bytes_remaining);
+            match status.is_move_at_rest(report) {
+                true => progress.headway = Headway::new(status.received),
+                false => progress.headway.observe(
+                    status.received,
+                    report.bytes_remaining,
+                    report.move_stats.bytes_sent,
+                ),
+            }
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
                 .since
@@ -675,6 +695,7 @@ impl Fleet {
                     contact: now,
                     advanced: now,
                     pace: Pace::default(),
+                    headway: Headway::new(now),
                     ..*progress
                 };
             }
@@ -740,6 +761,7 @@ impl MoveProgress {
             least_remaining_bytes: u64::MAX,
             advanced: now,
             pace: Pace::default(),
+            headway: Headway::new(now),
             ended: None,
             announced: None,
         }

@@ -44,6 +44,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         booted_at: system.map(|it| clock::from_unix_seconds(it.booted_at)),
         protocol_version: entry.protocol_version,
         cordoned: entry.cordoned || cluster.catalog.emptying(name).is_some(),
+        slow: crate::health::describe_host(cluster, name),
         safe_to_power_off: hosts::power_off_obstacles(cluster, name).next().is_none(),
         unsafe_reasons: Vec::new(),
         disks,

@@ -1,6 +1,7 @@
 //! The calls through which agents send their reports and get their orders.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Bound;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -42,13 +43,25 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(peers))
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+struct PeerQuery {
+    /// The only host that is wanted.
+    #[param(value_type = Option<String>)]
+    name: Option<HostName>,
+}
+
 /// The peer address of every host that is up, so that `tidewater doctor` can try to reach them.
-#[utoipa::path(get, path = "/v1/agents/{host}/peers", tag = "agents", params(("host" = String, Path)),
+#[utoipa::path(get, path = "/v1/agents/{host}/peers", tag = "agents", params(("host" = String, Path), PeerQuery),
     responses((status = OK, body = Object)))]
-async fn peers(State(controller): Shared) -> Reply<BTreeMap<HostName, String>> {
+async fn peers(
+    State(controller): Shared,
+    Query(PeerQuery { name }): Query<PeerQuery>,
+) -> Reply<BTreeMap<HostName, String>> {
     controller.await_hosts().await;
     let addresses = controller.read_current(|cluster| {
-        let up = (cluster.catalog.hosts.iter()).filter(|(name, _)| cluster.is_up(name));
+        let only = name.as_ref().map_or(Bound::Unbounded, Bound::Included);
+        let up = (cluster.catalog.hosts.range::<HostName, _>((only, only)))
+            .filter(|(name, _)| cluster.is_up(name));
         let address = |host: &HostEntry| host.registration.peer_address.clone();
         Ok(up
             .map(|(name, host)| (name.clone(), address(host)))

@@ -8,7 +8,8 @@ use super::is_done;
 use super::progress::{bytes_seeded, remaining_work};
 use super::storing::{now_but_after, store};
 use crate::cluster::Cluster;
-use crate::store::{Intent, Put, RegistryUpdate};
+use crate::health;
+use crate::store::{Intent, Producer, Put, RegistryUpdate};
 
 /// The move of one VM gives up after this many migrations, which take at least half a minute. The value is
 /// a judgement.
@@ -66,6 +67,14 @@ fn why_put_fails(cluster: &Cluster, intent: &Intent, put: &Put) -> Option<String
     }
     if let Some(moved) = records().find(|it| is_overtaken(cluster, intent, it.id)) {
         return Some(format!("another order has moved {}", moved.name));
+    }
+    // A rebalancing is not worth a slow host. Other producers choose another themselves.
+    if let (Producer::Rebalance(_), Some(to)) = (&intent.producer, &put.owner)
+        && machine.is_none_or(|it| it.hosts().all(|host| host != to))
+        && records().all(|it| it.owner.host != *to)
+        && let Some(why) = records().find_map(|it| health::why_leave(cluster, it, to))
+    {
+        return Some(format!("{to} {why}"));
     }
     // A move that has been admitted counts its own silence, and a migration has its own end.
     let seconds = intent.give_up_seconds;

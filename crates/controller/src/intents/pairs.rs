@@ -174,6 +174,7 @@ impl World {
                 owner: Some(host(id)),
                 standby: standbys_home.filter(|_| matches!(kind, Scheduled | Rebalance)),
                 disks: Default::default(),
+                may_go_elsewhere: false,
                 leaves_machine: kind == Following,
                 rank: 0,
             }),

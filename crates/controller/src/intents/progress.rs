@@ -15,7 +15,10 @@ use crate::fleet::Seconds;
 use crate::moves::is_copied;
 use crate::standbys::{bytes_lacking, is_seeded, standby_report};
 use crate::store::{Group, Intent, Versioned, Wish};
-use crate::{hosts, planner};
+use crate::{health, hosts, planner};
+
+/// An intent does not end while a guest has been cut off for this long from a disk that it has moved.
+const OUTAGE_SECONDS: Seconds = 1.0;
 
 /// An intent's figures. [`tidewater_api::Evacuation`] describes them.
 #[derive(Debug)]
@@ -74,6 +77,7 @@ pub(crate) fn progress<'a>(cluster: &'a Cluster, intent: &Intent) -> Progress<'a
             Blocked { disk, reason }
         }));
     }
+    blocked.extend(stranded_guests(cluster, intent).filter(|_| intent.is_active()));
     let (sites, disks) = figures::work_left(cluster, intent, &remaining);
     let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, intent);
     let is_unreported = (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none());
@@ -118,6 +122,7 @@ pub(crate) fn is_done(cluster: &Cluster, intent: &Intent) -> bool {
     // still wait for a replaced standby would stall if the controllers were powered off too.
     let mut emptied = intent.avoid().into_iter().flat_map(|it| &it.hosts);
     is_fulfilled
+        && stranded_guests(cluster, intent).next().is_none()
         && emptied.all(|host| {
             !cluster.has_unsettled_disks(host)
                 && (intent.avoid().and_then(|it| it.drive))
@@ -125,6 +130,17 @@ pub(crate) fn is_done(cluster: &Cluster, intent: &Intent) -> bool {
                 && !hosts::has_retiring_copies(cluster, host)
                 && !hosts::has_awaited_retired_standby(cluster, host)
         })
+}
+
+/// The disks that `intent` has moved, and whose guests cannot reach them now.
+fn stranded_guests<'a>(cluster: &'a Cluster, intent: &'a Intent) -> impl Iterator<Item = Blocked> {
+    health::outages(cluster, OUTAGE_SECONDS).filter_map(|(record, host)| {
+        cluster.catalog.completed_move(&intent.id, record.id)?;
+        Some(Blocked {
+            disk: record.name.clone(),
+            reason: health::describe_outage(record, host),
+        })
+    })
 }
 
 /// The sum of the intent's demands.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_api::{AlertKind, MoveState, Revocation, Waiting};
+use tidewater_api::{AlertKind, Revocation, Waiting};
 use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
 
 use super::guest_alerts::{check_guests, check_machines};
@@ -17,6 +17,7 @@ use crate::disks::{self, explain, explain_wait};
 use crate::failover::held_back_alert;
 use crate::fleet::{AlertKey, HEARING_SECONDS, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED};
 use crate::hosts::{self, drive_alert};
+use crate::moves::STUCK_SECONDS;
 use crate::standbys::{self, lag_seconds};
 use crate::{capacity, clock, moves, roll_call};
 
@@ -24,10 +25,6 @@ use crate::{capacity, clock, moves, roll_call};
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// No common name in a certificate is longer than this.
 const NAME_CHARACTERS_MAX: usize = 64;
-
-/// How long a move may be without contact before its alert starts. It is a judgement, and is a
-/// tenth of the default time after which the move gives up.
-const STUCK_SECONDS: f64 = 60.0;
 
 /// Keeps the message about a host that is down to a few lines.
 const DISKS_NAMED_MAX: usize = 10;
@@ -218,27 +215,12 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     let mut firing = Firing::default();
     firing.about_certificate(None, own_expiry);
     for (record, job) in cluster.moves_under_way() {
-        if moves::silent_seconds(cluster, record, job) >= STUCK_SECONDS
-            && moves::move_state(cluster, record, job) <= MoveState::Copying
-        {
-            let id = job.id;
-            let to = &job.to.host;
-            let message = match moves::source_problem(cluster, record) {
-                Some(problem) => format!("move {id} cannot go on, since {problem}"),
-                None if moves::is_waiting_for_room(cluster, record, job) => format!(
-                    "move {id} to {to} has waited for room on a drive for over a minute. Make room, \
-                     or run `tidewater move abort {id}`"
-                ),
-                None => format!(
-                    "move {id} has had no contact between {} and {to} for over a minute. Check \
-                     both, or run `tidewater move abort {id}`",
-                    record.owner.host
-                ),
-            };
-            firing.about_disk(AlertKind::MoveStuck, record, to, message);
+        if let Some(message) = moves::why_stuck(cluster, record, job) {
+            firing.about_disk(AlertKind::MoveStuck, record, &job.to.host, message);
         }
     }
     check_blocked_disks(cluster, &mut firing);
+    crate::health::check(cluster, &mut firing);
     check_kept_copies(cluster, &mut firing);
     check_written_off_disks(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
@@ -345,6 +327,7 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
         let lost = cluster.catalog.lost_standbys.get(id).map(|lost| &lost.host);
         if let Some(why) = &unprotected.obstacle
             && let Some(record) = cluster.catalog.disks.get(id)
+            && standbys::mending::slow_standby(cluster, record).is_none()
             && let Some(host) = lost.or(record.standby.as_ref().map(|it| &it.location.host))
         {
             let disk = &record.name;

@@ -3,14 +3,17 @@
 pub(crate) mod bottleneck;
 pub(crate) mod comparing;
 pub(crate) mod comparison;
+mod elsewhere;
 mod giving_up;
 pub(crate) mod granting;
 mod grants;
 mod state;
 mod stats;
+mod stuck;
 mod view;
 
 pub(crate) use bottleneck::bottleneck;
+pub(crate) use elsewhere::{may_go_elsewhere, redirect_move, redirect_vm};
 pub(crate) use giving_up::{why_fail, why_promotion_fails};
 pub(crate) use grants::rack_grant;
 pub(crate) use state::{
@@ -19,4 +22,5 @@ pub(crate) use state::{
     source_problem,
 };
 pub(crate) use stats::{LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats};
+pub(crate) use stuck::{STUCK_SECONDS, why_stuck};
 pub(crate) use view::show_move;

@@ -7,6 +7,7 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use super::rule::{Compute, MachineNeeds, Member, Needs, Share, Traits};
 use crate::cluster::Cluster;
+use crate::health;
 use crate::planner::Wants;
 use crate::store::VmEntry;
 
@@ -15,6 +16,7 @@ pub(crate) fn traits(cluster: &Cluster, host: &HostName) -> Traits {
     Traits {
         labels: entry.map(|it| it.labels.clone()).unwrap_or_default(),
         file_bytes_max: cluster.host_status(host).and_then(|it| it.file_bytes_max),
+        ailment: health::ailment(cluster, host),
     }
 }
 
@@ -43,6 +45,8 @@ pub(crate) fn needs(cluster: &Cluster, record: &DiskRecord) -> Needs {
     let of_vm = record.vm.as_ref().map(|vm| needs_of_vm(cluster, vm));
     Needs {
         largest_disk_bytes: record.size_bytes,
+        unreached: health::unreached_hosts(cluster, record),
+        avoided: health::avoided_hosts(cluster, record),
         ..of_vm.unwrap_or_default()
     }
 }

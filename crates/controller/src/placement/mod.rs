@@ -17,7 +17,7 @@ pub(crate) use enforcement::{arrive, broken_rule, check_rules, guard_move, refus
 pub(crate) use facts::{compute, needs, needs_of_vm, traits, wants};
 pub(crate) use questions::Questions;
 pub use rule::{
-    Candidate, Compute, MachineNeeds, Member, Needs, Presence, Seat, Share, Traits, Unfit,
+    Ailment, Candidate, Compute, MachineNeeds, Member, Needs, Presence, Seat, Share, Traits, Unfit,
     keeps_rules, may_take,
 };
 pub(crate) use sample::among_sample;

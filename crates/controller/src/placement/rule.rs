@@ -32,6 +32,8 @@ pub struct Candidate<'a> {
     pub up: bool,
     /// Whether it is being emptied, or has a cordon that binds this placement.
     pub is_closed: bool,
+    /// Whether an operator wants this host and no other, so that it will do even if it is slow.
+    pub is_insisted_on: bool,
     /// Whether the ledger of its space has room for the copies.
     pub has_room: bool,
     /// What it is like, whatever is placed on it.
@@ -47,6 +49,22 @@ pub struct Traits {
     pub labels: Labels,
     /// The largest file that any of its drives can hold, if it has said so.
     pub file_bytes_max: Option<u64>,
+    /// What would slow any new copy there.
+    pub ailment: Option<Ailment>,
+}
+
+/// What is far slower than its peers. Each message follows the host's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ailment {
+    /// The drive that the copy is on, or each that it could go to.
+    #[error("has a slow drive")]
+    Drive,
+    /// The host's paths to several others.
+    #[error("has a slow network")]
+    Network,
+    /// Its path to one other host.
+    #[error("has a slow path to the disk's owner")]
+    Path,
 }
 
 /// An amount of what machines use.
@@ -89,6 +107,10 @@ pub struct Needs {
     pub resides_on: Option<HostName>,
     /// What its machine needs, if libvirt has one.
     pub machine: Option<MachineNeeds>,
+    /// The hosts that its guest cannot reach, each with the guest's host.
+    pub unreached: Vec<(HostName, HostName)>,
+    /// The hosts that are slow only for this disk. The rule lets it go there, because the fault may lie with its owner.
+    pub avoided: Vec<HostName>,
 }
 
 /// What a machine asks of its next host.
@@ -131,6 +153,12 @@ pub enum Unfit {
     /// The host is cordoned, or is being emptied.
     #[error("is cordoned")]
     Closed,
+    /// `tidewater alerts` has the figures.
+    #[error("{0}")]
+    Slow(Ailment),
+    /// The disk's guest is on this other host.
+    #[error("cannot be reached by the disk's guest on {0}")]
+    Unreached(HostName),
     /// The VM requires this label.
     #[error("lacks the label {0}={1}")]
     Label(String, String),
@@ -208,6 +236,9 @@ pub fn may_take<'a>(
             others,
         )?;
     }
+    if !is_there && !host.is_insisted_on {
+        is_well(host, needs, seat)?;
+    }
     if let Some(limit) = (host.traits.file_bytes_max).filter(|it| *it < needs.largest_disk_bytes) {
         return Err(Unfit::FileSize(limit));
     } else if !host.has_room {
@@ -216,6 +247,17 @@ pub fn may_take<'a>(
     machine.map_or(Ok(()), |(vm, machine)| {
         host.compute.ok_or(Unfit::NoLibvirt)?.can_run(vm, machine)
     })
+}
+
+/// The part of [`may_take`] that follows from measurements.
+fn is_well(host: &Candidate, needs: &Needs, seat: Seat) -> Result<(), Unfit> {
+    // A guest that comes with its disks needs no path to them.
+    let mut unreached = needs.unreached.iter().filter(|_| seat == Seat::Disks);
+    match (host.traits.ailment, unreached.find(|it| it.0 == *host.name)) {
+        (Some(ailment), _) => Err(Unfit::Slow(ailment)),
+        (None, Some((_, guests_host))) => Err(Unfit::Unreached(guests_host.clone())),
+        (None, None) => Ok(()),
+    }
 }
 
 /// The part of [`may_take`] that operators set. It can also be asked about a host that the VM is on already.

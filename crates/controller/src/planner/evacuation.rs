@@ -226,7 +226,7 @@ impl Round {
         self.redirect(group, to);
     }
 
-    /// Redirects a group if its destination is gone, is being evacuated or no longer suits
+    /// Redirects a group if its destination is gone, is slow, is being evacuated or no longer suits
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     /// It also follows an intent that now names another host.
     fn redirect_if_lost(&mut self, group: &Group) {
@@ -257,6 +257,7 @@ impl Round {
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
                 || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
+                || self.sites.is_ailing(&job.to, disk)
                 || (self.sites.check_suitable(&job.to, disk))
                     .is_err_and(|it| it != Unfit::NoLibvirt && !(is_preparing && it.is_tie()))
         };

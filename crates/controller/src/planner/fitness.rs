@@ -105,14 +105,15 @@ impl fmt::Display for NoPlace {
 }
 
 impl Site {
-    /// This host, whose name is `name`, as the rule sees it if its space is not in question. A cordon does
-    /// not bind a host that an operator `is_named`.
+    /// This host, whose name is `name`, as the rule sees it if its space is not in question. Neither a cordon
+    /// nor slowness rules out a host that an operator `is_named`.
     pub fn candidate<'a>(&'a self, name: &'a HostName, is_named: bool) -> Candidate<'a> {
         Candidate {
             name,
             rack: &self.rack,
             up: self.up,
             is_closed: self.evacuating || (self.cordoned && !is_named),
+            is_insisted_on: is_named,
             has_room: true,
             traits: &self.traits,
             compute: self.compute.as_ref(),
@@ -183,6 +184,21 @@ impl Sites {
                 .candidate(host, true)
         };
         self.ask(&candidate, &disk.wants, disk.seat(Purpose::Move))
+    }
+
+    /// Whether the move of `disk` should avoid `host`, because that is slow or out of its guest's reach.
+    pub(super) fn is_ailing(&self, host: &HostName, disk: &Disk) -> bool {
+        let needs = &disk.wants.needs;
+        let is_refused = |site: &Site| {
+            let candidate = Candidate {
+                is_insisted_on: false,
+                ..site.candidate(host, true)
+            };
+            let verdict = self.ask(&candidate, &disk.wants, disk.seat(Purpose::Move));
+            matches!(verdict, Err(Unfit::Slow(_) | Unfit::Unreached(_)))
+        };
+        (needs.avoided.contains(host) && needs.resides_on.as_ref() != Some(host))
+            || self.hosts.get(host).is_some_and(is_refused)
     }
 
     /// Notes that a VM is going to `host`, for the rest of the round.

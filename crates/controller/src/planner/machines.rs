@@ -126,6 +126,8 @@ fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<Host
     let check = |host: &HostName, site: &Site| {
         let is_named = machine.order.ignores_cordon || machine.only_to.contains(host);
         let mut candidate = site.candidate(host, is_named);
+        // Disks that are ready there have found no better host.
+        candidate.is_insisted_on |= !disks.is_empty();
         candidate.is_closed |= *host == machine.host;
         sites.ask(&candidate, &machine.wants, Seat::Owner)
     };

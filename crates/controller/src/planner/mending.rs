@@ -29,6 +29,17 @@ impl StandbyPlacer {
         Self(sites)
     }
 
+    /// Like [`StandbyPlacer::place`], for disks to which a slow standby is better than none.
+    pub fn place_even_if_slow(&mut self, disks: &[Disk]) -> Result<HostName, NoPlace> {
+        let sites = self.0.hosts.values_mut();
+        let ailments = Vec::from_iter(sites.map(|site| site.traits.ailment.take()));
+        let placed = self.place(disks, &[]);
+        for (site, ailment) in self.0.hosts.values_mut().zip(ailments) {
+            site.traits.ailment = ailment;
+        }
+        placed
+    }
+
     /// Chooses one host for the standbys of all `disks`, and counts their data as promised to it. That
     /// host is the first of `preferred` that can take them. A disk that has its standby there needs nothing, and
     /// neither does one whose replacement is there. So no preferred host may have a copy that is out of service.

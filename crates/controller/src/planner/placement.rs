@@ -215,6 +215,7 @@ pub(super) fn place_together(
             continue;
         }
         let mut candidate = site.candidate(host, is_named);
+        candidate.is_insisted_on &= listed.is_none_or(|list| list.len() == 1);
         candidate.is_closed |= constraints.iter().any(|it| it.is_leaving(site));
         match sites.check_site(site, candidate, disks, purpose) {
             Err(why @ Unfit::Immobile(_)) => {

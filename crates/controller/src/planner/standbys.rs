@@ -125,6 +125,7 @@ impl Round {
         };
         is_suitable
             && self.sites.check_suitable(host, disk).is_ok()
+            && !self.sites.is_ailing(host, disk)
             && disk.replacement.is_none()
             && !self.sites.is_preparing(host)
             && disk.siblings.as_ref().is_none_or(|other| other == host)
@@ -276,13 +277,14 @@ impl Round {
         (site.up && !site.evacuating && !is_superseded).then_some(host)
     }
 
-    /// Whether waiting for the disk's replacement has cost as much time as starting over would.
+    /// Whether the disk's replacement is slow, or waiting for it has cost as much time as starting over would.
     fn is_failing(&self, disk: &Disk) -> bool {
         let lacks = disk.replacement_lacks.unwrap_or(disk.allocated_bytes);
         let uplink = self.sites.hosts.get(&disk.owner).and_then(|it| it.uplink);
         let redo_seconds = disk.allocated_bytes.saturating_sub(lacks) as f64
             / uplink.unwrap_or(ASSUMED_UPLINK).max(1) as f64;
         disk.replacement_failing_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
+            || (disk.replacement.iter()).any(|host| disk.wants.needs.avoided.contains(host))
     }
 
     /// Whether only a preparation wants the disk's standby elsewhere.

@@ -49,6 +49,7 @@ impl Plan {
                 owner: order.slot.is_owner().then(|| self.survey.name(order.to)),
                 standby: (!order.slot.is_owner()).then(|| self.survey.name(order.to)),
                 disks: Default::default(),
+                may_go_elsewhere: false,
                 leaves_machine: false,
                 rank,
             })

@@ -135,7 +135,7 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.wait_if(index.reusing.contains(&record.id), Wait::Replacement);
 }
 
-/// The update that passes the disk's move on, or ends it without a handoff.
+/// The update that passes the disk's move on, redirects it, or ends it without a handoff.
 fn step_move(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -155,7 +155,10 @@ fn step_move(
             ..job.clone()
         }),
         _ if abort.is_some() => Change::Abort(id),
-        _ => moves::why_fail(cluster, record, job).map(|reason| Change::Fail { id, reason })?,
+        _ => match moves::why_fail(cluster, record, job) {
+            Some(reason) => Change::Fail { id, reason },
+            None => return moves::redirect_move(cluster, record, job),
+        },
     };
     let update = cluster.new_update();
     disks::revise_within(cluster, update, record, &[change], abort.as_deref()).ok()
@@ -242,7 +245,9 @@ fn step_intent(cluster: &Cluster, id: &str, next: &mut Next) {
         next.updates = intents::migration(cluster, intent);
     }
     if next.updates.is_empty() {
-        next.updates.extend(intents::conclusion(cluster, intent));
+        let conclusion = intents::conclusion(cluster, intent);
+        next.updates
+            .extend(conclusion.or_else(|| moves::redirect_vm(cluster, intent)));
     }
 }
 

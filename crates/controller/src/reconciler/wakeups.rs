@@ -9,7 +9,7 @@ use super::agenda::Subject;
 use super::step::groups_on;
 use crate::cluster::Cluster;
 use crate::intents;
-use crate::store::{CatalogChange, Group};
+use crate::store::{Catalog, CatalogChange, Group};
 
 /// The subjects that `change` affects. The catalog already contains it.
 pub(crate) fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {
@@ -93,6 +93,12 @@ pub(crate) fn of_libvirt_report(cluster: &Cluster, host: &HostName) -> Vec<Subje
     let machines = cluster.catalog.machines.concerning(host);
     let groups = machines.map(|(vm, _)| Subject::Group(Group::Vm(vm.clone())));
     groups.chain([Subject::Host(host.clone())]).collect()
+}
+
+/// The subjects that are affected when a drive or a path of `host` has been found slow, or well again.
+pub(crate) fn of_verdict(catalog: &Catalog, host: &HostName) -> Vec<Subject> {
+    let groups = catalog.on_host(host).map(|record| Group::of(record));
+    groups.map(Subject::Group).collect()
 }
 
 fn all_on(cluster: &Cluster, host: &HostName) -> impl Iterator<Item = Subject> {

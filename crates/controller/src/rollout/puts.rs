@@ -141,6 +141,7 @@ pub(super) fn order(
                 owner: None,
                 standby: None,
                 disks: Default::default(),
+                may_go_elsewhere: false,
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
             };

@@ -64,6 +64,7 @@ pub(super) fn send_home(cluster: &Cluster, rollout: Stored) -> Option<RegistryUp
                 owner: None,
                 standby: None,
                 disks: disks.filter(|(_, home)| !has_failed(home)).collect(),
+                may_go_elsewhere: false,
                 leaves_machine: false,
                 rank: 0,
             };

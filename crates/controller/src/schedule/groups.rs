@@ -304,6 +304,7 @@ fn is_hindered(cluster: &Cluster, record: &DiskRecord, to: &HostName) -> bool {
     };
     let mut standbys = record.standby_locations().filter(|at| at.host == *to);
     cluster.is_known_down(to)
+        || crate::health::why_leave(cluster, record, to).is_some()
         || cluster.fleet.obstacles.blocked.contains_key(&record.id)
         || record
             .moving

@@ -37,6 +37,7 @@ impl Rules for Survey {
             rack: &facts.rack,
             up: true,
             is_closed: false,
+            is_insisted_on: false,
             has_room: self.fits_drives(layout, slot, host),
             traits: &facts.traits,
             compute: compute.as_ref(),

@@ -6,6 +6,9 @@
 //! a replacement that has caught up with a live owner takes its place. If the old standby returns first,
 //! it needs only what has changed, and the replacement is given up.
 //!
+//! A standby that is on a slow drive or behind a slow path is replaced likewise, but sooner. It still protects its
+//! disk, so it only gives way to one that is better in every respect.
+//!
 //! Nothing is done for a disk unless its owner serves. So no wait for a silent standby is ever ended here.
 
 use std::collections::BTreeMap;
@@ -18,15 +21,21 @@ use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::failure::ApiResult;
-use crate::planner::StandbyPlacer;
+use crate::fleet::Seconds;
+use crate::planner::{Disk, StandbyPlacer};
 use crate::reconciler::planner_disk;
-use crate::standbys;
 use crate::store::{RegistryUpdate, Versioned};
+use crate::{health, standbys};
 
 /// A host that is seeding this many standbys starts no more. It sends them one after another, as bulk
 /// copies within its link's budget, so two keep that link busy. The others get their hosts later, when
 /// it is known which have room.
 const SEEDINGS_PER_OWNER_MAX: usize = 2;
+/// A standby is replaced once it has been slow for this long. The verdict on a passing slowness has ended by then.
+const SLOW_SECONDS: Seconds = 30.0;
+/// How many of one slow host's standbys are replaced at once. Few hosts count as slow at a time, so this
+/// bounds the seedings in the whole fleet.
+const REPLACEMENTS_PER_SLOW_HOST_MAX: usize = 4;
 /// How many disks' changes fit in one registry transaction. Those of a VM with more disks are stored in
 /// parts. A unit always fits.
 const TRANSACTION_DISKS_MAX: usize = UNIT_DISKS_MAX;
@@ -44,11 +53,27 @@ pub(crate) fn lacks_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
             (must_leave(cluster, record, &standby.location.host)
                 || is_scattered(cluster, record, &standby.location.host))
                 && replacement.is_none_or(|at| {
-                    is_out_of_service(cluster, record, at) || is_parted(cluster, record, &at.host)
+                    is_failing(cluster, record, at) || is_parted(cluster, record, &at.host)
                 })
         }
     };
     has_need && cluster.replace_standby_after.is_some()
+}
+
+fn is_failing(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    is_out_of_service(cluster, record, standby) || health::limps(cluster, record, standby)
+}
+
+/// The disk's standby or replacement that works, but slowly.
+pub(crate) fn slow_standby<'a>(
+    cluster: &Cluster,
+    record: &'a DiskRecord,
+) -> Option<&'a CopyLocation> {
+    let mut standbys = record
+        .standby_locations()
+        .filter(|at| !record.is_background(at));
+    standbys
+        .find(|at| health::limps(cluster, record, at) && !is_out_of_service(cluster, record, at))
 }
 
 /// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
@@ -84,8 +109,14 @@ fn is_parted(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
 /// owners' hosts may start to seed.
 pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     let delay = cluster.replace_standby_after.map(|it| it.as_secs_f64());
-    let due = (cluster.fleet.unprotected.iter())
-        .filter(|(_, known)| delay.is_some_and(|delay| cluster.now - known.since >= delay));
+    let slow_host =
+        |disk: &DiskId| Some(&slow_standby(cluster, cluster.catalog.disks.get(disk)?)?.host);
+    let due = cluster.fleet.unprotected.iter().filter(|(disk, known)| {
+        let seconds = cluster.now - known.since;
+        delay.is_some_and(|delay| {
+            seconds >= delay || (seconds >= SLOW_SECONDS && slow_host(disk).is_some())
+        })
+    });
     let mut groups = BTreeMap::<_, Group>::new();
     for record in cluster.catalog.records(due.map(|(disk, _)| disk)) {
         let first = unit(cluster, record).min_by_key(|member| member.id);
@@ -97,12 +128,25 @@ pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     let was_placeless = |disk: &DiskId| {
         (cluster.fleet.unprotected.get(disk)).is_some_and(|known| known.obstacle.is_some())
     };
-    let mut seedings = BTreeMap::new();
+    let (mut seedings, mut leavings) = (BTreeMap::new(), BTreeMap::new());
     let mut admitted = Vec::new();
     for ((owner, _), group) in groups {
         let count = (seedings.entry(owner)).or_insert_with(|| count_seedings(cluster, owner));
-        if *count < SEEDINGS_PER_OWNER_MAX {
-            *count += group.iter().filter(|disk| !was_placeless(disk)).count();
+        let leaving = (group.iter().find_map(slow_host)).map(|host| {
+            leavings
+                .entry(host)
+                .or_insert_with(|| count_leaving(cluster, host))
+        });
+        if *count < SEEDINGS_PER_OWNER_MAX
+            && leaving
+                .as_deref()
+                .is_none_or(|it| *it < REPLACEMENTS_PER_SLOW_HOST_MAX)
+        {
+            let more = group.iter().filter(|disk| !was_placeless(disk)).count();
+            leaving
+                .into_iter()
+                .chain([count])
+                .for_each(|it| *it += more);
             admitted.push(group);
         }
     }
@@ -140,8 +184,7 @@ pub(crate) fn mend(
         disk
     };
     let disks = Vec::from_iter(records.iter().map(as_planned));
-    let host = (placer.place(&disks, &preferred_hosts(cluster, &records)))
-        .map_err(|why| format!("no host can take it: {why}"))?;
+    let host = choose_host(cluster, placer, &records, &disks)?;
     let mend_one = |update: RegistryUpdate, record: &&Versioned<DiskRecord>| {
         let lost = catalog.lost_standbys.get(&record.id);
         let location = new_copy_on(&host);
@@ -166,6 +209,37 @@ pub(crate) fn mend(
     updates.map_err(|why| why.to_string())
 }
 
+/// Chooses the host for the new standbys of `records`, which the planner knows as `disks`.
+fn choose_host(
+    cluster: &Cluster,
+    placer: &mut StandbyPlacer,
+    records: &[&Versioned<DiskRecord>],
+    disks: &[Disk],
+) -> Result<HostName, String> {
+    let slow = Vec::from_iter(
+        records
+            .iter()
+            .filter_map(|it| Some((&it.owner, slow_standby(cluster, it)?))),
+    );
+    let is_protected = |record: &&Versioned<DiskRecord>| {
+        (record.standby_locations()).any(|at| !is_out_of_service(cluster, record, at))
+    };
+    let is_optional = !slow.is_empty() && records.iter().all(is_protected);
+    let host = match placer.place(disks, &preferred_hosts(cluster, records)) {
+        Err(_) if !is_optional => placer.place_even_if_slow(disks),
+        placed => placed,
+    };
+    let host = host.map_err(|why| format!("no host can take it: {why}"))?;
+    let rack = |host| cluster.catalog.rack_of(host);
+    let is_worse = disks.iter().any(|disk| disk.abandoned.contains(&host))
+        || (slow.iter())
+            .any(|(owner, old)| rack(&host) == rack(&owner.host) && rack(&host) != rack(&old.host));
+    match is_optional && is_worse {
+        true => Err("no other host would do better".to_owned()),
+        false => Ok(host),
+    }
+}
+
 /// Whether mending has a use for `new`, which is being seeded to replace the standby `old`. It has none once the old
 /// standby has come back. `was_cancelled` says that an intent has asked for `new`, and no longer does.
 pub(crate) fn wants_replacement(
@@ -179,12 +253,12 @@ pub(crate) fn wants_replacement(
         || unit(cluster, record).filter_map(|it| Some((it, &it.standby.as_ref()?.location)));
     // The standbys of a unit stay together, so they all follow once one has been replaced.
     let is_overtaken = standbys::is_caught_up(cluster, record, old)
-        && standbys().all(|(it, at)| at.host != new.host && !is_out_of_service(cluster, it, at));
+        && standbys().all(|(it, at)| at.host != new.host && !is_failing(cluster, it, at));
     // Only mending goes on after a cancellation, and it has no use for a replacement unless a standby is away.
     let is_in_service = |(member, at): (&DiskRecord, &CopyLocation)| {
         let is_heard =
             cluster.is_up(&at.host) && standbys::standby_report(cluster, member, at).is_some();
-        at.host == old.host && is_heard && !is_out_of_service(cluster, member, at)
+        at.host == old.host && is_heard && !is_failing(cluster, member, at)
     };
     let may_be_mended = cluster.replace_standby_after.is_some() && !standbys().all(is_in_service);
     let is_called_off = was_cancelled && !may_be_mended && cluster.is_serving(record);
@@ -200,11 +274,11 @@ pub(crate) fn unit<'a>(
     std::iter::once(record).chain(others.map(|other| &other.value))
 }
 
-/// Whether the disk's standby must leave `host`, because it or another of its unit is out of service there.
+/// Whether the disk's standby must leave `host`, because it or another of its unit is slow or out of service there.
 fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     unit(cluster, record).any(|member| {
         let standby = member.standby.as_ref().map(|standby| &standby.location);
-        standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, member, at))
+        standby.is_some_and(|at| at.host == *host && is_failing(cluster, member, at))
     })
 }
 
@@ -221,6 +295,15 @@ fn count_seedings(cluster: &Cluster, owner: &HostName) -> usize {
     owned.filter(is_seeding).count()
 }
 
+/// How many of the standbys on `host` have a replacement that is getting on.
+fn count_leaving(cluster: &Cluster, host: &HostName) -> usize {
+    let is_leaving = |record: &&Versioned<DiskRecord>| {
+        (record.standby.iter()).any(|it| it.location.host == *host)
+            && active_replacement(record).is_some_and(|at| !is_failing(cluster, record, at))
+    };
+    cluster.catalog.on_host(host).filter(is_leaving).count()
+}
+
 /// The hosts of the prepared replacements of `records`, and then those that protect other disks of their VM.
 /// A host on which one of `records` has a copy that is out of service is left out.
 fn preferred_hosts<'a>(
@@ -233,13 +316,13 @@ fn preferred_hosts<'a>(
         .flat_map(|it| cluster.catalog.of_vm(it));
     let sound = siblings.filter_map(|sibling| {
         let newest = sibling.standby_locations().last()?;
-        (!is_out_of_service(cluster, sibling, newest)).then_some(newest)
+        (!is_failing(cluster, sibling, newest)).then_some(newest)
     });
     let prepared = records.iter().filter_map(|it| it.background_replacement());
     let has_failed = |host: &HostName| {
         records.iter().any(|record| {
             let mut copies = record.standby_locations();
-            copies.any(|at| at.host == *host && is_out_of_service(cluster, record, at))
+            copies.any(|at| at.host == *host && is_failing(cluster, record, at))
         })
     };
     let mut hosts = Vec::from_iter(prepared.chain(sound).map(|at| &at.host));

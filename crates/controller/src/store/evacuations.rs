@@ -67,6 +67,7 @@ impl EvacuationEntry {
                 owner: Some(to),
                 standby: None,
                 disks: Default::default(),
+                may_go_elsewhere: false,
                 leaves_machine: self.machine_homes.is_empty(),
                 rank: 0,
             }),

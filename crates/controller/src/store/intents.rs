@@ -74,6 +74,9 @@ pub(crate) struct Put {
     pub disks: BTreeMap<DiskId, super::Home>,
     /// Whether the disks move without the VM's machine.
     pub leaves_machine: bool,
+    /// Whether an operator has asked for it and named no host, so that another `owner` may be chosen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_go_elsewhere: bool,
     /// Of the groups that are queued in one round, those with lower ranks go first.
     pub rank: u64,
 }

@@ -103,6 +103,11 @@ fn receive(
         }
         fleet.apply_report(catalog, host, report);
         controller.agenda.wake(affected);
+        for judged in fleet.health.take_changed() {
+            controller
+                .agenda
+                .wake(wakeups::of_verdict(catalog, &judged));
+        }
     }
     let generation = catalog.mark().generation;
     let lag_bounds = fleet.lag_bounds(host);
@@ -112,6 +117,7 @@ fn receive(
         wants_every_copy,
         generation,
         wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
+        verdicts: fleet.health.verdicts_for(host),
         lag_bounds,
         standing,
         arrivals,

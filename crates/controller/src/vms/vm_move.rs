@@ -91,6 +91,7 @@ pub(crate) fn order_vm_move(
     cluster: &Cluster,
     vm: &str,
     to: &HostName,
+    may_go_elsewhere: bool,
     give_up_seconds: Option<u64>,
 ) -> ApiResult<(RegistryUpdate, String)> {
     let refuse = |why: String| ApiError::conflict(format!("cannot move {vm}: {why}"));
@@ -126,10 +127,13 @@ pub(crate) fn order_vm_move(
         // Of two requests that come at once, only one may be stored.
         update = update.replace(&record.id, Some(record), &record.value);
     }
-    let entry = Intent {
+    let mut entry = Intent {
         give_up_seconds: give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
         ..new_move(cluster, vm, to, machine.is_none())
     };
+    if let Wish::Put(put) = &mut entry.wish {
+        put.may_go_elsewhere = may_go_elsewhere;
+    }
     let note = format!("{vm} is to move to {to}, as evacuation {}", entry.id);
     let update = intents::store(cluster, update, &entry).note(note);
     Ok((update, entry.id))
@@ -178,6 +182,7 @@ fn new_move(cluster: &Cluster, vm: &str, to: &HostName, leaves_machine: bool) ->
         owner: Some(to.clone()),
         standby: None,
         disks: Default::default(),
+        may_go_elsewhere: false,
         leaves_machine,
         rank: 0,
     };

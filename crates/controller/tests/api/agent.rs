@@ -491,6 +491,7 @@ impl State {
             fillings: BTreeMap::new(),
             filled_drives: BTreeMap::new(),
             activity: None,
+            health: Default::default(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             mute_guests: Default::default(),

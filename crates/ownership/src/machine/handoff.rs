@@ -22,7 +22,7 @@ use std::time::Duration;
 use super::ownership::{Event, GateState};
 use super::{Context, Effect, Situation, StreamState};
 use crate::change::Change;
-use crate::ids::{CopyId, Epoch, MoveId};
+use crate::ids::{CopyId, Epoch, HostName, MoveId};
 use crate::record::{DiskRecord, Move, MoveStats};
 
 /// One attempt to hand the disk over.
@@ -102,6 +102,9 @@ pub enum HandoffAbort {
     /// The source asked a controller for the record, and got this error.
     #[error("the source cannot reach a controller: {0}")]
     NoController(String),
+    /// This host has a guest of the disk, and cannot reach the destination.
+    #[error("the disk's guest on {0} cannot reach the destination")]
+    Unreached(HostName),
     /// The source's own storage failed with this error.
     #[error("the source cannot write to its own disk: {0}")]
     Storage(String),

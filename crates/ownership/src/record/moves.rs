@@ -47,6 +47,9 @@ pub struct Move {
     /// Whether the move brings a disk back to a host that an evacuation took it from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_return: bool,
+    /// Whether an operator has asked for the move and named no destination, so that another may be chosen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_go_elsewhere: bool,
 }
 
 impl Move {

@@ -326,6 +326,7 @@ impl World {
             started_at: 0,
             background: false,
             is_return: false,
+            may_go_elsewhere: false,
         })
     }
 

@@ -39,6 +39,8 @@ impl Row for Host {
 
     fn cells(&self) -> Vec<String> {
         let state = if self.up { "up" } else { "down" };
+        let cordoned = if self.cordoned { ", cordoned" } else { "" };
+        let slow = if self.slow.is_empty() { "" } else { ", slow" };
         let free_on = |drive: &Drive| match drive.problem {
             Some(_) => "unavailable".to_owned(),
             None if drive.cordoned => "cordoned".to_owned(),
@@ -47,11 +49,7 @@ impl Row for Host {
         cells![
             self.name,
             self.rack,
-            if self.cordoned {
-                format!("{state}, cordoned")
-            } else {
-                state.to_owned()
-            },
+            format!("{state}{cordoned}{slow}"),
             self.disks,
             self.standbys,
             self.guests,

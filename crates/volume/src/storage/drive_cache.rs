@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -49,6 +50,9 @@ struct Flushes {
     begun: u64,
     /// The numbers of those that have not ended.
     running: BTreeSet<u64>,
+    /// Since when some flush has always been running, and for how long that was so before.
+    running_since: Option<Instant>,
+    time_running: Duration,
 }
 
 /// A flush that is under way. Dropping it says that it has not failed.
@@ -91,6 +95,12 @@ impl DriveCache {
         self.failures.load(SeqCst)
     }
 
+    /// Returns for how long in all any flush has been under way.
+    pub(crate) fn time_flushing(&self) -> Duration {
+        let flushes = self.flushes.lock();
+        flushes.time_running + (flushes.running_since).map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
     /// Runs `flush`, which syncs something other than a file's data, and counts its failure.
     pub fn flush(self: &Arc<Self>, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let running = self.begin_flush();
@@ -104,6 +114,7 @@ impl DriveCache {
         flushes.begun += 1;
         let number = flushes.begun;
         flushes.running.insert(number);
+        flushes.running_since.get_or_insert_with(Instant::now);
         Flush {
             cache: Arc::clone(self),
             number,
@@ -139,7 +150,14 @@ impl Flush {
 
 impl Drop for Flush {
     fn drop(&mut self) {
-        self.cache.flushes.lock().running.remove(&self.number);
+        let mut flushes = self.cache.flushes.lock();
+        flushes.running.remove(&self.number);
+        if flushes.running.is_empty()
+            && let Some(since) = flushes.running_since.take()
+        {
+            flushes.time_running += since.elapsed();
+        }
+        drop(flushes);
         self.cache.flush_ended.notify_waiters();
     }
 }

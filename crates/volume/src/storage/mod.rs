@@ -42,7 +42,7 @@ pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
-pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
+pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
 pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
 pub use memory::{Mapping, Memory};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};

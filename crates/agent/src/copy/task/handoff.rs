@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
+use crate::peer::reach;
 
 /// After a preparation that has taken this long, the registry is asked again whether it works. A guest
 /// waits for a whole election if etcd has lost its leader between that answer and the commit.
@@ -230,10 +231,11 @@ fn command_failed(error: CommandError) -> HandoffAbort {
     HandoffAbort::StreamEnded
 }
 
-/// Checks that a controller can be reached, and has the destination get ready for the cutover.
+/// Checks that a controller can be reached and that guests can follow, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     check_registry(copy).await?;
     let checked_at = Instant::now();
+    check_guests(copy, attempt).await?;
     let mirror = outgoing_move(copy, attempt)?.mirror;
     let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
     prepared.await.map_err(command_failed)?;
@@ -248,6 +250,13 @@ async fn check_registry(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     Ok(())
+}
+
+async fn check_guests(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
+    let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
+    let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
+    let guests_hosts = copy.context.sessions.forwarders_to(copy.id());
+    reach::expect_reachable(&copy.context, &record, job, guests_hosts).await
 }
 
 fn other_copies(copy: &LocalCopy, attempt: Attempt) -> Result<OtherCopies, HandoffAbort> {

@@ -72,7 +72,7 @@ fn write() -> Request {
 }
 
 fn has_session(owner: &Node) -> bool {
-    !owner.host.sessions.forwarders().is_empty()
+    !owner.host.context.sessions.forwarders().is_empty()
 }
 
 async fn move_to_birch(cluster: &Cluster) {

@@ -28,6 +28,7 @@ impl Ash {
             rack: "north",
             up: true,
             is_closed: false,
+            is_insisted_on: false,
             has_room: true,
             traits: &self.traits,
             compute: self.compute.as_ref(),

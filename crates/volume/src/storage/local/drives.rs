@@ -83,9 +83,13 @@ pub(super) fn drive_under(file: &fs::File) -> io::Result<Drive> {
     })
 }
 
-fn drives_of(device: u64) -> BTreeSet<PathBuf> {
-    let entry = format!("/sys/dev/block/{}:{}", major(device), minor(device));
-    drives_under(Path::new(&entry))
+pub(super) fn drives_of(device: u64) -> BTreeSet<PathBuf> {
+    drives_under(&entry_of(device))
+}
+
+/// The block device's entry in sysfs.
+pub(super) fn entry_of(device: u64) -> PathBuf {
+    format!("/sys/dev/block/{}:{}", major(device), minor(device)).into()
 }
 
 /// Whether `drive` makes one write durable without flushing its cache.

@@ -9,6 +9,7 @@ mod flush_record;
 mod imported;
 mod shared_memory;
 mod spares;
+mod work;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -26,6 +27,7 @@ pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::imported::{ImportedFile, OtherUsers};
 pub use self::shared_memory::remove_orphaned_memory;
 pub(super) use self::spares::{SPARE_BYTES, Spares};
+pub use self::work::{DriveWork, WorkCounter};
 use super::{Allocation, Directory, File, Metadata};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.

@@ -49,6 +49,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         fillings: Default::default(),
         filled_drives: Default::default(),
         activity: None,
+        health: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),

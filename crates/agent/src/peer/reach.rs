@@ -1,0 +1,101 @@
+//! Finds out, before a handoff, whether the hosts of the disk's guests can reach its destination.
+//!
+//! The source knows those hosts from its sessions, and asks each to probe the destination. A guest on the source needs
+//! no probe, because the move's stream has taken its path. Only a clear "no" stops the handoff: a host that does not
+//! answer the source cannot reach that either, and must not keep the disk there.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
+use tidewater_transport::Identity;
+use tokio::time::timeout;
+
+use super::handshake::{PeerHello, PeerRequest, PeerResponse, dial_at};
+use crate::context::Context;
+use crate::host::Host;
+
+/// A probe carries this much each way. That fills several jumbo frames, which a path with too small an MTU drops.
+const PADDING_BYTES: usize = 32 << 10;
+/// How long a probe may take. That allows for one lost SYN.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a controller has to give a host's address.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the source waits for a guest's host, which includes two look-ups and a probe.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+
+fn padding() -> Vec<u8> {
+    vec![0; PADDING_BYTES]
+}
+
+/// The response to a [`PeerRequest::Probe`].
+pub(super) fn echo() -> PeerResponse {
+    PeerResponse::Probe(padding())
+}
+
+/// Fails if one of `guests_hosts` says that it cannot reach the destination of `job`.
+pub(crate) async fn expect_reachable(
+    context: &Context,
+    record: &DiskRecord,
+    job: &Move,
+    mut guests_hosts: BTreeSet<HostName>,
+) -> Result<(), HandoffAbort> {
+    guests_hosts.remove(&job.to.host);
+    // A standby that may fail over takes the disk alone if its owner is late.
+    if guests_hosts.is_empty() || job.may_fail_over {
+        return Ok(());
+    }
+    let hello = PeerHello {
+        disk: record.id,
+        copy: job.to.copy,
+        request: PeerRequest::Reach(job.to.host.clone()),
+    };
+    let ask = async |host: HostName| {
+        let answer = async {
+            let address = find_address(context, &host).await?;
+            dial_at(context, &host, address, &hello).await.ok()
+        };
+        match timeout(ANSWER_TIMEOUT, answer).await {
+            Ok(Some((_, PeerResponse::Reach(false), _))) => Err(HandoffAbort::Unreached(host)),
+            _ => Ok(()),
+        }
+    };
+    let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
+    try_join_all(answers).await.map(drop)
+}
+
+/// Answers the [`PeerRequest::Reach`] in `hello`, which `caller` has sent, by probing `to`.
+pub(super) async fn answer(
+    host: &Host,
+    hello: &PeerHello,
+    to: &HostName,
+    caller: Option<&Identity>,
+) -> PeerResponse {
+    let context = &host.context;
+    if !host.has_guest(hello.disk) || caller.is_some_and(|it| context.security.is_revoked(it)) {
+        return PeerResponse::Refused("no guest here uses that disk".into());
+    }
+    let Some(address) = find_address(context, to).await else {
+        return PeerResponse::Refused(format!("the address of {to} is not known"));
+    };
+    let probe = PeerHello {
+        request: PeerRequest::Probe(padding()),
+        ..*hello
+    };
+    let has_reached = match timeout(PROBE_TIMEOUT, dial_at(context, to, address, &probe)).await {
+        // An older agent takes no probe, but has said so.
+        Ok(dialled) => dialled.err().is_none_or(|error| error.is_unsupported()),
+        Err(_elapsed) => false,
+    };
+    context.health.outages.note_probe(to, has_reached);
+    PeerResponse::Reach(has_reached)
+}
+
+/// No record names the host of a guest on a plain export, so an address that is known here may be outdated.
+async fn find_address(context: &Context, host: &HostName) -> Option<String> {
+    match timeout(LOOKUP_TIMEOUT, context.client.peer(context.name(), host)).await {
+        Ok(Ok(Some(address))) => Some(address),
+        _ => context.address_of(host),
+    }
+}

@@ -1,0 +1,152 @@
+//! Sums over the whole fleet, with which one drive or path is compared.
+//!
+//! Each report takes its host's old share out of them and puts the new one in. So no question looks at another host.
+
+use std::borrow::Borrow;
+use std::collections::HashMap;
+use std::hash::Hash;
+
+use tidewater_api::health::DriveHealth;
+use tidewater_ownership::HostName;
+
+use super::rule::Company;
+
+/// A service time is rounded down to this many leading bits, which is less than an eighth off.
+const SIGNIFICANT_BITS: u32 = 4;
+
+/// Whether a share is put into the sums, or taken out of them.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Sign {
+    Plus,
+    Minus,
+}
+
+/// A sum for each key. A key whose sum is zero takes no memory.
+#[derive(Debug)]
+struct Tally<Key>(HashMap<Key, u128>);
+
+impl<Key> Default for Tally<Key> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<Key: Clone + Eq + Hash> Tally<Key> {
+    fn get<Like: Eq + Hash + ?Sized>(&self, key: &Like) -> u128
+    where
+        Key: Borrow<Like>,
+    {
+        self.0.get(key).copied().unwrap_or(0)
+    }
+
+    fn change(&mut self, key: &Key, sign: Sign, amount: u128) {
+        let sum = sign.apply(self.get(key), amount);
+        match sum {
+            0 => self.0.remove(key),
+            _ => self.0.insert(key.clone(), sum),
+        };
+    }
+}
+
+impl Sign {
+    fn apply(self, sum: u128, amount: u128) -> u128 {
+        match self {
+            Self::Plus => sum + amount,
+            Self::Minus => sum - amount,
+        }
+    }
+}
+
+/// How many drives of each kind have each service time.
+#[derive(Debug, Default)]
+pub(super) struct DrivePeers(Tally<(bool, u32)>);
+
+impl DrivePeers {
+    fn class(drive: &DriveHealth) -> (bool, u32) {
+        let micros = drive.service_micros.high;
+        let dropped = (u32::BITS - micros.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
+        (drive.spins, micros >> dropped << dropped)
+    }
+
+    pub(super) fn count(&mut self, drives: &[DriveHealth], sign: Sign) {
+        for drive in drives {
+            self.0.change(&Self::class(drive), sign, 1);
+        }
+    }
+
+    /// The median among the other drives of the kind of `drive`, which must have been counted. Of two in the
+    /// middle, it is the slower.
+    pub(super) fn median_beside(&self, drive: &DriveHealth) -> Option<u32> {
+        let own = Self::class(drive);
+        let alike = (self.0.0.iter()).filter(|((spins, _), _)| *spins == drive.spins);
+        let mut counts = Vec::from_iter(alike.map(|(it, n)| (it.1, n - u128::from(*it == own))));
+        counts.sort_unstable();
+        let (total, mut passed) = (counts.iter().map(|it| it.1).sum::<u128>(), 0);
+        let middle = counts.into_iter().find(|(_, count)| {
+            passed += count;
+            passed > total / 2
+        });
+        Some(middle?.0)
+    }
+}
+
+/// One troubled path's share in [`PathPeers`].
+#[derive(Debug)]
+pub(super) struct Flow {
+    pub ends: [HostName; 2],
+    pub racks: [String; 2],
+    pub rates: Company,
+    /// Whether no full link explains its trouble.
+    pub is_ailing: bool,
+}
+
+/// What the troubled paths deliver out of and into each rack, and how many paths are ailing and sound.
+#[derive(Debug, Default)]
+pub(super) struct PathPeers {
+    troubled: [Tally<String>; 2],
+    narrow: [Tally<String>; 2],
+    ailing_at: Tally<HostName>,
+    ailing: u128,
+    sound: u128,
+}
+
+impl PathPeers {
+    pub(super) fn count_rates(&mut self, flow: &Flow, sign: Sign) {
+        for (end, rack) in flow.racks.iter().enumerate() {
+            self.troubled[end].change(rack, sign, flow.rates.troubled);
+            self.narrow[end].change(rack, sign, flow.rates.narrow);
+        }
+    }
+
+    pub(super) fn count_state(&mut self, flow: &Flow, sign: Sign) {
+        if !flow.is_ailing {
+            return self.count_sound(1, sign);
+        }
+        self.ailing = sign.apply(self.ailing, 1);
+        for host in &flow.ends {
+            self.ailing_at.change(host, sign, 1);
+        }
+    }
+
+    pub(super) fn count_sound(&mut self, paths: u16, sign: Sign) {
+        self.sound = sign.apply(self.sound, paths.into());
+    }
+
+    /// The traffic that leaves the rack of the flow's sender or enters that of its receiver, whichever is more.
+    pub(super) fn company(&self, flow: &Flow) -> Company {
+        let [from, to] = &flow.racks;
+        let most = |[out, into]: &[Tally<String>; 2]| out.get(from).max(into.get(to));
+        Company {
+            troubled: most(&self.troubled),
+            narrow: most(&self.narrow),
+        }
+    }
+
+    /// How many paths ail although they avoid the worse end of `flow`, and how many are sound.
+    pub(super) fn ailing_and_sound_beside(&self, flow: &Flow) -> (usize, usize) {
+        let [from, to] = flow.ends.each_ref().map(|host| self.ailing_at.get(host));
+        let count = |sum: u128| sum.try_into().unwrap_or(usize::MAX);
+        let elsewhere = self.ailing.saturating_sub(from.max(to));
+        (count(elsewhere), count(self.sound))
+    }
+}

@@ -1,0 +1,61 @@
+//! Finds another destination for an operator's move that named none, if the chosen one turns out to be slow or out
+//! of its guest's reach. The planner and the scheduler do the same for the moves of evacuations and rollouts.
+
+use tidewater_api::MoveState;
+use tidewater_ownership::{Change, DiskRecord, HostName, Move};
+use tidewater_version::Version;
+
+use super::state::move_state;
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
+use crate::planner::{self, Purpose};
+use crate::reconciler::planner_disk;
+use crate::store::{Intent, RegistryUpdate, Versioned, Wish};
+use crate::{disks, health, intents, placement, vms};
+
+/// Whether a move for which an operator has `named` this destination may be given another.
+pub(crate) fn may_go_elsewhere(cluster: &Cluster, named: Option<&HostName>) -> bool {
+    named.is_none() && cluster.catalog.cluster_version() >= Version::DETOURS
+}
+
+/// The update that redirects the move of one disk.
+pub(crate) fn redirect_move(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    job: &Move,
+) -> Option<RegistryUpdate> {
+    let (id, from) = (job.id, &job.to.host);
+    job.may_go_elsewhere.then_some(())?;
+    let why = health::why_leave(cluster, record, from)?;
+    // The operator of a move that is held and ready may be migrating its guest to that host.
+    (move_state(cluster, record, job) < MoveState::Ready).then_some(())?;
+    let disk = planner_disk(cluster, record);
+    let place = |sites| planner::place(&sites, &disk, Purpose::Move);
+    let to = placement::among_sample(cluster, &disk.wants, &[&disk], place).ok()?;
+    (to != *from && !disk.abandoned.contains(&to)).then_some(())?;
+    let note = format!("move {id} goes to {to}, because {from} {why}");
+    let to = new_copy_on(&to);
+    let changes = [Change::Redirect { id, to }, Change::Admit(id)];
+    Some(disks::revise(cluster, record, &changes).ok()?.note(note))
+}
+
+/// The update that gives the move of a whole VM another host, unless some part of the VM has gone already.
+pub(crate) fn redirect_vm(cluster: &Cluster, intent: &Intent) -> Option<RegistryUpdate> {
+    let put = (intent.put()).filter(|put| put.may_go_elsewhere && intent.is_active())?;
+    let (vm, from) = (put.group.vm()?, put.owner.as_ref()?);
+    let records = || put.group.records(cluster.catalog);
+    let why = records().find_map(|record| health::why_leave(cluster, record, from))?;
+    let machine = cluster.catalog.machines.get(vm);
+    let has_begun = records().any(|record| record.owner.host == *from)
+        || machine.is_some_and(|it| it.hosts().any(|host| host == from));
+    (!has_begun).then_some(())?;
+    let to = vms::choose_host(cluster, vm, None).ok()?;
+    let has_failed = |it: &Versioned<_>| planner_disk(cluster, it).abandoned.contains(&to);
+    (to != *from && !records().any(has_failed)).then_some(())?;
+    let note = format!("{vm} is to move to {to}, because {from} {why}");
+    let (mut changed, mut put) = (intent.clone(), put.clone());
+    put.owner = Some(to);
+    changed.wish = Wish::Put(put);
+    changed.date_after_evacuations(cluster);
+    Some(intents::store(cluster, cluster.new_update(), &changed).note(note))
+}

@@ -1,0 +1,71 @@
+//! Says why a move does not end, once that is worth an alert.
+
+use tidewater_api::MoveState;
+use tidewater_api::agent::MoveReport;
+use tidewater_api::units::show_size;
+use tidewater_ownership::{DiskRecord, Move};
+
+use super::state::{is_waiting_for_room, move_state, silent_seconds, source_problem};
+use crate::cluster::Cluster;
+use crate::fleet::Seconds;
+use crate::health;
+
+/// How long a move may be without contact or without headway before its alert starts. It is a judgement, and is a
+/// tenth of the default time after which a move without contact gives up.
+pub(crate) const STUCK_SECONDS: Seconds = 60.0;
+
+/// The message of the move's alert, if it is stuck.
+pub(crate) fn why_stuck(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    let (id, from, to) = (job.id, &record.owner.host, &job.to.host);
+    let is_silent = silent_seconds(cluster, record, job) >= STUCK_SECONDS
+        && move_state(cluster, record, job) <= MoveState::Copying;
+    if !is_silent {
+        let gained_at = cluster
+            .fleet
+            .progress
+            .get(&id)
+            .filter(|_| !job.background)?
+            .headway
+            .at;
+        ((cluster.now - gained_at).min(cluster.seconds_listening()) >= STUCK_SECONDS)
+            .then_some(())?;
+        let cause = cause(cluster, record, job, cluster.move_report(record, job)?);
+        return Some(format!(
+            "move {id} from {from} to {to} has come no closer to its end for over a minute: {cause}. \
+             Remove the cause, or run `tidewater move abort {id}` and choose another host"
+        ));
+    }
+    Some(match source_problem(cluster, record) {
+        Some(problem) => format!("move {id} cannot go on, since {problem}"),
+        None if is_waiting_for_room(cluster, record, job) => format!(
+            "move {id} to {to} has waited for room on a drive for over a minute. Make room, \
+             or run `tidewater move abort {id}`"
+        ),
+        None => format!(
+            "move {id} has had no contact between {from} and {to} for over a minute. Check \
+             both, or run `tidewater move abort {id}`"
+        ),
+    })
+}
+
+/// The likeliest reason why a move that is in contact makes no headway.
+fn cause(cluster: &Cluster, record: &DiskRecord, job: &Move, report: &MoveReport) -> String {
+    let slow = |host| {
+        Some(format!(
+            "on {host}, {}",
+            health::describe_host(cluster, host).first()?
+        ))
+    };
+    let known =
+        (slow(&job.to.host).or_else(|| report.error.clone())).or_else(|| slow(&record.owner.host));
+    known.unwrap_or_else(|| {
+        let limit = job.limit_bytes_per_second;
+        let limit = limit.map(|it| format!(" under a limit of {}/s", show_size(it)));
+        format!(
+            "it sends {}/s{}, while its guest changes {}/s",
+            show_size(report.copy_bytes_per_second),
+            limit.unwrap_or_default(),
+            show_size(report.dirty_bytes_per_second)
+        )
+    })
+}
