@@ -141,6 +141,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
 | [placement-rule](placement-rule.md) | labels, VMs that stay apart, VMs that cannot migrate, and sampling hosts |
+| [slow-machines](slow-machines.md) | telling a limping drive or path from a busy one, and what follows from a verdict |
 | [event-log](event-log.md) | events that outlive their leader without loading etcd |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [why-is-it-slow](why-is-it-slow.md) | a guest's latency by cause, from two hosts' books; what limits a move, by sampling |

@@ -22,7 +22,10 @@ pub struct Health {
     /// The paths from this host that have lately lost packets or kept data waiting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub paths: Vec<PathHealth>,
-    /// How many other paths have lately carried traffic, if any have.
+    /// The most that has lately been delivered over all paths together, if any is in use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_bytes_per_second: Option<u64>,
+    /// How many other paths have lately carried enough to show that they lose nothing, if any have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sound_paths: Option<u16>,
     /// The destinations of moves that this host has been asked to reach for its guests, and could not.

@@ -13,7 +13,7 @@ function toneOf(host) {
   return host.incoming ? "accent" : "good";
 }
 
-export const hostState = (host) => el(`span.dot.${toneOf(host)}`, STATES[toneOf(host)]);
+export const hostState = (host) => el(`span.dot.${toneOf(host)}`, STATES[toneOf(host)], host.slow && `, but ${host.slow.join(", and ")}`);
 
 /** Every host, as `[rack, hosts]` in the order of the racks' names. */
 export async function fetchRacks() {

@@ -45,14 +45,12 @@ impl Monitor {
                 (drive.meter).look(elapsed, verdicts.iter().any(|it| it.part == part));
             }
         }
-        let (paths, sound_paths) = self.paths.report();
         Health {
             drives: (drives.iter().filter_map(|it| it.meter.report(it.id()))).collect(),
-            paths,
-            sound_paths: Some(sound_paths).filter(|count| *count > 0),
             unreached: self.outages.unreached(now),
             outages: self.outages.report(now),
             verdicts,
+            ..self.paths.report()
         }
     }
 }

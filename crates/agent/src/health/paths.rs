@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_api::health::{PathHealth, SAMPLES};
+use tidewater_api::health::{Health, PathHealth, SAMPLES};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Connection, Gauge, PathCounters};
 
@@ -76,27 +76,27 @@ impl Paths {
         });
     }
 
-    /// Returns the paths that have shown any trouble, and how many others are in use.
-    pub(super) fn report(&self) -> (Vec<PathHealth>, u16) {
-        let (mut troubled, mut sound) = (Vec::new(), 0_u16);
+    /// Returns the part of a report that is about paths.
+    pub(super) fn report(&self) -> Health {
+        let mut health = Health::default();
         for (peer, path) in self.0.lock().iter() {
             let Some(figures) = &path.figures else {
                 continue;
             };
-            let lost_per_mille = figures.lost_per_mille.spread();
-            let held_percent = figures.held_percent.spread();
-            if lost_per_mille.high == 0 && held_percent.high == 0 {
-                sound = sound.saturating_add(1);
-                continue;
-            }
-            troubled.push(PathHealth {
+            let path = PathHealth {
                 peer: peer.clone(),
-                lost_per_mille,
-                held_percent,
+                lost_per_mille: figures.lost_per_mille.spread(),
+                held_percent: figures.held_percent.spread(),
                 bytes_per_second: u64::from(figures.kib_per_second.spread().high) << 10,
-            });
+            };
+            *health.sent_bytes_per_second.get_or_insert(0) += path.bytes_per_second;
+            if path.lost_per_mille.high > 0 || path.held_percent.high > 0 {
+                health.paths.push(path);
+            } else if !figures.lost_per_mille.is_empty() {
+                health.sound_paths = Some(health.sound_paths.unwrap_or(0).saturating_add(1));
+            }
         }
-        (troubled, sound)
+        health
     }
 }
 

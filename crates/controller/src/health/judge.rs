@@ -12,7 +12,7 @@ use tidewater_api::health::{
 use tidewater_ownership::HostName;
 
 use super::peers::{DrivePeers, Flow, PathPeers, Sign};
-use super::rule::{self, Case, Company, Evidence};
+use super::rule::{self, Case, Common, Company, Evidence};
 use crate::fleet::{Seconds, UP_SECONDS};
 use crate::planner::DriveKey;
 
@@ -52,6 +52,7 @@ struct Share {
     drives: Vec<DriveHealth>,
     flows: Vec<Flow>,
     sound_paths: u16,
+    fills_link: bool,
 }
 
 /// The present verdicts, arranged for look-ups.
@@ -95,16 +96,21 @@ impl Judge {
             health.drives = old.drives;
             (health.drives.iter_mut()).for_each(|it| it.service_micros = Spread::default());
         }
-        let mut share = Share {
+        let fills_link = (health.sent_bytes_per_second)
+            .is_some_and(|rate| rule::fills(rate.into(), network.link(host, host)));
+        let known =
+            (health.paths.iter()).filter(|it| it.peer != *host && network.rack(&it.peer).is_some());
+        let paths = Vec::from_iter(known.map(|path| (path, network.link(host, &path.peer))));
+        let share = Share {
             heard_since: old.heard_since,
             heard_at: now,
             drives: health.drives,
-            flows: Vec::new(),
+            flows: flows(network, host, &paths, fills_link),
             sound_paths: health.sound_paths.unwrap_or(0),
+            fills_link,
         };
-        self.drives.count(&share.drives, Sign::Plus);
-        self.paths.count_sound(share.sound_paths, Sign::Plus);
-        let mut findings = self.weigh_paths(network, host, &health.paths, &mut share.flows);
+        self.count(&share, Sign::Plus);
+        let mut findings = self.weigh_paths(&paths, &share.flows);
         // A drive that would be sound beside the fastest peers needs no look at the real ones.
         let is_doubtful = |it: &&DriveHealth| rule::weigh_drive(it, Some(0)) != Evidence::Sound;
         for drive in share.drives.iter().filter(is_doubtful) {
@@ -139,52 +145,22 @@ impl Judge {
         (self.shares.get(host)).map_or(0.0, |it| it.heard_at - it.heard_since)
     }
 
-    /// Enters the troubled `paths` of `host` into the sums and into `flows`, and says what each shows.
-    fn weigh_paths(
-        &mut self,
-        network: &impl Network,
-        host: &HostName,
-        paths: &[PathHealth],
-        flows: &mut Vec<Flow>,
-    ) -> BTreeMap<HostPart, Evidence> {
-        let known =
-            (paths.iter()).filter(|it| it.peer != *host && network.rack(&it.peer).is_some());
-        let paths = Vec::from_iter(known.map(|path| (path, network.link(host, &path.peer))));
-        let narrow_rate = |&(path, link): &(&PathHealth, u64)| {
-            u128::from(path.bytes_per_second) * u128::from(rule::is_narrow(path, link))
-        };
-        let own_narrow: u128 = paths.iter().map(narrow_rate).sum();
-        for it @ (path, link) in &paths {
-            let ends = [host.clone(), path.peer.clone()];
-            let flow = Flow {
-                racks: (ends.each_ref()).map(|end| network.rack(end).unwrap_or("").to_owned()),
-                ends,
-                rates: Company {
-                    troubled: path.bytes_per_second.into(),
-                    // Paths that fill their own host's link say nothing about that of its rack.
-                    narrow: narrow_rate(it) * u128::from(!rule::fills(own_narrow, *link)),
-                },
-                is_ailing: false,
-            };
-            self.paths.count_rates(&flow, Sign::Plus);
-            flows.push(flow);
-        }
-        let mut findings = BTreeMap::new();
-        for ((path, link), flow) in paths.iter().zip(&mut *flows) {
+    /// Says what each of one host's troubled `paths` shows. Their `flows` must have been counted.
+    fn weigh_paths(&self, paths: &[PathOnLink], flows: &[Flow]) -> BTreeMap<HostPart, Evidence> {
+        let own_narrow = paths.iter().map(narrow_rate).sum();
+        let weigh = |(&(path, link), flow): (&PathOnLink, &Flow)| {
             let mut company = self.paths.company(flow);
             company.narrow = company.narrow.max(own_narrow);
-            let evidence = rule::weigh_path(path, *link, company);
-            flow.is_ailing = evidence != Evidence::Sound;
-            self.paths.count_state(flow, Sign::Plus);
-            findings.insert(HostPart::Path(path.peer.clone()), evidence);
-        }
-        for flow in flows.iter().filter(|flow| flow.is_ailing) {
-            let (ailing, sound) = self.paths.ailing_and_sound_beside(flow);
-            if rule::is_common(ailing, sound) {
-                findings.remove(&HostPart::Path(flow.ends[1].clone()));
-            }
-        }
-        findings
+            let common = Common {
+                losses: self.paths.losses.is_common_beside(flow),
+                low_rates: self.paths.rates.is_common_beside(flow),
+            };
+            (
+                HostPart::Path(path.peer.clone()),
+                rule::weigh_path(path, link, company, common),
+            )
+        };
+        paths.iter().zip(flows).map(weigh).collect()
     }
 
     /// Advances the cases of `host`. A part that is not among the `findings` counts as sound.
@@ -248,13 +224,18 @@ impl Judge {
     /// Takes the share of `host` out of the sums.
     fn withdraw(&mut self, host: &HostName) -> Option<Share> {
         let share = self.shares.remove(host)?;
-        self.drives.count(&share.drives, Sign::Minus);
-        self.paths.count_sound(share.sound_paths, Sign::Minus);
-        for flow in &share.flows {
-            self.paths.count_rates(flow, Sign::Minus);
-            self.paths.count_state(flow, Sign::Minus);
-        }
+        self.count(&share, Sign::Minus);
         Some(share)
+    }
+
+    fn count(&mut self, share: &Share, sign: Sign) {
+        self.drives.count(&share.drives, sign);
+        self.paths.losses.count_sound(share.sound_paths, sign);
+        self.paths.rates.count_sound(share.fills_link.into(), sign);
+        share
+            .flows
+            .iter()
+            .for_each(|flow| self.paths.count(flow, sign));
     }
 
     fn sweep(&mut self, now: Seconds) {
@@ -344,6 +325,38 @@ impl Verdicts {
                 HostPart::Path(peer) => explains(host) || explains(peer),
             }
     }
+}
+
+/// A troubled path, and how many bytes a second it should be able to carry.
+type PathOnLink<'a> = (&'a PathHealth, u64);
+
+fn narrow_rate(&(path, link): &PathOnLink) -> u128 {
+    u128::from(path.bytes_per_second) * u128::from(rule::is_narrow(path, link))
+}
+
+/// The shares that the `paths` of `host` have in the sums.
+fn flows(
+    network: &impl Network,
+    host: &HostName,
+    paths: &[PathOnLink],
+    fills_link: bool,
+) -> Vec<Flow> {
+    let own_narrow = paths.iter().map(narrow_rate).sum();
+    let flow = |it @ &(path, link): &PathOnLink| {
+        let ends = [host.clone(), path.peer.clone()];
+        Flow {
+            racks: (ends.each_ref()).map(|end| network.rack(end).unwrap_or("").to_owned()),
+            ends,
+            rates: Company {
+                troubled: path.bytes_per_second.into(),
+                // Paths that fill their own host's link say nothing about that of its rack.
+                narrow: narrow_rate(it) * u128::from(!rule::fills(own_narrow, link)),
+            },
+            is_lossy: rule::is_lossy_peer(path),
+            is_starved: !fills_link,
+        }
+    };
+    paths.iter().map(flow).collect()
 }
 
 fn keep_unless_empty<List>(lists: &mut BTreeMap<HostName, List>, host: &HostName, list: List)

@@ -9,7 +9,7 @@ use std::hash::Hash;
 use tidewater_api::health::DriveHealth;
 use tidewater_ownership::HostName;
 
-use super::rule::Company;
+use super::rule::{self, Company};
 
 /// A service time is rounded down to this many leading bits, which is less than an eighth off.
 const SIGNIFICANT_BITS: u32 = 4;
@@ -96,40 +96,61 @@ pub(super) struct Flow {
     pub ends: [HostName; 2],
     pub racks: [String; 2],
     pub rates: Company,
-    /// Whether no full link explains its trouble.
-    pub is_ailing: bool,
+    pub is_lossy: bool,
+    /// Whether its sender gets out only a small part of what it should, over all paths together.
+    pub is_starved: bool,
 }
 
-/// What the troubled paths deliver out of and into each rack, and how many paths are ailing and sound.
+/// How many paths have one kind of trouble, and how many peers have shown that they are free of it.
 #[derive(Debug, Default)]
-pub(super) struct PathPeers {
-    troubled: [Tally<String>; 2],
-    narrow: [Tally<String>; 2],
+pub(super) struct Census {
     ailing_at: Tally<HostName>,
     ailing: u128,
     sound: u128,
 }
 
-impl PathPeers {
-    pub(super) fn count_rates(&mut self, flow: &Flow, sign: Sign) {
-        for (end, rack) in flow.racks.iter().enumerate() {
-            self.troubled[end].change(rack, sign, flow.rates.troubled);
-            self.narrow[end].change(rack, sign, flow.rates.narrow);
-        }
-    }
-
-    pub(super) fn count_state(&mut self, flow: &Flow, sign: Sign) {
-        if !flow.is_ailing {
-            return self.count_sound(1, sign);
-        }
+impl Census {
+    fn count_ailing(&mut self, flow: &Flow, sign: Sign) {
         self.ailing = sign.apply(self.ailing, 1);
         for host in &flow.ends {
             self.ailing_at.change(host, sign, 1);
         }
     }
 
-    pub(super) fn count_sound(&mut self, paths: u16, sign: Sign) {
-        self.sound = sign.apply(self.sound, paths.into());
+    pub(super) fn count_sound(&mut self, count: u16, sign: Sign) {
+        self.sound = sign.apply(self.sound, count.into());
+    }
+
+    /// Whether the trouble is common among the paths that avoid the worse end of `flow`.
+    pub(super) fn is_common_beside(&self, flow: &Flow) -> bool {
+        let [from, to] = flow.ends.each_ref().map(|host| self.ailing_at.get(host));
+        rule::is_common(self.ailing.saturating_sub(from.max(to)), self.sound)
+    }
+}
+
+/// What the troubled paths deliver out of and into each rack, and how widespread their trouble is.
+#[derive(Debug, Default)]
+pub(super) struct PathPeers {
+    troubled: [Tally<String>; 2],
+    narrow: [Tally<String>; 2],
+    pub losses: Census,
+    /// Its sound peers are the hosts that fill their links. A path with little to carry shows nothing.
+    pub rates: Census,
+}
+
+impl PathPeers {
+    pub(super) fn count(&mut self, flow: &Flow, sign: Sign) {
+        for (end, rack) in flow.racks.iter().enumerate() {
+            self.troubled[end].change(rack, sign, flow.rates.troubled);
+            self.narrow[end].change(rack, sign, flow.rates.narrow);
+        }
+        match flow.is_lossy {
+            true => self.losses.count_ailing(flow, sign),
+            false => self.losses.count_sound(1, sign),
+        }
+        if flow.is_starved {
+            self.rates.count_ailing(flow, sign);
+        }
     }
 
     /// The traffic that leaves the rack of the flow's sender or enters that of its receiver, whichever is more.
@@ -140,13 +161,5 @@ impl PathPeers {
             troubled: most(&self.troubled),
             narrow: most(&self.narrow),
         }
-    }
-
-    /// How many paths ail although they avoid the worse end of `flow`, and how many are sound.
-    pub(super) fn ailing_and_sound_beside(&self, flow: &Flow) -> (usize, usize) {
-        let [from, to] = flow.ends.each_ref().map(|host| self.ailing_at.get(host));
-        let count = |sum: u128| sum.try_into().unwrap_or(usize::MAX);
-        let elsewhere = self.ailing.saturating_sub(from.max(to));
-        (count(elsewhere), count(self.sound))
     }
 }

@@ -74,6 +74,13 @@ pub(super) struct Company {
     pub narrow: u128,
 }
 
+/// Which kinds of trouble are [common](is_common) among a path's peers.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Common {
+    pub losses: bool,
+    pub low_rates: bool,
+}
+
 /// Whether this much traffic shows that a link of `link` bytes a second works.
 pub(super) fn fills(bytes_per_second: u128, link: u64) -> bool {
     bytes_per_second >= (link / BUSY_DIVISOR).into()
@@ -86,9 +93,16 @@ pub(super) fn is_narrow(path: &PathHealth, link: u64) -> bool {
 
 /// Weighs a path whose ends are meant to exchange `link` bytes a second. A full link also loses packets and
 /// keeps data waiting, so neither counts if the path's `company` fills one.
-pub(super) fn weigh_path(path: &PathHealth, link: u64, company: Company) -> Evidence {
-    let loses = |per_mille| per_mille > LOST_PER_MILLE_MAX && !fills(company.troubled, link);
-    let is_narrow = is_narrow(path, link) && !fills(company.narrow, link);
+pub(super) fn weigh_path(
+    path: &PathHealth,
+    link: u64,
+    company: Company,
+    common: Common,
+) -> Evidence {
+    let loses = |per_mille| {
+        per_mille > LOST_PER_MILLE_MAX && !fills(company.troubled, link) && !common.losses
+    };
+    let is_narrow = is_narrow(path, link) && !fills(company.narrow, link) && !common.low_rates;
     if is_narrow && path.held_percent.low >= HELD_PERCENT {
         Evidence::Slow(Symptom::BytesPerSecond(path.bytes_per_second))
     } else if loses(path.lost_per_mille.low) {
@@ -100,9 +114,15 @@ pub(super) fn weigh_path(path: &PathHealth, link: u64, company: Company) -> Evid
     }
 }
 
-/// Whether a path is no worse than its peers, of which `ailing` have trouble of their own and `sound` have none.
-pub(super) fn is_common(ailing: usize, sound: usize) -> bool {
-    ailing > 0 && ailing >= sound
+/// Whether a path loses enough to make another's losses unremarkable, whatever the cause.
+pub(super) fn is_lossy_peer(path: &PathHealth) -> bool {
+    path.lost_per_mille.high > LOST_PER_MILLE_MAX / 2
+}
+
+/// Whether a path is no worse than its peers, of which `ailing` have the same trouble and `sound` have shown that
+/// they do not. A third is enough, because trouble shows only on the paths that are pushed hardest.
+pub(super) fn is_common(ailing: u128, sound: u128) -> bool {
+    ailing > 0 && 2 * ailing >= sound
 }
 
 /// Whether a host is the cause of its slow paths. `others` says, for each of them, how many the other end has.

@@ -66,6 +66,7 @@ impl Play {
 
     fn add_path(&mut self, from: usize, to: usize, lost: u32, held: u32, rate: u64) {
         let steady = |low| Spread { low, high: low };
+        *self.host(from).sent_bytes_per_second.get_or_insert(0) += rate;
         self.host(from).paths.push(PathHealth {
             peer: name(to),
             lost_per_mille: steady(lost),
@@ -216,6 +217,7 @@ fn a_full_link_is_not_a_slow_one_wherever_it_is() {
     for shape in shapes {
         let mut play = Play::new(100, 100);
         play.host(99).sound_paths = Some(1000);
+        (0..40).for_each(|it| play.host(2 * it + 11).sent_bytes_per_second = Some(LINK));
         for (from, to) in (0..8).map(shape) {
             play.add_path(from, to, 30, 100, LINK / 10);
         }
@@ -230,6 +232,16 @@ fn a_narrow_destination_is_found_beside_full_links() {
     (0..3).for_each(|source| play.add_path(source, 50, 0, 100, LINK / 30));
     assert_eq!(play.run(3).at_fault(), [50]);
     assert_eq!(play.lone_paths(), []);
+}
+
+#[test]
+fn paths_with_little_to_carry_do_not_make_a_narrow_network_look_like_one_bad_host() {
+    let mut play = Play::new(100, 100);
+    play.host(99).sound_paths = Some(1000);
+    (0..3).for_each(|it| play.add_path(20 * it, 20 * it + 10, 0, 100, LINK / 10));
+    assert!(play.run(30).is_well());
+    (60..80).for_each(|it| play.host(it).sent_bytes_per_second = Some(LINK));
+    assert_eq!(play.run(4).lone_paths().len(), 3);
 }
 
 #[test]

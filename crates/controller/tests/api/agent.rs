@@ -185,11 +185,14 @@ async fn report(
     let incarnation = fastrand::u64(..);
     let mut receipt: Option<(MonotonicTimestamp, Instant)> = None;
     let mut known_generation = 0;
+    let mut last_verdicts = Vec::new();
     for number in 1.. {
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
-        let report = state
-            .lock()
-            .report(&name, registration.clone(), (incarnation, number), echo);
+        let mut report =
+            state
+                .lock()
+                .report(&name, registration.clone(), (incarnation, number), echo);
+        report.health.verdicts.clone_from(&last_verdicts);
         let sent_at = Instant::now();
         match client.report(&name, &report).await {
             Ok(Receipt {
@@ -198,8 +201,10 @@ async fn report(
                 generation,
                 arrivals,
                 standing,
+                verdicts,
                 ..
             }) => {
+                last_verdicts = verdicts;
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
                 state.standing = standing.or(state.standing);

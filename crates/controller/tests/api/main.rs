@@ -51,6 +51,7 @@ mod replaced_hosts;
 mod requests;
 mod restores;
 mod rollouts;
+mod slow_machines;
 mod standbys;
 mod upgrades;
 mod waits;
