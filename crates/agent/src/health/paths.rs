@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_api::health::{Health, PathHealth, SAMPLES};
+use tidewater_api::health::{Health, PathHealth, SAMPLES, Spread};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Connection, Gauge, PathCounters};
 
@@ -16,7 +16,7 @@ use super::samples::Samples;
 /// A sample of losses covers this many packets. A path that loses 5% then seems sound in one sample of a thousand.
 const PACKETS_PER_SAMPLE: u64 = 200;
 /// A sample also ends at this many losses, because a path that loses much carries few packets.
-const LOSSES_PER_SAMPLE: u64 = 8;
+const LOSSES_PER_SAMPLE: u64 = 5;
 /// A look that finds fewer packets has found only heartbeats.
 const ACTIVE_PACKETS_MIN: u64 = 20;
 /// A socket that has this much unsent has more than one message waiting.
@@ -85,7 +85,7 @@ impl Paths {
             };
             let path = PathHealth {
                 peer: peer.clone(),
-                lost_per_mille: figures.lost_per_mille.spread(),
+                lost_per_mille: figures.losses(),
                 held_percent: figures.held_percent.spread(),
                 bytes_per_second: u64::from(figures.kib_per_second.spread().high) << 10,
             };
@@ -146,11 +146,34 @@ impl Figures {
         pending.packets += traffic.packets;
         pending.repeats += traffic.repeats;
         pending.needless_repeats += traffic.needless_repeats;
-        let lost = pending.repeats.saturating_sub(pending.needless_repeats);
-        if pending.packets >= PACKETS_PER_SAMPLE || lost >= LOSSES_PER_SAMPLE {
-            (self.lost_per_mille).add(lost * 1000 / pending.packets.max(lost));
-            *pending = Traffic::default();
+        if pending.packets >= PACKETS_PER_SAMPLE || pending.lost() >= LOSSES_PER_SAMPLE {
+            self.lost_per_mille
+                .add(std::mem::take(pending).lost_per_mille());
         }
+    }
+
+    /// A path that loses packets carries few, and so takes long over each sample. Its latest losses count at once
+    /// towards `high`, or it would pass for a sound peer of those that show the same trouble sooner.
+    fn losses(&self) -> Spread {
+        let Spread { low, high } = self.lost_per_mille.spread();
+        let latest = self
+            .lost_per_mille
+            .latest()
+            .max(self.pending.lost_per_mille());
+        Spread {
+            low,
+            high: high.max(latest),
+        }
+    }
+}
+
+impl Traffic {
+    fn lost(&self) -> u64 {
+        self.repeats.saturating_sub(self.needless_repeats)
+    }
+
+    fn lost_per_mille(&self) -> u32 {
+        (self.lost() * 1000 / self.packets.max(1)).min(1000) as u32
     }
 }
 

@@ -13,6 +13,10 @@ impl Samples {
         self.0.push_front(sample.try_into().unwrap_or(u32::MAX));
     }
 
+    pub(super) fn latest(&self) -> u32 {
+        *self.0.front().unwrap_or(&0)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

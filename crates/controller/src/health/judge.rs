@@ -84,6 +84,7 @@ impl Judge {
         now: Seconds,
     ) {
         health.truncate();
+        tracing::trace!(%host, ?health, "measured");
         self.forget_if_silent(host, now);
         let old = self.withdraw(host).unwrap_or_else(|| {
             self.inherit(network, host, &health.verdicts, now);
@@ -148,12 +149,15 @@ impl Judge {
     /// Says what each of one host's troubled `paths` shows. Their `flows` must have been counted.
     fn weigh_paths(&self, paths: &[PathOnLink], flows: &[Flow]) -> BTreeMap<HostPart, Evidence> {
         let own_narrow = paths.iter().map(narrow_rate).sum();
+        let has_backlog = flows.iter().any(|flow| flow.is_starved);
         let weigh = |(&(path, link), flow): (&PathOnLink, &Flow)| {
             let mut company = self.paths.company(flow);
             company.narrow = company.narrow.max(own_narrow);
+            let low_rates = self.paths.rates.is_common_beside(flow);
             let common = Common {
-                losses: self.paths.losses.is_common_beside(flow),
-                low_rates: self.paths.rates.is_common_beside(flow),
+                // Where links are narrower than they were said to be, a host's backlog shows that its own is full.
+                losses: self.paths.losses.is_common_beside(flow) || (low_rates && has_backlog),
+                low_rates,
             };
             (
                 HostPart::Path(path.peer.clone()),
@@ -353,7 +357,7 @@ fn flows(
                 narrow: narrow_rate(it) * u128::from(!rule::fills(own_narrow, link)),
             },
             is_lossy: rule::is_lossy_peer(path),
-            is_starved: !fills_link,
+            is_starved: !fills_link && path.held_percent.high > 0,
         }
     };
     paths.iter().map(flow).collect()

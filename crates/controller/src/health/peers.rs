@@ -97,7 +97,7 @@ pub(super) struct Flow {
     pub racks: [String; 2],
     pub rates: Company,
     pub is_lossy: bool,
-    /// Whether its sender gets out only a small part of what it should, over all paths together.
+    /// Whether it keeps data waiting, while its sender gets out only a small part of what it should, over all paths together.
     pub is_starved: bool,
 }
 

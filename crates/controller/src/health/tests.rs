@@ -146,7 +146,7 @@ fn a_prompt_drive_stays_a_peer_while_its_reports_leave_it_out() {
 fn a_slowdown_of_the_whole_fleet_accuses_nobody_even_if_one_host_shows_it_first() {
     let mut play = Play::new(20, 100);
     play.set_drive(0, 50_000, 50_000);
-    assert!(play.run(2).is_well());
+    assert!(play.run(1).is_well());
     (1..20).for_each(|host| play.set_drive(host, 100, 50_000));
     assert!(play.run(3).is_well());
     (1..20).for_each(|host| play.set_drive(host, 50_000, 50_000));
