@@ -5,6 +5,7 @@ use tidewater_api::agent::MoveReport;
 use tidewater_api::units::show_size;
 use tidewater_ownership::{DiskRecord, Move};
 
+use super::bottleneck::bottleneck;
 use super::state::{is_waiting_for_room, move_state, silent_seconds, source_problem};
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
@@ -59,13 +60,12 @@ fn cause(cluster: &Cluster, record: &DiskRecord, job: &Move, report: &MoveReport
     let known =
         (slow(&job.to.host).or_else(|| report.error.clone())).or_else(|| slow(&record.owner.host));
     known.unwrap_or_else(|| {
-        let limit = job.limit_bytes_per_second;
-        let limit = limit.map(|it| format!(" under a limit of {}/s", show_size(it)));
+        let limit = bottleneck(cluster, record, job).map(|it| format!(", and is limited by {it}"));
         format!(
-            "it sends {}/s{}, while its guest changes {}/s",
+            "it sends {}/s while its guest changes {}/s{}",
             show_size(report.copy_bytes_per_second),
-            limit.unwrap_or_default(),
-            show_size(report.dirty_bytes_per_second)
+            show_size(report.dirty_bytes_per_second),
+            limit.unwrap_or_default()
         )
     })
 }
