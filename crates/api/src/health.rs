@@ -25,9 +25,9 @@ pub struct Health {
     /// The most that has lately been delivered over all paths together, if any is in use.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent_bytes_per_second: Option<u64>,
-    /// How many other paths have lately carried enough to show that they lose nothing, if any have.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sound_paths: Option<u16>,
+    /// Whether some other path has lately carried enough to show that it loses nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_sound_path: bool,
     /// The destinations of moves that this host has been asked to reach for its guests, and could not.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreached: BTreeSet<HostName>,

@@ -93,7 +93,7 @@ impl Paths {
             if path.lost_per_mille.high > 0 || path.held_percent.high > 0 {
                 health.paths.push(path);
             } else if !figures.lost_per_mille.is_empty() {
-                health.sound_paths = Some(health.sound_paths.unwrap_or(0).saturating_add(1));
+                health.has_sound_path = true;
             }
         }
         health

@@ -51,7 +51,7 @@ struct Share {
     heard_at: Seconds,
     drives: Vec<DriveHealth>,
     flows: Vec<Flow>,
-    sound_paths: u16,
+    has_sound_path: bool,
     fills_link: bool,
 }
 
@@ -107,7 +107,8 @@ impl Judge {
             heard_at: now,
             drives: health.drives,
             flows: flows(network, host, &paths, fills_link),
-            sound_paths: health.sound_paths.unwrap_or(0),
+            has_sound_path: health.has_sound_path
+                || paths.iter().any(|(it, _)| !rule::is_lossy_peer(it)),
             fills_link,
         };
         self.count(&share, Sign::Plus);
@@ -149,15 +150,14 @@ impl Judge {
     /// Says what each of one host's troubled `paths` shows. Their `flows` must have been counted.
     fn weigh_paths(&self, paths: &[PathOnLink], flows: &[Flow]) -> BTreeMap<HostPart, Evidence> {
         let own_narrow = paths.iter().map(narrow_rate).sum();
-        let has_backlog = flows.iter().any(|flow| flow.is_starved);
         let weigh = |(&(path, link), flow): (&PathOnLink, &Flow)| {
             let mut company = self.paths.company(flow);
             company.narrow = company.narrow.max(own_narrow);
-            let low_rates = self.paths.rates.is_common_beside(flow);
+            let losses = self.paths.losses.is_common_beside(flow);
             let common = Common {
-                // Where links are narrower than they were said to be, a host's backlog shows that its own is full.
-                losses: self.paths.losses.is_common_beside(flow) || (low_rates && has_backlog),
-                low_rates,
+                losses,
+                // Losses slow each path by a different amount.
+                low_rates: losses || self.paths.rates.is_common_beside(flow),
             };
             (
                 HostPart::Path(path.peer.clone()),
@@ -234,8 +234,8 @@ impl Judge {
 
     fn count(&mut self, share: &Share, sign: Sign) {
         self.drives.count(&share.drives, sign);
-        self.paths.losses.count_sound(share.sound_paths, sign);
-        self.paths.rates.count_sound(share.fills_link.into(), sign);
+        self.paths.losses.count_sound(share.has_sound_path, sign);
+        self.paths.rates.count_sound(share.fills_link, sign);
         share
             .flows
             .iter()

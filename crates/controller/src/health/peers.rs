@@ -101,7 +101,8 @@ pub(super) struct Flow {
     pub is_starved: bool,
 }
 
-/// How many paths have one kind of trouble, and how many peers have shown that they are free of it.
+/// How many paths have one kind of trouble, and how many hosts have shown that they are free of it. Sound paths are
+/// not counted one by one, because most carry too little to meet any trouble.
 #[derive(Debug, Default)]
 pub(super) struct Census {
     ailing_at: Tally<HostName>,
@@ -117,8 +118,8 @@ impl Census {
         }
     }
 
-    pub(super) fn count_sound(&mut self, count: u16, sign: Sign) {
-        self.sound = sign.apply(self.sound, count.into());
+    pub(super) fn count_sound(&mut self, is_sound: bool, sign: Sign) {
+        self.sound = sign.apply(self.sound, is_sound.into());
     }
 
     /// Whether the trouble is common among the paths that avoid the worse end of `flow`.
@@ -134,7 +135,7 @@ pub(super) struct PathPeers {
     troubled: [Tally<String>; 2],
     narrow: [Tally<String>; 2],
     pub losses: Census,
-    /// Its sound peers are the hosts that fill their links. A path with little to carry shows nothing.
+    /// Its sound hosts are those that fill their links.
     pub rates: Census,
 }
 
@@ -144,9 +145,8 @@ impl PathPeers {
             self.troubled[end].change(rack, sign, flow.rates.troubled);
             self.narrow[end].change(rack, sign, flow.rates.narrow);
         }
-        match flow.is_lossy {
-            true => self.losses.count_ailing(flow, sign),
-            false => self.losses.count_sound(1, sign),
+        if flow.is_lossy {
+            self.losses.count_ailing(flow, sign);
         }
         if flow.is_starved {
             self.rates.count_ailing(flow, sign);

@@ -119,8 +119,8 @@ pub(super) fn is_lossy_peer(path: &PathHealth) -> bool {
     path.lost_per_mille.high > LOST_PER_MILLE_MAX / 2
 }
 
-/// Whether a path is no worse than its peers, of which `ailing` have the same trouble and `sound` have shown that
-/// they do not. A third is enough, because trouble shows only on the paths that are pushed hardest.
+/// Whether a path is no worse than its peers, if `ailing` other paths have the same trouble and `sound` hosts have
+/// shown that they can do better. A minority is enough, because trouble shows only on the paths that are pushed hardest.
 pub(super) fn is_common(ailing: u128, sound: u128) -> bool {
     ailing > 0 && 2 * ailing >= sound
 }

@@ -216,7 +216,7 @@ fn a_full_link_is_not_a_slow_one_wherever_it_is() {
     let shapes: [fn(usize) -> (usize, usize); 3] = [fan_out, incast, uplink_of_a_rack];
     for shape in shapes {
         let mut play = Play::new(100, 100);
-        play.host(99).sound_paths = Some(1000);
+        (0..100).for_each(|it| play.host(it).has_sound_path = true);
         (0..40).for_each(|it| play.host(2 * it + 11).sent_bytes_per_second = Some(LINK));
         for (from, to) in (0..8).map(shape) {
             play.add_path(from, to, 30, 100, LINK / 10);
@@ -237,7 +237,7 @@ fn a_narrow_destination_is_found_beside_full_links() {
 #[test]
 fn paths_with_little_to_carry_do_not_make_a_narrow_network_look_like_one_bad_host() {
     let mut play = Play::new(100, 100);
-    play.host(99).sound_paths = Some(1000);
+    (0..100).for_each(|it| play.host(it).has_sound_path = true);
     (0..3).for_each(|it| play.add_path(20 * it, 20 * it + 10, 0, 100, LINK / 10));
     assert!(play.run(30).is_well());
     (60..80).for_each(|it| play.host(it).sent_bytes_per_second = Some(LINK));
@@ -246,10 +246,10 @@ fn paths_with_little_to_carry_do_not_make_a_narrow_network_look_like_one_bad_hos
 
 #[test]
 fn losses_on_most_paths_accuse_nobody_and_on_many_accuse_few() {
-    for (sound_paths, culprits) in [(10, 0), (1000, 4)] {
+    for (lossy, culprits) in [(100, 0), (12, 4)] {
         let mut play = Play::new(100, 100);
-        play.host(0).sound_paths = Some(sound_paths);
-        for (host, step) in (0..100).flat_map(|host| [(host, 13), (host, 37)]) {
+        (0..100).for_each(|it| play.host(it).has_sound_path = true);
+        for (host, step) in (0..lossy).flat_map(|host| [(host, 13), (host, 37)]) {
             play.add_path(host, (host + step) % 100, 50, 0, 1000);
         }
         play.run(60);
