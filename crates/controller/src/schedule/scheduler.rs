@@ -46,8 +46,10 @@ pub(crate) struct Scheduler {
     shunned: BTreeMap<(Group, HostName), Instant>,
     /// Since when each host that should be up has been silent.
     silent: BTreeMap<HostName, Instant>,
-    /// Since when every round has wanted a compromise.
-    stuck_since: Option<Instant>,
+    /// Since when, and since which search, every round has wanted a compromise.
+    stuck_since: Option<(Instant, u64)>,
+    /// Since when some group has been pinned.
+    pinned_since: Option<Instant>,
     speeds: Speeds,
 }
 
@@ -117,12 +119,14 @@ impl Scheduler {
         let given_up = self.give_up_hindered(&mut survey);
         self.recall(&mut survey);
         self.speeds.apply(&mut survey, roll);
-        let may_compromise = self.may_compromise(&survey);
-        let (terms, survey, work) = (
-            terms(&survey, roll, may_compromise),
-            Arc::new(survey),
-            began.elapsed(),
-        );
+        let terms = Terms {
+            limits: roll.limits,
+            may_start: roll.may_start,
+            may_compromise: self.may_compromise(&survey),
+            may_plan: self.may_plan(&survey, roll),
+            quorums: quorums(&survey, roll),
+        };
+        let (survey, work) = (Arc::new(survey), began.elapsed());
 
         let (known, new) = self.strategies(&survey, &terms).await;
         let began = Instant::now();
@@ -233,9 +237,24 @@ impl Scheduler {
 
     /// Whether `round` has a compromise for which it is too early.
     fn must_wait(&mut self, round: &pure::Round) -> bool {
-        let since = self.stuck_since.unwrap_or_else(Instant::now);
-        self.stuck_since = (round.compromises > 0).then_some(since);
-        round.compromises > 0 && since.elapsed() < STUCK_TIME_MIN
+        let (since, searches) = self.stuck_since.unwrap_or((Instant::now(), self.searches));
+        self.stuck_since = (round.compromises > 0).then_some((since, searches));
+        // The second search begins when the first has been heeded.
+        round.compromises > 0 && (since.elapsed() < STUCK_TIME_MIN || self.searches < searches + 2)
+    }
+
+    /// Whether the model can be trusted that every move will end and every host will be back, as a plan needs.
+    fn may_plan(&mut self, survey: &Survey, roll: &Roll) -> bool {
+        let is_pinned = survey.fleet.groups.iter().any(|it| it.is_pinned);
+        self.pinned_since = is_pinned.then(|| self.pinned_since.unwrap_or_else(Instant::now));
+        let is_overdue = |host: &pure::Host| {
+            let seconds_max = 2.0 * host.reboot_seconds + SILENCE_MAX.as_secs_f64();
+            matches!(host.stage, Stage::Down { seconds } if seconds > seconds_max)
+        };
+        self.pinned_since
+            .is_none_or(|since| since.elapsed() < STUCK_TIME_MIN)
+            && roll.seconds_held_up.is_empty()
+            && !survey.fleet.hosts.iter().any(is_overdue)
     }
 
     /// Whether no host has only just failed. The rollout would rather wait a little for such a host than do
@@ -355,20 +374,12 @@ fn decide(
     (round, fleet, strategy)
 }
 
-fn terms(survey: &Survey, roll: &Roll, may_compromise: bool) -> Terms {
+fn quorums(survey: &Survey, roll: &Roll) -> Vec<(Vec<usize>, usize)> {
     let indices = |hosts: &[HostName]| hosts.iter().filter_map(|host| survey.index(host)).collect();
-    let is_overdue = |host: &pure::Host| matches!(host.stage, Stage::Down { seconds } if seconds > 2.0 * host.reboot_seconds + SILENCE_MAX.as_secs_f64());
-    Terms {
-        may_plan: roll.seconds_held_up.is_empty() && !survey.fleet.hosts.iter().any(is_overdue),
-        limits: roll.limits,
-        may_start: roll.may_start,
-        may_compromise,
-        quorums: roll
-            .quorums
-            .iter()
-            .map(|(hosts, most)| (indices(hosts), *most))
-            .collect(),
-    }
+    roll.quorums
+        .iter()
+        .map(|(hosts, most)| (indices(hosts), *most))
+        .collect()
 }
 
 /// Names `moves`, which `fleet` already has.
