@@ -114,7 +114,7 @@ struct Turn {
     host: usize,
     /// What has yet to be ordered off it, the largest first.
     slots: Vec<Slot>,
-    /// Whether any host has got more room, or is back, since those were last looked at.
+    /// Whether any host has come back since those were last looked at.
     has_news: bool,
     /// Whether none of them could go then.
     is_stuck: bool,
@@ -131,7 +131,7 @@ impl Sketch<'_> {
             host,
             slots,
             has_news: true,
-            is_stuck: true,
+            is_stuck: false,
             due_at: layout.fleet.hosts[host].seconds_down_left(),
         });
     }
@@ -158,39 +158,37 @@ impl Sketch<'_> {
         self.out = out;
     }
 
-    /// Orders all that can leave with no copy, and one copy if the host sends none.
+    /// Orders all that can leave with no copy, and one copy from each sender that is idle.
     fn drain(&mut self, turn: &mut Turn, is_idle: bool) {
-        let has_news = std::mem::take(&mut turn.has_news) || is_idle;
-        if has_news {
+        if std::mem::take(&mut turn.has_news) || is_idle {
+            turn.is_stuck = false;
             turn.slots.retain(|&slot| {
-                let to = self.shortcuts(slot).find(|to| {
-                    self.may_go(slot, *to)
-                        && self
-                            .planner
-                            .rules
-                            .refusal(&self.planner.layout, slot, *to)
-                            .is_none()
-                });
+                let to = self.shortcuts(slot).find(|to| self.may_go(slot, *to));
                 to.map(|to| self.begin(Move { slot, to })).is_none()
             });
         }
-        if self.planner.leaving(turn.host).count() > turn.slots.len() {
-            return;
-        } else if turn.slots.is_empty() {
+        if self.planner.leaving(turn.host).next().is_none() {
             turn.due_at = Some(self.forecast.seconds + START_SECONDS + FINISH_SECONDS);
         }
-        if has_news || !turn.is_stuck {
-            let waits = self.habits[turn.host].waits && !is_idle;
-            let hosts = &self.planner.layout.fleet.hosts;
-            let has_hope = |slot: &&Slot| self.shortcuts(**slot).any(|it| hosts[it].stage.is_out());
-            let first = turn.slots.iter().filter(|it| !has_hope(it));
-            let last = turn.slots.iter().filter(|it| !waits && has_hope(it));
-            let next = first.chain(last).find_map(|&slot| self.choose(slot, waits));
-            turn.is_stuck = next.is_none();
-            if let Some(order) = next {
-                turn.slots.retain(|slot| *slot != order.slot);
-                self.begin(order);
-            }
+        while !turn.is_stuck {
+            let (layout, waits) = (
+                &self.planner.layout,
+                self.habits[turn.host].waits && !is_idle,
+            );
+            let has_link = |slot: &Slot| layout.books[layout.sender(*slot)].sending.is_empty();
+            let has_hope = |slot: &Slot| {
+                self.shortcuts(*slot)
+                    .any(|it| layout.fleet.hosts[it].stage.is_out())
+            };
+            let slots = turn.slots.iter().copied().filter(has_link);
+            let first = slots.clone().filter(|it| !has_hope(it));
+            let mut slots = first.chain(slots.filter(|it| !waits && has_hope(it)));
+            let Some(order) = slots.find_map(|slot| self.choose(slot, waits)) else {
+                turn.is_stuck = turn.slots.iter().all(has_link);
+                return;
+            };
+            turn.slots.retain(|slot| *slot != order.slot);
+            self.begin(order);
         }
     }
 
@@ -210,6 +208,7 @@ impl Sketch<'_> {
             && layout.need(slot, to) <= host.room_bytes.max(0)
             && layout.is_at_rest(slot)
             && self.planner.effort_for(slot, to) == Some(Effort::Prompt)
+            && self.planner.rules.refusal(layout, slot, to).is_none()
     }
 
     fn choose(&self, slot: Slot, waits: bool) -> Option<Move> {
@@ -231,10 +230,7 @@ impl Sketch<'_> {
                 + DETOUR_WEIGHT * f64::from(is_detour)
                 + FILL_WEIGHT * if habit.packs { -fill } else { fill }
                 + SCATTER_WEIGHT * scatter;
-            if price < best.0
-                && self.may_go(slot, to)
-                && self.planner.rules.refusal(layout, slot, to).is_none()
-            {
+            if price < best.0 && self.may_go(slot, to) {
                 best = (price, Some(Move { slot, to }));
             }
         }
