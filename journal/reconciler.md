@@ -57,4 +57,4 @@ On an idle machine with 32 cores of Zen 3, the command `evacuate` of 77d8728d to
 ## What is left
 
 A round reads every group that an active intent covers, and every host if any destination must be chosen. The racks' grants, the alerts and the roll calls still scan hosts or standbys.
-`evacuation start` does not check for room again. A replacement still does not name the intent that wants it.
+A replacement still does not name the intent that wants it.

@@ -37,6 +37,7 @@ Both were too wide. Neither had a beginning, so each also covered the time befor
 A rebalancing still has no end in the history, and a kept standby's missing alert is still excused while its owner is down.
 
 One excuse was added. No host is patched during a proof of recovery, so a kept standby on a host that is ready or down cannot get in sync. It must be less than a second behind instead.
+A further reading found that this also covered async standbys and those with no recovery point, which need no excuse. It now holds only for a sync standby that is `behind`.
 
 ## What it leaves out
 

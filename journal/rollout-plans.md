@@ -1,0 +1,71 @@
+# A small rollout follows a plan
+
+Date: 2027-01-08. Status: in use. It builds on [the schedule of a rollout](rollout-schedule.md).
+
+## The problem
+
+Berths keep the hosts that are out from waiting in a circle, and look no further. With real agents, one fleet that was 90% full got stuck, and another handed a VM over three times.
+Fleets with huge VMs or a thin uplink took up to 1.45 times the best schedule in the model, and those with many standbys sent up to 1.28 times its bytes.
+
+Two measurements showed where the time went. They are over the seeds 1 to 4 of each kind, as times over the best schedule.
+
+| | giants | uplink | standbys |
+| --- | --- | --- | --- |
+| berths, the best of 100 settings | 1.33 | 1.27 | 1.21 |
+| the best of 2,000, which takes 8 s | 1.23 | 1.22 | 1.18 |
+| the yardstick's own search, with 7% slower links, 3.7% less room and 0.28 s more for each turn, as the product has | 1.16 | 1.12 | 1.13 |
+
+So about 1.14 is the price of being real, before the canary and the last balancing. The rest was the schedule. The best of many tries is also a lucky one, and a real run loses that luck with its first delay.
+That is how a forecast with no third handoff could end in one.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Try more settings. | It gains too slowly, and keeps no luck. |
+| Check in each round that a cautious, serial rollout could still finish. | Not built. It would prevent third handoffs, and gain no time. |
+| A separate, flat simulator, perhaps ten times as fast as a sketch. | Not built. It could not ask the rule of placement, so it would be of no use where memory binds. |
+| **Sketch whole rollouts with no berths, and follow the best as a list of steps.** | Kept. The model checks each plan, and each step is checked again when it is taken. |
+
+A step waits only for earlier steps that it could hinder, so a plan completes in any timing. The search goes on, and a new plan must beat the old from the present state. A plan lives only in the leader's memory.
+It counts on every host and every move, so berths take over when a host is silent, overdue or held up, or when a disk cannot move. They also steer fleets of over 2,000 VMs, for which nothing has changed.
+
+## What each change gained
+
+These are means in the model, with one search of 2,000 sketches on one thread. The first rows are over 29 fleets of all kinds. The others are over 20 of the three hard kinds, and their noise is about 0.01.
+
+| change | time | bytes |
+| --- | --- | --- |
+| sketches and plans, with a byte priced by its share of all bytes | 1.180 to 1.152 | 1.030 to 1.009 |
+| give a hopeless sketch up early, and count owed room only when asked | a sketch takes 0.2 ms instead of 0.4 | |
+| price an unpatched host at 0.4 instead of 1 | −0.01 to −0.02 | 0 |
+| give a fresh host to the largest VM that waits (dropped) | +0.025 | +0.006 |
+| let a host's room be spared for large VMs (dropped) | +0.019 | +0.006 |
+| begin with hosts that wait, that pack, or that take their disks back (dropped) | +0.03, 0, 0 | 0 |
+| prefer the last sketch's destinations, mildly or strongly (dropped) | 0, +0.033 | +0.012 |
+| shuffle neighbours in the order (dropped) | +0.024 | +0.012 |
+| a temperature that is five times lower, or three times higher | +0.03 | 0 |
+| 5,000 and 15,000 sketches instead of 2,000 | 1.217 to 1.204 and 1.190 | 1.026 to 1.021 and 1.012 |
+
+I had expected the two rules for large VMs to help most. Both take away choices with which the search does better.
+
+## Room that was not there
+
+The scheduler took a copy that leaves to free all that a new copy is charged. But of a stale copy only the image counts as room. So an emptied host of 80 MiB came back with about 1.1 MiB less than its berths needed,
+in a fleet where each host has 8. That may be why the full fleet stuck. Each copy now has a residue. On such a drive a copy's own files were measured at 32 to 48 KiB, and at about 116 KiB with a log.
+
+## Last resorts
+
+A rollout in which nothing moves tries these in turn. It first waits 4 s and for a whole search, because a report that lags can make a fleet look stuck.
+
+1. A draining host waits again, if that lets some host be emptied. Each retreat thus ends in a patch, and they cannot go on for ever.
+2. Small VMs leave a waiting host, to clear a gap for a large one. They are still handed over only twice, but that host sends data without counting as out.
+3. A VM is handed over a third time.
+4. A VM shares a rack with its standby.
+
+With the second, four fleets that are 90% full with no slack for their files, and that could not begin, complete in the model with no third handoff. One needs up to 100 tries. They take 1.5 to 2 times the yardstick, which has 60% more free space.
+
+## The time left
+
+Every host was expected to be down for the mean time of those that were back. `fleet-mixed` has one old host, and if that is the canary, its reboot is assumed for all.
+That would explain the one estimate that was off by 72%, of which no log was kept. A host is now judged by those with a like link.
