@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""One thing slows a guest or a move, and the argument says which: `guest CAUSE` or `move KIND`, by their names in the API. With `vhost` the guest uses vhost-user.
+"""One thing slows a guest or a move, and the argument says which: `guest CAUSE` or `move KIND`, by their names in the API. With `vhost` the guest uses vhost-user, and with `written` a moving disk has a guest.
 Right: `disk stats` and `top`, or `move show` and `evacuation show`, name it for five looks in a row, and a guest's latency is the one that the guest has measured.
 The slow drives need gcc and /dev/fuse, and the paths need /dev/net/tun."""
 from cluster import *
@@ -54,7 +54,7 @@ if slow := {'drive': 'ash', 'source_drive': 'ash', 'standby': 'birch', 'destinat
 ash = agent('ash', '--uplink 4MB' * (fault in ('uplink', 'turn', 'guest_writes')), None if slow == 'ash' else '900M')
 if expected == 'path': wire(); agent('birch', '--advertise 10.8.0.2:7502', '900M', ip='10.8.0.1')
 else: birch = agent('birch', size=None if slow == 'birch' else '900M')
-start(); create('db', 'ash', 16 if subject == 'guest' or fault == 'guest_writes' else 512 if expected == 'processor' or fault in ('distance', 'loss') else 128)
+start(); create('db', 'ash', 16 if subject == 'guest' or fault == 'guest_writes' or 'written' in sys.argv else 512 if expected == 'processor' or fault in ('distance', 'loss') else 128)
 if fault == 'rack_cap': tw('rack set rash --uplink 4MB')
 
 if subject == 'guest':
@@ -85,6 +85,7 @@ if fault == 'path': sh('tc qdisc add dev wire root tbf rate 40mbit burst 64k lat
 path.update({'loss': {'delay': 0.003, 'loss': 0.1}, 'distance': {'delay': 0.15}}.get(fault, {}))
 if expected == 'processor': starve(ash if fault == 'processor' else birch)
 if fault == 'guest_writes': forever(write(MIB // 4))
+if 'written' in sys.argv: step = write(4096); forever(lambda: (step(), time.sleep(0.005)))
 if fault == 'turn': create('first', 'ash', 100); tw('move start first --to birch')
 evacuation = None
 if fault in ('limit', 'turn'): tw('move start db --to birch' + ' --limit 4MB' * (fault == 'limit'))

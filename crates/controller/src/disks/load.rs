@@ -3,7 +3,7 @@
 //! A guest's host knows how long its requests took. The owner knows what they waited for while it had them. The
 //! rest of the time was spent between the two. Only operators' requests and scrapes run this code.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::activity::{DiskActivity, GuestRequests, PERIOD};
 use tidewater_api::{Cause, DiskLoad, TopOrder};
@@ -156,48 +156,54 @@ pub(crate) fn busiest(
     });
     let is_chosen =
         |disk| chosen.is_none_or(|it| it.is_some_and(|activity| activity.disks.contains_key(disk)));
-    let guests = || {
-        let hosts = cluster.fleet.hosts.iter();
-        let hosts = hosts.filter_map(|(host, it)| Some((host, it.activities.of(period)?)));
-        let parts = hosts.flat_map(|(host, it)| it.disks.iter().map(move |part| (host, part)));
-        let guests = parts.filter_map(|(host, (disk, it))| Some((disk, host, it.guests.as_ref()?)));
-        guests.filter(|(disk, ..)| is_chosen(*disk))
-    };
-    let mut scores = HashMap::<&DiskId, f64>::new();
-    let (mut requests, mut bytes) = (0.0, 0_u64);
-    for (disk, _, guest) in guests() {
-        let score = scores.entry(disk).or_default();
-        *score = match order {
-            TopOrder::Latency => score.max(guest.mean_micros as f64),
-            TopOrder::Iops => *score + done(guest),
-            TopOrder::Bandwidth => *score + guest.bytes as f64,
-        };
-        requests += done(guest);
-        bytes = bytes.saturating_add(guest.bytes);
-    }
-    let count = scores.len() as u64;
-    let ranked = first_of(Vec::from_iter(scores), limit, |one, other| {
-        other.1.total_cmp(&one.1).then_with(|| one.0.cmp(other.0))
-    });
-    let mut hosts = BTreeMap::from_iter(ranked.iter().map(|(disk, _)| (*disk, Vec::new())));
-    for (disk, host, _) in guests() {
-        if let Some(hosts) = hosts.get_mut(disk) {
-            hosts.push(host);
+    // The cluster's lock is held, so the fleet is walked only once, and nothing is hashed.
+    let (mut guests, mut requests, mut bytes) = (Vec::new(), 0.0, 0_u64);
+    for (host, status) in &cluster.fleet.hosts {
+        for (disk, part) in status
+            .activities
+            .of(period)
+            .into_iter()
+            .flat_map(|it| &it.disks)
+        {
+            if let Some(guest) = part.guests.as_ref().filter(|_| is_chosen(disk)) {
+                let score = match order {
+                    TopOrder::Latency => guest.mean_micros as f64,
+                    TopOrder::Iops => done(guest),
+                    TopOrder::Bandwidth => guest.bytes as f64,
+                };
+                guests.push((disk.as_u128(), host, score));
+                requests += done(guest);
+                bytes = bytes.saturating_add(guest.bytes);
+            }
         }
     }
-    let load = |(disk, _): (&DiskId, f64)| {
-        let record = cluster.catalog.disks.get(disk)?;
+    guests.sort_unstable_by_key(|(disk, ..)| *disk);
+    let disks = Vec::from_iter(
+        guests
+            .chunk_by(|one, other| one.0 == other.0)
+            .map(|guests| {
+                let scores = guests.iter().map(|(.., score)| *score);
+                match order {
+                    TopOrder::Latency => (scores.fold(0.0, f64::max), guests),
+                    TopOrder::Iops | TopOrder::Bandwidth => (scores.sum(), guests),
+                }
+            }),
+    );
+    let count = disks.len() as u64;
+    let ranked = first_of(disks, limit, |one, other| other.0.total_cmp(&one.0));
+    let first = ranked.into_iter().filter_map(|(_, guests)| {
+        let record = cluster.catalog.disks.get(&DiskId::from_u128(guests[0].0))?;
         Some(with_guests_on(
             cluster,
             record,
-            hosts.remove(disk)?.into_iter(),
+            guests.iter().map(|(_, host, _)| *host),
         ))
-    };
+    });
     Busiest {
         count,
         requests_per_second: requests / PERIOD.as_secs_f64(),
         bytes_per_second: bytes / PERIOD.as_secs(),
-        first: ranked.into_iter().filter_map(load).collect(),
+        first: first.collect(),
     }
 }
 
