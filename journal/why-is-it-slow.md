@@ -57,6 +57,24 @@ ruled the processors out, and until then the answer is "not known".
 
 Its twelve faults for moves are a limit, an uplink, a cap, each drive, a narrow path, a lossy one, a long one, each host's processors, a busy guest, and a move that goes first.
 
+## What it costs
+
+The machine was too crowded to time two builds against each other, so these are processor times.
+
+| `crates/waits/benches/cost.rs`, the best of 30 runs | ns |
+| --- | --- |
+| two readings of the clock, which is the least that a latency can cost | 50 |
+| a request, in one set of books | 101 |
+| a step that does not wait | 0 |
+| a step that waits, as for a sync standby | 83 |
+
+A request is in two sets of books. The owner's old counters read the clock twice too, so about 150 ns are new. Under fio on NBD, with 32 requests of 4 KiB in flight on a drive in memory, perf found 1.1 to 1.4% of the agent's
+samples in the books in four runs, and 1.6 to 2.7% in all readings of the clock, of which at most half are new. Counting a local request only once would save 100 ns. It was not built, because it would miss the waits
+before the owner's copy, and a guest's counters would not outlast a move.
+
+With 200 scripted hosts that reported 200 busy disks each, the leader took 0.12 to 0.13 of a core, against 0.08 to 0.09 with those disks idle. One `top` of these 40,000 disks first took 19 ms, with a hash map and two walks
+of the fleet. One walk and a sort take 8 ms. The disks had no records, so that leaves out the join for the 20 that are shown.
+
 ## What it does not tell
 
 - A guest that a move slows by sharing its drive waits for `drive`.
