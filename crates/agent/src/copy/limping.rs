@@ -4,7 +4,7 @@
 //! reason that its operator has chosen. Distance, a rate limit, a busy guest and a kind of drive that the owner has too
 //! are all such reasons. When in doubt, the standby is kept. `journal/limping-standbys.md` has the reasoning.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_mirror::{BUSY_BYTES_PER_SECOND, LATE_AFTER, Lateness};
 
@@ -14,14 +14,17 @@ const SLOWER_MAX: u32 = 10;
 const HELD_MAX: Duration = Duration::from_secs(3);
 /// A guest that gets this much through, although it is held at times, is saturating its standby.
 const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
-/// The credit with which a standby stops limping. It doubles with each relapse, up to [`RELAPSES_MAX`] times.
-const CREDIT_NEEDED: u32 = 600;
+/// A standby stops limping once it has earned this much credit, at a second for each second in which it was sound.
+const PROBATION: Duration = Duration::from_secs(15);
+/// A verdict within this time of the last one's end doubles that, up to [`RELAPSES_MAX`] times over.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 const RELAPSES_MAX: u32 = 6;
-/// What a look earns if the standby was prompt throughout, so that 20 s of those are enough. It earns 1 if the standby
-/// was slow with an excuse, so that one whose guest never rests gets another chance after ten minutes.
-const PROMPT_CREDIT: u32 = 30;
-/// What a late confirmation costs. A standby that is late in one look of ten therefore makes no headway.
-const LATE_DEBIT: u32 = 10 * PROMPT_CREDIT;
+/// What a look costs that finds the standby's drive still slow, or its path still losing packets.
+const DEBIT: Duration = Duration::from_secs(10);
+/// A saturated standby can show nothing either way, and earns its credit this many times more slowly.
+const SATURATED_DIVISOR: u32 = 5;
+/// Of two answers that were asked for together, one that comes this much later has waited for a lost packet.
+const RESENT_AFTER: Duration = Duration::from_millis(150);
 
 /// What has been seen in about one second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +33,21 @@ pub(super) struct Look {
     pub lateness: Lateness,
     /// The longest that this host has kept the agent waiting for a processor.
     pub own_pause: Duration,
-    /// How long a durable write has taken on the owner's drive. It is tried only after a late confirmation.
+    /// How long a durable write has taken on the owner's drive. It is tried only after a slow confirmation.
     pub own_drive: Option<Duration>,
-    /// How long it has taken to get an answer from the standby's agent, which needs a few round trips and no drive.
-    pub path: Option<Duration>,
+    /// How long two answers from the standby's agent have taken, each of which needs a few round trips and no drive.
+    pub answers: Option<(Duration, Duration)>,
+}
+
+impl Look {
+    fn is_saturated(&self) -> bool {
+        self.lateness.bytes as f64 >= SATURATED_BYTES_PER_SECOND as f64 * self.length.as_secs_f64()
+    }
+
+    fn shows_loss(&self) -> bool {
+        (self.answers)
+            .is_some_and(|(one, other)| one.abs_diff(other) >= RESENT_AFTER + 2 * self.own_pause)
+    }
 }
 
 /// The evidence against one standby.
@@ -41,11 +55,13 @@ pub(super) struct Look {
 pub(super) struct Judge {
     held: Duration,
     /// The credit that a limping standby has earned. It is `None` unless the standby limps.
-    credit: Option<u32>,
-    verdicts: u32,
+    credit: Option<Duration>,
+    /// When the last verdict ended.
+    cleared_at: Option<Instant>,
+    relapses: u32,
     /// The slowest that the owner's drive has lately been.
     own_drive: Duration,
-    /// The fastest that the path has been since the trouble began.
+    /// The fastest answer since the trouble began.
     path: Option<Duration>,
 }
 
@@ -59,28 +75,22 @@ impl Judge {
         !self.is_limping() && self.held.is_zero()
     }
 
-    pub(super) fn observe(&mut self, look: Look) {
-        let is_late = self.is_late(look);
-        let Lateness { prompt, slow, .. } = look.lateness;
+    pub(super) fn observe(&mut self, look: &Look, now: Instant) {
+        let allowed = self.allowed_time(look);
         if let Some(credit) = self.credit {
-            let credit = match (is_late, slow, prompt) {
-                (true, ..) => credit.saturating_sub(LATE_DEBIT),
-                (false, 1.., _) => credit + 1,
-                (false, 0, 1..) => credit + PROMPT_CREDIT,
-                (false, 0, 0) => credit,
-            };
-            let needed = CREDIT_NEEDED << (self.verdicts - 1).min(RELAPSES_MAX);
-            self.credit = (credit < needed).then_some(credit);
+            let needed = PROBATION * (1 << self.relapses);
+            self.credit = Some(next_credit(credit, look, allowed)).filter(|it| *it < needed);
+            self.cleared_at = Some(now);
         } else {
-            let rate = look.lateness.bytes as f64 / look.length.as_secs_f64();
-            if is_late && rate < SATURATED_BYTES_PER_SECOND as f64 {
+            if look.lateness.worst >= allowed && !look.is_saturated() {
                 // A wait is counted when it ends, so it may have begun before this look.
                 self.held += look.lateness.held.min(2 * look.length);
             }
             self.held = self.held.saturating_sub(look.length / 2);
             if self.held >= HELD_MAX {
-                (self.held, self.credit) = (Duration::ZERO, Some(0));
-                self.verdicts += 1;
+                (self.held, self.credit) = (Duration::ZERO, Some(Duration::ZERO));
+                let recent = self.cleared_at.filter(|at| now < *at + RELAPSE_WITHIN);
+                self.relapses = recent.map_or(0, |_| RELAPSES_MAX.min(self.relapses + 1));
             }
         }
         if self.is_at_rest() {
@@ -88,14 +98,34 @@ impl Judge {
         }
     }
 
-    fn is_late(&mut self, look: Look) -> bool {
-        self.path = self.path.into_iter().chain(look.path).min();
-        let Some((own_drive, path)) = look.own_drive.zip(self.path) else {
-            return false;
-        };
-        self.own_drive = own_drive.max(self.own_drive / 2);
-        let allowed = LATE_AFTER.max(SLOWER_MAX * self.own_drive) + path + 2 * look.own_pause;
-        look.lateness.worst >= allowed
+    /// Returns how long a confirmation may take. There is no limit while that cannot be told.
+    fn allowed_time(&mut self, look: &Look) -> Duration {
+        let faster = look.answers.map(|(one, other)| one.min(other));
+        self.path = self.path.into_iter().chain(faster).min();
+        self.own_drive = look.own_drive.unwrap_or_default().max(self.own_drive / 2);
+        (look.own_drive.and(self.path)).map_or(Duration::MAX, |path| {
+            LATE_AFTER.max(SLOWER_MAX * self.own_drive) + path + 2 * look.own_pause
+        })
+    }
+}
+
+/// Sound drives stall now and then, so only one that is slow for most of its points loses credit.
+fn next_credit(credit: Duration, look: &Look, allowed: Duration) -> Duration {
+    let Lateness {
+        prompt,
+        slow,
+        slowest,
+        ..
+    } = look.lateness;
+    let is_slow = slow > prompt && slowest >= allowed;
+    if look.shows_loss() || (is_slow && !look.is_saturated()) {
+        credit.saturating_sub(DEBIT)
+    } else if is_slow {
+        credit + look.length / SATURATED_DIVISOR
+    } else if prompt + slow > 0 {
+        credit + look.length
+    } else {
+        credit
     }
 }
 
@@ -112,14 +142,15 @@ mod tests {
         length: ms(1000),
         lateness: Lateness {
             bytes: 24 << 10,
-            prompt: 6,
+            prompt: 4,
             slow: 6,
+            slowest: ms(170),
             worst: ms(150),
             held: ms(1000),
         },
         own_pause: ms(1),
         own_drive: Some(ms(1)),
-        path: Some(ms(1)),
+        answers: Some((ms(1), ms(1))),
     };
 
     fn prompt() -> Look {
@@ -135,25 +166,45 @@ mod tests {
     }
 
     /// Shows `judge` the `looks` over and over, and returns after how many it has changed its mind, if within an hour.
-    fn looks_until_change(judge: &mut Judge, looks: &[Look]) -> Option<usize> {
+    fn looks_until_change((judge, now): &mut (Judge, Instant), looks: &[Look]) -> Option<usize> {
         let was_limping = judge.is_limping();
         let index = looks.iter().cycle().take(3600).position(|look| {
-            judge.observe(*look);
+            *now += look.length;
+            judge.observe(look, *now);
             judge.is_limping() != was_limping
         });
         index.map(|index| index + 1)
     }
 
+    fn judge() -> (Judge, Instant) {
+        (Judge::default(), Instant::now())
+    }
+
     #[test]
-    fn a_standby_stays_out_while_it_limps_and_for_longer_after_each_relapse() {
-        let judge = &mut Judge::default();
-        for seconds in [20, 40, 80] {
+    fn a_standby_stays_out_while_it_limps_and_for_longer_after_each_quick_relapse() {
+        let judge = &mut judge();
+        let lossy = Look {
+            answers: Some((ms(1), ms(205))),
+            ..prompt()
+        };
+        let mut jittery = LIMPING;
+        jittery.lateness.slow = 1;
+        for seconds in [15, 30, 60] {
             assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
-            let lossy = [prompt(), prompt(), prompt(), prompt(), LIMPING];
-            assert_eq!(looks_until_change(judge, &lossy), None);
+            assert_eq!(looks_until_change(judge, &[LIMPING]), None);
+            assert_eq!(
+                looks_until_change(judge, &[prompt(), prompt(), prompt(), lossy]),
+                None
+            );
             assert_eq!(looks_until_change(judge, &[Look::default()]), None);
-            assert_eq!(looks_until_change(judge, &[prompt()]), Some(seconds));
+            assert_eq!(
+                looks_until_change(judge, &[prompt(), jittery]),
+                Some(seconds)
+            );
         }
+        assert_eq!(looks_until_change(judge, &[prompt()]), None);
+        assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
+        assert_eq!(looks_until_change(judge, &[prompt()]), Some(15));
     }
 
     #[test]
@@ -162,7 +213,7 @@ mod tests {
             |look| look.own_drive = Some(ms(20)),
             |look| look.own_drive = None,
             |look| look.own_pause = ms(50),
-            |look| look.path = Some(ms(300)),
+            |look| look.answers = Some((ms(300), ms(300))),
             |look| look.lateness.bytes = 4 << 20,
             |look| look.lateness.held = ms(450),
             |look| look.lateness.held = ms(0),
@@ -170,11 +221,7 @@ mod tests {
         for excuse in excuses {
             let mut look = LIMPING;
             excuse(&mut look);
-            assert_eq!(
-                looks_until_change(&mut Judge::default(), &[look]),
-                None,
-                "{look:?}"
-            );
+            assert_eq!(looks_until_change(&mut judge(), &[look]), None, "{look:?}");
         }
     }
 
@@ -183,6 +230,6 @@ mod tests {
         let mut stall = LIMPING;
         stall.lateness.held = ms(9000);
         let looks = [stall, prompt(), prompt(), prompt()];
-        assert_eq!(looks_until_change(&mut Judge::default(), &looks), None);
+        assert_eq!(looks_until_change(&mut judge(), &looks), None);
     }
 }

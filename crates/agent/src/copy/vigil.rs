@@ -7,12 +7,12 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::io::ErrorKind::{ConnectionRefused, HostUnreachable};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Mirror, Presence};
 use tidewater_ownership::{CopyLocation, Mode};
 use tidewater_volume::unblock;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
 use super::limping::{Judge, Look};
@@ -112,7 +112,7 @@ impl Vigil<'_> {
             }
             let was_limping = judge.is_limping();
             match self.may_limp() {
-                true => judge.observe(Box::pin(self.look()).await),
+                true => judge.observe(&Box::pin(self.look()).await, Instant::now()),
                 false => judge = Judge::default(),
             }
             match (was_limping, judge.is_limping()) {
@@ -138,16 +138,18 @@ impl Vigil<'_> {
     async fn look(&self) -> Look {
         let began = Instant::now();
         let own_pause = sleep_while_running(LOOK_INTERVAL).await;
-        let (mut own_drive, mut path) = (None, None);
-        if self.mirror.has_been_late() {
-            (own_drive, path) = tokio::join!(self.time_own_drive(), self.time_path());
-        }
+        let own_drive = async {
+            self.mirror.has_been_slow().then_some(())?;
+            self.time_own_drive().await
+        };
+        let (own_drive, one, other) =
+            tokio::join!(own_drive, self.time_answer(), self.time_answer());
         Look {
             length: began.elapsed(),
             lateness: self.mirror.take_lateness(),
             own_pause,
             own_drive,
-            path,
+            answers: one.zip(other),
         }
     }
 
@@ -157,9 +159,9 @@ impl Vigil<'_> {
         Some(began.elapsed())
     }
 
-    async fn time_path(&self) -> Option<Duration> {
+    async fn time_answer(&self) -> Option<Duration> {
         let began = Instant::now();
         let answer = timeout(LOOK_INTERVAL, knock(&self.copy.context, &self.to.host)).await;
-        answer.ok()?.ok().map(|()| began.elapsed())
+        answer.unwrap_or(Ok(())).ok().map(|()| began.elapsed())
     }
 }

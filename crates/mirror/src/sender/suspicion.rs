@@ -76,9 +76,9 @@ impl Mirror {
         std::mem::take(&mut self.stats.lock().lateness)
     }
 
-    /// Returns whether any of those confirmations was late.
-    pub fn has_been_late(&self) -> bool {
-        !self.stats.lock().lateness.worst.is_zero()
+    /// Returns whether any of those confirmations was slow.
+    pub fn has_been_slow(&self) -> bool {
+        self.stats.lock().lateness.slow > 0
     }
 
     /// Says whether the standby limps. While it does, this stream and later ones go on, but count as lost.

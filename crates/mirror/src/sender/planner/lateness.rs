@@ -22,6 +22,8 @@ pub struct Lateness {
     pub prompt: u64,
     /// How many have taken longer, whether or not they had an excuse.
     pub slow: u64,
+    /// The longest that any of those has taken.
+    pub slowest: Duration,
     /// The most time that any of those had no excuse for, if that made it late. Otherwise it is zero.
     pub worst: Duration,
     /// For how long guests have waited for late points.
@@ -36,6 +38,7 @@ impl Lateness {
             return;
         }
         self.slow += 1;
+        self.slowest = self.slowest.max(exchange.took);
         let for_data = exchange.bytes_ahead as f64 / BUSY_BYTES_PER_SECOND as f64;
         let unexplained = (exchange.took).saturating_sub(Duration::from_secs_f64(for_data));
         if unexplained >= LATE_AFTER && !is_excused {
@@ -48,6 +51,7 @@ impl Lateness {
         self.bytes += later.bytes;
         self.prompt += later.prompt;
         self.slow += later.slow;
+        self.slowest = self.slowest.max(later.slowest);
         self.worst = self.worst.max(later.worst);
         self.held += later.held;
     }
