@@ -78,25 +78,29 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
     let strikes = (options.victim.iter())
         .flat_map(|victim| options.fault.iter().map(|fault| Some((*victim, *fault))));
     let cases = Vec::from_iter([None].into_iter().chain(strikes));
+    let mut outcome = Ok(());
     for product in setup.products()? {
-        let mut undisturbed = None;
+        let mut undisturbed = f64::NAN;
         for cases in cases.chunks(options.at_once.get()) {
             let runs = in_parallel(cases, |case| Ok(run(&product, options, *case)))?;
             for (case, figures) in cases.iter().zip(runs) {
                 let name = case.map_or("no fault".to_owned(), |(victim, fault)| {
                     format!("{victim:?} {fault:?}").to_lowercase()
                 });
-                let mut figures = figures.with_context(|| name.clone())?;
+                let Ok(mut figures) = figures.map_err(|it| outcome = Err(it.context(name.clone())))
+                else {
+                    continue;
+                };
                 let seconds = figures.value("time_s").context("no time")?;
-                figures.cost(
-                    "over_no_fault",
-                    seconds / *undisturbed.get_or_insert(seconds),
-                );
+                if case.is_none() {
+                    undisturbed = seconds;
+                }
+                figures.cost("over_no_fault", seconds / undisturbed);
                 report.add(&format!("{} {name}", product.label), figures);
             }
         }
     }
-    Ok(())
+    outcome
 }
 
 fn run(product: &Product, options: &Options, case: Option<(Victim, Fault)>) -> Result<Figures> {
