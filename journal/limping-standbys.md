@@ -48,7 +48,8 @@ The first version judged heartbeats by the rule for leaving, and was wrong both 
 
 | fault | outcome |
 | --- | --- |
-| The standby's drive does 6 writes a second. | Given up after 8 s, and the guest went from 10 commits a second to 181. It stayed out for the 45 s that it limped, and was back 24 s after its repair. |
+| The standby's drive does 6 writes a second. | Given up after 8 s, and the guest went from 9 commits a second to 195. It stayed out for the 45 s that it limped, and was back 16 s after its repair. |
+| 5% of packets are lost each way. | Given up after 9 s, and the guest went from 27 to 195. It stayed out too, and was back after 11 s. |
 | Both drives do 6 writes a second. | Kept, at 0.6 commits a second. |
 | The link is capped at 2 Mb/s. | Kept, at 20 commits a second. |
 

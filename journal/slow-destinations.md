@@ -37,6 +37,6 @@ Below about 15 IOPS even the narrowest stream is silent for too long. Holding th
 | 2,000 | 100 | not ended after 205 s; stall of 10.3 s | ends in 79 s; stall of 0.68 s |
 | 200 | 5 | not run | says why after 49 s; stall of 0.62 s, and the guest keeps 174 writes a second |
 
-The finding's own story, in which the drive is slow from the start, took 256 s with narrowing alone.
+The finding's own story, in which the drive is slow from the start, took 256 s with narrowing alone. Giving up eager mirroring brought that to 34 s.
 
 A drive that limits requests and not bytes would take a dense set of dirty blocks much faster if the gaps between them were copied too. That was not tried, since such a move should go elsewhere.
