@@ -249,7 +249,8 @@ impl Line {
             self.changed.notify_one();
         }
         if let Some((frames, mut writer)) = frames.filter(|(frames, _)| !frames.is_empty()) {
-            for frame in frames {
+            tidewater_device::mark(b"snd0");
+for frame in frames {
                 outbound.sending(now);
                 writer.hold(&frame.message, &frame.payload)?;
             }
@@ -258,7 +259,8 @@ impl Line {
             if writing.poll_unpin(context)?.is_pending() {
                 wire.writing = Some(writing);
             }
-            outbound.count_sent(bytes);
+            tidewater_device::mark(b"snd1");
+outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
         (self.is_busy).store(
@@ -287,14 +289,15 @@ impl Wire {
             let Poll::Ready(Some(reply)) = self.replies.poll_next_unpin(context) else {
                 return false;
             };
-            self.unhandled.push_back(reply.map_err(Error::from));
+            tidewater_device::mark(b"ack_");
+self.unhandled.push_back(reply.map_err(Error::from));
         }
         true
     }
 }
 
 impl StandbyLine for Line {
-    fn call(self: Arc<Self>, new_bytes: u64) -> bool {
+    fn call(self: Arc<Self>, new_bytes: u64, starts_flush: bool) -> bool {
         let thread = THIS_THREAD.with(|thread| *thread);
         let mut post = self.post.lock();
         let is_here = post
@@ -330,8 +333,9 @@ impl StandbyLine for Line {
         drop(post);
         if let Some((runtime, shift)) = new {
             runtime.spawn(shift.run());
-        } else if is_here && new_bytes > BYTES_MAX {
-            // The lanes can then carry this write while the next is being staged.
+        } else if is_here && (new_bytes > BYTES_MAX || starts_flush) {
+            // The lanes can then carry a large write while the next is being staged. Of a flush's two syncs, the
+            // standby's has the longer way, so it starts first.
             poll_lines();
         }
         true
