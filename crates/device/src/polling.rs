@@ -50,15 +50,16 @@ thread_local! {
 /// The kernel often wakes the guest's thread, or a worker of the drive, on the very processor that polls for it.
 /// But where other work wants the processor too, a thread that sleeps gets it back sooner than one that polls.
 pub fn give_way() -> bool {
-    if crate::off('z') { return true; }
     let before = Instant::now();
     if CROWDED_UNTIL.get().is_some_and(|until| before < until) {
         return false;
     }
     std::thread::yield_now();
     let lost = before.elapsed();
-    if lost >= CROWDED_AFTER && !crate::off('c') {
-        CROWDED_UNTIL.set(Some(before + lost + (lost * CROWDED_FACTOR).min(CROWDED_TIME_MAX)));
+    if lost >= CROWDED_AFTER {
+        CROWDED_UNTIL.set(Some(
+            before + lost + (lost * CROWDED_FACTOR).min(CROWDED_TIME_MAX),
+        ));
     }
     true
 }
@@ -107,7 +108,7 @@ impl Polling {
 
     /// Chooses between the default limit, and that for requests which wait for another host.
     pub fn allow_for_round_trips(&mut self, is_remote: bool) {
-        self.poll_max = if is_remote || !crate::off('l') { REMOTE_POLL_MAX } else { POLL_MAX };
+        self.poll_max = if is_remote { REMOTE_POLL_MAX } else { POLL_MAX };
     }
 
     /// Records that the server has taken a request.
@@ -131,7 +132,7 @@ impl Polling {
     /// `has_running` says whether any of its requests are running.
     pub fn should_poll(&mut self, now: Instant, has_running: bool) -> bool {
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
-        let polls = (self.experiment.allows_polling() || crate::off('x')) && !crate::off('p')
+        let polls = self.experiment.allows_polling()
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
             && now - start < self.poll_max;
         polls && give_way()

@@ -130,8 +130,7 @@ impl<D: Disk> Requests<D> {
         loop {
             let mut has_worked = self.take_requests(setup);
             if !has_worked && !self.polling.should_poll(now, !self.running.is_empty()) {
-tidewater_device::mark(b"slp_");
-return false;
+                return false;
             }
             // The first look starts the new requests, which gives the drive something to do.
             let ended = self.next_finished().or_else(|| {
@@ -147,7 +146,6 @@ return false;
                 self.load.count_work(now - began);
             }
             if now >= end {
-                if !has_worked && tidewater_device::off('y') { std::thread::yield_now(); }
                 return true;
             }
         }
@@ -182,9 +180,7 @@ return false;
                     self.polling.found_work(Instant::now);
                     self.polling.count_request(Instant::now);
                     self.load.count_request(self.last_ring);
-                    tidewater_device::mark(b"tak0");
-self.start(setup, self.last_ring, head);tidewater_device::mark(b"tak1");
-
+                    self.start(setup, self.last_ring, head);
                     empty_rings = 0;
                 }
                 Ok(None) => {}
@@ -261,11 +257,9 @@ self.start(setup, self.last_ring, head);tidewater_device::mark(b"tak1");
                 disable_broken_ring(setup, job.ring, &error);
             }
         }
-        tidewater_device::mark(b"irq0");
-for ring in &mut setup.rings {
+        for ring in &mut setup.rings {
             ring.call_if_due(&setup.memory);
-        }tidewater_device::mark(b"irq1");
-
+        }
     }
 }
 

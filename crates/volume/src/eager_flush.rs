@@ -1,7 +1,7 @@
 //! Starts a flush before the guest asks for it, if the guest has lately flushed after each of its writes.
 //!
-//! The log is then written during the guest's own turn, and during the write's round trip to a sync standby.
-//! `journal/one-log.md` has the figures for a disk without one.
+//! The drive then works during the guest's own turn, and during the write's round trip to a sync standby.
+//! `journal/one-log.md` and `journal/commit-timeline.md` have the figures.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -58,7 +58,7 @@ impl Volume {
         } = &self.eager_flush;
         if unflushed_writes.fetch_add(1, Relaxed) == 0
             && streak.load(Relaxed) == STREAK_MIN
-            && (self.is_tracked() || !tidewater_device::off('e')) && let Ok(runtime) = Handle::try_current()
+            && let Ok(runtime) = Handle::try_current()
         {
             let volume = Arc::clone(self);
             // The tracker or the image keeps a failure for the guest's own flush.

@@ -421,9 +421,7 @@ impl Volume {
             Staging::OnThisThread => Patience::Brief,
             Staging::OnHelper => Patience::None,
         };
-        tidewater_device::mark(b"stg0");
-let staged = tracker.stage(write, patience)?;tidewater_device::mark(b"stg1");
-
+        let staged = tracker.stage(write, patience)?;
         if staged == Staged::Yes {
             self.count_write(write);
         }

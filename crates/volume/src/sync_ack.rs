@@ -223,7 +223,7 @@ impl SyncAckWaiter {
             return;
         }
         let new_bytes = needed.written.saturating_sub(state.wanted.written);
-        let starts_flush = needed.synced > state.wanted.synced && !tidewater_device::off('o');
+        let starts_flush = needed.synced > state.wanted.synced;
         state.wanted = state.wanted.join(needed);
         let lines = Arc::clone(&state.lines);
         let has_line = |(standby, _): &(CopyId, _)| lines.iter().any(|(copy, _)| copy == standby);

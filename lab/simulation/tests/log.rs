@@ -12,8 +12,8 @@ use futures_util::FutureExt;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
 use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
-use tidewater_volume::storage::Piece;
 use tidewater_volume::storage::Directory;
+use tidewater_volume::storage::Piece;
 use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp, block_on};
 
 const LOG: &str = "log";
@@ -319,6 +319,8 @@ fn a_log_goes_with_the_last_reason_to_keep_it() {
     let (disk, volume) = owner(64 << 10);
     commit(&volume, &data(0, 4096, 1)).unwrap();
     volume.stop_tracking_if_unused().unwrap();
-    assert!(disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory(Piece::Writes).is_empty());
+    assert!(
+        disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory(Piece::Writes).is_empty()
+    );
     assert_eq!(contents(&reopen(&disk, Fault::PowerCut).unwrap())[0], 1);
 }

@@ -9,11 +9,9 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
@@ -256,9 +254,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 // The acknowledgement of a recovery point takes the earlier ones along.
                 let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
                 if !is_point_next || inbound.is_catching_up() {
-                    tidewater_device::mark(b"rep0");
-self.replies.lock().await.write_held().await?;tidewater_device::mark(b"rep1");
-
+                    self.replies.lock().await.write_held().await?;
                     if follows_point {
                         self.pause(retire).await;
                     }
@@ -373,30 +369,20 @@ self.replies.lock().await.write_held().await?;tidewater_device::mark(b"rep1");
                 .iter()
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
-                <= if tidewater_device::off('i') && batch.iter().any(|(it, _)| matches!(it, Message::Tail{..})) || tidewater_device::off('i') && self.volume.replica().point().is_some() && !inbound.is_catching_up() { 4 << 20 } else { INLINE_BYTES_MAX };
+                <= INLINE_BYTES_MAX;
         let apply = move |_: &Volume| {
             let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
         };
-        tidewater_device::mark(b"app0");
-let (inbound, differing) = self.run_in_order(is_quick, apply).await?;tidewater_device::mark(b"app1");
-
+        let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         self.order.borrow_mut().applied(differing.len());
         let mut durable = self.volume.durable_position();
         let mut replies = self.replies.lock().await;
         for (index, differing) in differing.into_iter().enumerate() {
             // A guest that waits for its write can then send its flush while the drive works.
             if first_sync == Some(index) {
-                if tidewater_device::off('s') { replies.write_held().await?; }
-                let (mut sending, mut sent) = (pin!(replies.write_held()), None);
-                inbound.sync(|| {tidewater_device::mark(b"rep0");
-sent = sending.as_mut().now_or_never();tidewater_device::mark(b"rep1");
-})?;tidewater_device::mark(b"syn_");
-
-                match sent {
-                    Some(result) => result?,
-                    None => sending.await?,
-                }
+                replies.write_held().await?;
+                inbound.sync()?;
                 durable = self.volume.durable_position();
             }
             replies.hold(&Reply::Applied { differing, durable }, &[])?;
@@ -423,7 +409,7 @@ sent = sending.as_mut().now_or_never();tidewater_device::mark(b"rep1");
 
     /// Waits for `work`, and tells the sender now and then that this end is busy.
     async fn while_busy<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
-        let mut running = pin!(work);
+        let mut running = std::pin::pin!(work);
         loop {
             match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
                 Ok(result) => return Ok(result),

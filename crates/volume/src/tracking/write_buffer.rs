@@ -100,7 +100,9 @@ impl WriteBuffer {
         let slot_bytes = (batch_bytes + 2 * PIECE_BYTES_MAX).next_multiple_of(STEP_BYTES);
         let empty = [checked_word(0).to_le_bytes(); 3];
         let length = BLOCK_BYTES + SLOTS * slot_bytes;
-        let mapping = directory.memory().create(Piece::Writes, length, empty.as_flattened());
+        let mapping = directory
+            .memory()
+            .create(Piece::Writes, length, empty.as_flattened());
         if let Err(error) = &mapping {
             tracing::warn!(%error, "cannot use /dev/shm, so each write waits for a sync");
         }

@@ -84,7 +84,7 @@ fn on_tidewater(
     } = comparison;
     let builder = product.on_drives(options.link_mbit, &HOSTS[..2], comparison.empty_drives()?);
     with_cluster(builder.nbd_sockets(true), |cluster| {
-        if !options.shared_processors && !product.label.contains('u') {
+        if !options.shared_processors {
             super::surroundings::separate_processors(cluster, &HOSTS[..2])?;
         }
         let disk = Imported::new(cluster, DISK, HOSTS[0], content)?;

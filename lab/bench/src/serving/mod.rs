@@ -273,7 +273,7 @@ impl<'a> Comparison<'a> {
         let builder =
             product.on_drives(self.options.link_mbit, &HOSTS[..state.host_count()], drives);
         with_cluster(builder, |cluster| {
-            if !self.options.shared_processors && !product.label.contains('u') {
+            if !self.options.shared_processors {
                 surroundings::separate_processors(cluster, &HOSTS[..state.host_count()])?;
             }
             let mut disk = Imported::new(cluster, DISK, state.first_host(), &self.content)?;

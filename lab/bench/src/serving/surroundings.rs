@@ -170,7 +170,10 @@ pub(super) fn separate_processors(cluster: &Cluster, hosts: &[&str]) -> Result<(
     let allowed = sched_getaffinity(None)?;
     let all = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu));
     let all = Vec::from_iter(all.map(|cpu| cpu.to_string()));
-    for (host, share) in hosts.iter().zip(all.chunks(all.len().div_ceil(hosts.len()))) {
+    for (host, share) in hosts
+        .iter()
+        .zip(all.chunks(all.len().div_ceil(hosts.len())))
+    {
         let agent = (cluster.node(host).process_id()).context("an agent has ended")?;
         // This fails if one of the agent's threads ends meanwhile.
         wait_for("an agent to get its processors", TIMEOUT, || {

@@ -27,7 +27,13 @@ impl Disk {
 
     /// Returns the offsets of the bytes of `piece` that are not 0.
     pub fn used_memory(&self, piece: Piece) -> Vec<u64> {
-        let pages = self.0.lock().memory.get(&piece).cloned().unwrap_or_default();
+        let pages = self
+            .0
+            .lock()
+            .memory
+            .get(&piece)
+            .cloned()
+            .unwrap_or_default();
         let pages = pages.lock();
         let bytes = pages
             .iter()
@@ -37,7 +43,13 @@ impl Disk {
 
     /// Flips bits in one of [`Disk::used_memory`], or with `erases` makes its whole page read as zeroes.
     pub fn damage_memory(&self, piece: Piece, offset: u64, erases: bool) {
-        let pages = self.0.lock().memory.get(&piece).cloned().expect("there is memory");
+        let pages = self
+            .0
+            .lock()
+            .memory
+            .get(&piece)
+            .cloned()
+            .expect("there is memory");
         let mut pages = pages.lock();
         let page = pages.get_mut(&(offset / BLOCK_BYTES)).expect("it is used");
         match erases {

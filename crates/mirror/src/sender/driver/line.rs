@@ -249,8 +249,7 @@ impl Line {
             self.changed.notify_one();
         }
         if let Some((frames, mut writer)) = frames.filter(|(frames, _)| !frames.is_empty()) {
-            tidewater_device::mark(b"snd0");
-for frame in frames {
+            for frame in frames {
                 outbound.sending(now);
                 writer.hold(&frame.message, &frame.payload)?;
             }
@@ -259,8 +258,7 @@ for frame in frames {
             if writing.poll_unpin(context)?.is_pending() {
                 wire.writing = Some(writing);
             }
-            tidewater_device::mark(b"snd1");
-outbound.count_sent(bytes);
+            outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
         (self.is_busy).store(
@@ -289,8 +287,7 @@ impl Wire {
             let Poll::Ready(Some(reply)) = self.replies.poll_next_unpin(context) else {
                 return false;
             };
-            tidewater_device::mark(b"ack_");
-self.unhandled.push_back(reply.map_err(Error::from));
+            self.unhandled.push_back(reply.map_err(Error::from));
         }
         true
     }

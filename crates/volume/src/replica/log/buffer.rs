@@ -70,7 +70,11 @@ impl LogBuffer {
     pub(super) fn hold(&mut self, frame: &ByteRange, parts: &[Bytes]) -> bool {
         let start = self.start().unwrap_or(frame.start);
         let bytes = frame.end - start;
-        let Some(mapping) = self.mapping.as_ref().filter(|_| bytes <= self.capacity_bytes) else {
+        let Some(mapping) = self
+            .mapping
+            .as_ref()
+            .filter(|_| bytes <= self.capacity_bytes)
+        else {
             return false;
         };
         if self.allocated_bytes < bytes {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tidewater_device::Buffer;
+use tidewater_device::{Buffer, give_way};
 use tidewater_ownership::Sequence;
 
 use super::buffer::{Frames, LogBuffer};
@@ -74,26 +74,18 @@ impl Waiter {
     /// Waking a thread takes up to a fifth of this (`journal/parallel-flush.md`).
     const POLL_MAX: Duration = Duration::from_micros(250);
 
-    /// Calls `meanwhile` once the drive has been given its work.
-    fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>, meanwhile: impl FnOnce()) -> T {
+    fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>) -> T {
         let (mut work, started) = (pin!(work), Instant::now());
         let polls = is_awaited && self.was_quick.load(Relaxed);
-        tidewater_device::mark(b"wai0");
-let mut meanwhile = Some(meanwhile);
         let result = block_on(poll_fn(|context| {
             let polled = work.as_mut().poll(context);
-            if let Some(meanwhile) = meanwhile.take() {
-                poll_ring();
-                meanwhile();
-            }
-            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && !tidewater_device::off('p') && tidewater_device::give_way() {
+            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && give_way() {
                 poll_ring();
                 context.waker().wake_by_ref();
             }
             polled
         }));
-        tidewater_device::mark(b"wai1");
-self.was_quick
+        self.was_quick
             .store(started.elapsed() < Self::POLL_MAX, Relaxed);
         result
     }
@@ -134,7 +126,7 @@ impl LogFile {
             let (parts, _) = encode(&record, link)?;
             end.offset += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             let frame = offset..end.offset;
-            if !(is_awaited && frames.is_empty() && !tidewater_device::off('b') && buffer.hold(&frame, &parts)) {
+            if !(is_awaited && frames.is_empty() && buffer.hold(&frame, &parts)) {
                 frames.push((frame.clone(), parts));
             }
             if end.offset <= kept_end {
@@ -144,7 +136,7 @@ impl LogFile {
         if frames.is_empty() {
             return Ok(());
         }
-        buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited, || ()))
+        buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited))
     }
 
     /// Writes all of `frames` at once.
@@ -153,7 +145,6 @@ impl LogFile {
         frames: impl IntoIterator<Item = Frames>,
         durably: bool,
         is_awaited: bool,
-        meanwhile: impl FnOnce(),
     ) -> io::Result<()> {
         let mut end = 0;
         let writes = join_all(frames.into_iter().map(|(place, parts)| {
@@ -165,7 +156,7 @@ impl LogFile {
             })
         }));
         let waiter = if durably { &self.syncs } else { &self.writes };
-        (waiter.wait(is_awaited, writes, meanwhile).into_iter())
+        (waiter.wait(is_awaited, writes).into_iter())
             .try_for_each(|result| result.map(drop))
             .inspect_err(|error| self.keep_blocks_if_bad(error, end))
     }
@@ -181,14 +172,19 @@ impl LogFile {
     }
 
     /// Makes everything before `end` durable. If `buffer` has all that is not, that takes one durable write.
-    pub(super) fn sync(&self, end: End, buffer: &mut LogBuffer, is_awaited: bool, meanwhile: impl FnOnce()) -> io::Result<()> {
-        let has_all = buffer.start() == Some(end.synced_bytes) && !tidewater_device::off('d');
-        buffer.drain(|held| self.write(held, has_all, is_awaited, meanwhile))?;
+    pub(super) fn sync(
+        &self,
+        end: End,
+        buffer: &mut LogBuffer,
+        is_awaited: bool,
+    ) -> io::Result<()> {
+        let has_all = buffer.start() == Some(end.synced_bytes);
+        buffer.drain(|held| self.write(held, has_all, is_awaited))?;
         if has_all {
             return Ok(());
         }
         self.syncs
-            .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync), || ())
+            .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync))
             .map(drop)
     }
 

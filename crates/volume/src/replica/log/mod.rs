@@ -165,7 +165,11 @@ impl StandbyLog {
 
     /// Writes the frames that an earlier writer has left in the log's buffer to their file. Returns `false` if
     /// any may have been lost. Call this before [`StandbyLog::open`], which empties the buffer.
-    pub(super) fn save_buffer(directory: &dyn Directory, salt: u64, first: u64) -> io::Result<bool> {
+    pub(super) fn save_buffer(
+        directory: &dyn Directory,
+        salt: u64,
+        first: u64,
+    ) -> io::Result<bool> {
         let Some(remains) = Remains::read(directory)? else {
             return Ok(false);
         };
@@ -180,8 +184,9 @@ impl StandbyLog {
         let file = file.ok_or(Corruption::JournalMissing)?;
         file.claim()?;
         let write = Operation::write(remains.offset, remains.frames);
-        let written = block_on(file.submit(write))
-            .inspect_err(|error| tracing::warn!(%error, "cannot save a standby's unflushed writes"));
+        let written = block_on(file.submit(write)).inspect_err(
+            |error| tracing::warn!(%error, "cannot save a standby's unflushed writes"),
+        );
         Ok(written.is_ok())
     }
 
@@ -198,7 +203,14 @@ impl StandbyLog {
             let file = directory.open(Path::new(name))?;
             file.ok_or_else(|| io::Error::from(Corruption::JournalMissing))
         });
-        let mut log = Self::new(directory, [even?, odd?], salt, first, directory.limits(), size_bytes);
+        let mut log = Self::new(
+            directory,
+            [even?, odd?],
+            salt,
+            first,
+            directory.limits(),
+            size_bytes,
+        );
         log.saved = saved;
         log.end = log.recover(&Arc::clone(&log.current))?;
         let next = log.next_segment();
@@ -455,9 +467,13 @@ impl StandbyLog {
                     + SLACK * self.limits.segment_bytes.min(self.limits.unsynced_bytes)
             }
         };
-        self.current
-            .file
-            .append(&mut self.end, &mut self.buffer, records, kept_end, is_awaited)
+        self.current.file.append(
+            &mut self.end,
+            &mut self.buffer,
+            records,
+            kept_end,
+            is_awaited,
+        )
     }
 
     /// Notes that the writes so far make the disk equal to `cut`.
@@ -502,22 +518,22 @@ impl StandbyLog {
     /// Makes the sealed recovery points durable, if they are not yet.
     pub(super) fn sync_points(&mut self) -> io::Result<()> {
         self.write_heard()?;
-        self.sync_sealed_writes(|| ())
+        self.sync_sealed_writes()
     }
 
     /// Like [`StandbyLog::sync_points`], but the newest position may stay in memory.
-    pub(super) fn sync_sealed_writes(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
-        self.unsynced_point.map_or(Ok(()), |_| self.sync(meanwhile))
+    pub(super) fn sync_sealed_writes(&mut self) -> io::Result<()> {
+        self.unsynced_point.map_or(Ok(()), |_| self.sync())
     }
 
     /// Makes all records durable, so that the sealed ones may be folded, and starts a new segment if
     /// one is due.
-    fn sync(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
+    fn sync(&mut self) -> io::Result<()> {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
         let is_awaited = self.tail.end().is_some();
-        (self.current.file).sync(self.end, &mut self.buffer, is_awaited, meanwhile)?;
+        (self.current.file).sync(self.end, &mut self.buffer, is_awaited)?;
         self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {
@@ -570,7 +586,7 @@ impl StandbyLog {
     /// Makes the catch-up so far durable. It survives a restart once [`StandbyLog::staging`] is stored.
     pub(super) fn save_catch_up(&mut self) -> io::Result<()> {
         self.write_unsealed()?;
-        self.sync(|| ())?;
+        self.sync()?;
         self.saved = Some(self.current.place(self.end.offset));
         Ok(())
     }

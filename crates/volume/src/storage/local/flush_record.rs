@@ -542,9 +542,7 @@ impl Ring {
             field.store(value, SeqCst);
         }
         let before = self.word(self.places.submitted).fetch_add(1, SeqCst);
-        tidewater_device::mark(b"rec0");
-self.enter(1, 0);tidewater_device::mark(b"rec1");
-
+        self.enter(1, 0);
         self.word(self.places.accepted).load(SeqCst) != before
     }
 

@@ -180,9 +180,7 @@ impl Ring {
         }
         self.take_completions();
         while self.has_unsubmitted() {
-tidewater_device::mark(b"sub0");
-self.enter(0);tidewater_device::mark(b"sub1");
-
+            self.enter(0);
             self.take_completions();
         }
     }
@@ -318,8 +316,7 @@ impl Entry {
     }
 
     fn complete(mut self, result: i32) {
-if !super::is_blocking() || self.transfer.flush.is_some() {tidewater_device::mark(b"cqe_");
-}        let result = self
+        let result = self
             .receipt
             .result()
             .unwrap_or(match self.transfer.direction {
