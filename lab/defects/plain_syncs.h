@@ -13,5 +13,8 @@ long syscall(long number, ...) {
   va_end(list);
   if (number == SYS_io_uring_setup && ((unsigned *)a[1])[2] & 1 << 14) return errno = EINVAL, -1;
   if (!real) real = dlsym(RTLD_NEXT, "syscall");
+#ifdef WATCH_RINGS
+  if (number == SYS_io_uring_setup || number == SYS_io_uring_enter) return WATCH_RINGS(real, number, a);
+#endif
   return real(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }
