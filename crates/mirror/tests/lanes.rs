@@ -4,17 +4,17 @@ use std::cell::Cell;
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{
     CpuShare, DriveShare, HandoffTarget, LaneDialer, LaneId, LaneTable, Message, Mirror,
-    MirrorConfig, OutgoingLane, Purpose, Route, SocketCounters, receive,
+    MirrorConfig, OtherCopies, OutgoingLane, Purpose, Route, SocketCounters, receive,
 };
 use tidewater_ownership::{CopyId, DiskId, Epoch};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Identity, Volume, WriteOp};
+use tidewater_volume::{BlockRange, Identity, ResumeState, Volume, WriteOp, block_count};
 
 /// This is several times what a new stream has in flight, so its second half always finds the lanes open.
 const SIZE_BYTES: u64 = 16 << 20;
@@ -77,7 +77,7 @@ impl LaneDialer for Network {
 
 impl HandoffTarget for Network {
     async fn prepare(&self, _from: Epoch) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+        Ok(())
     }
 
     fn heard(&self, _bytes_received: u64) {}
@@ -101,7 +101,7 @@ async fn until(condition: impl Fn() -> bool) {
     }
 }
 
-fn volume(copy: u64) -> (Arc<Volume>, TempDir) {
+fn volume(copy: u64, size_bytes: u64) -> (Arc<Volume>, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let identity = Identity {
         disk: DiskId::nil(),
@@ -111,7 +111,7 @@ fn volume(copy: u64) -> (Arc<Volume>, TempDir) {
     };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     (
-        Arc::new(Volume::create(directory, &identity, SIZE_BYTES).unwrap()),
+        Arc::new(Volume::create(directory, &identity, size_bytes).unwrap()),
         folder,
     )
 }
@@ -119,7 +119,8 @@ fn volume(copy: u64) -> (Arc<Volume>, TempDir) {
 /// Copies a disk, and waits until the lanes have closed again. If the stream ends instead, this returns the
 /// sender's reason.
 async fn copy_with(fault: Option<Fault>) -> Result<(), String> {
-    let [(source, _folder), (destination, _other_folder)] = [1, 2].map(volume);
+    let [(source, _folder), (destination, _other_folder)] =
+        [1, 2].map(|copy| volume(copy, SIZE_BYTES));
     let mut data = vec![0; usize::try_from(SIZE_BYTES).unwrap()];
     fastrand::Rng::with_seed(1).fill(&mut data);
     let write = WriteOp::Data {
@@ -188,4 +189,52 @@ async fn a_lane_may_not_write_what_was_not_announced() {
         Some((number, message))
     };
     copy_with(Some(elsewhere)).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn the_records_that_are_sent_ahead_of_a_cutover_keep_to_the_limit() {
+    const SIZE_BYTES: u64 = 256 << 30;
+    const BYTES_PER_SECOND: u64 = 100_000;
+    let [(source, _folder), (destination, _other_folder)] =
+        [1, 2].map(|copy| volume(copy, SIZE_BYTES));
+    let (backup, blocks) = (CopyId(3), block_count(SIZE_BYTES));
+    let resume_state = ResumeState {
+        durable_checkpoint: 1,
+        durable_cursor: blocks,
+        ..ResumeState::new(backup, 1, false)
+    };
+    let changed: Vec<_> = (0..blocks).step_by(1000).map(BlockRange::single).collect();
+    (source.track(|tracker| tracker.reset_peer_tracker(resume_state, changed))).unwrap();
+
+    let network = Network::default();
+    let mirror = Mirror::new(&source, &Arc::default(), CopyId(2), Purpose::Move);
+    mirror.configure(MirrorConfig {
+        limit_bytes_per_second: Some(BYTES_PER_SECOND),
+        ..MirrorConfig::default()
+    });
+    let others = OtherCopies {
+        backups: vec![backup],
+        ..OtherCopies::default()
+    };
+    let preparing = async {
+        until(|| mirror.status().borrow().is_caught_up).await;
+        mirror.prepare(Epoch(1), others).await.unwrap();
+    };
+    let began = Instant::now();
+    let (near, far) = tokio::io::duplex(64 << 10);
+    tokio::select! {
+        result = mirror.send(near, &network) => panic!("the sender has ended: {result:?}"),
+        _ = receive(far, &network.table, &destination, &network, pending()) => panic!("the receiver has ended"),
+        () = preparing => {}
+    }
+
+    // The last part is paid for after it has been sent, and mirrored writes may run up a small debt.
+    let unpaid_bytes = 80 << 10;
+    let sent_bytes = mirror.stats().bytes_sent;
+    assert!(
+        sent_bytes > 2 * unpaid_bytes,
+        "only {sent_bytes} bytes were sent"
+    );
+    let least_millis = (sent_bytes - unpaid_bytes) * 1000 / BYTES_PER_SECOND;
+    assert!(began.elapsed() >= Duration::from_millis(least_millis));
 }

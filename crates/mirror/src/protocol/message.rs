@@ -131,6 +131,28 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether there is no bound on how much a stream sends of this kind, so that it must wait for the rate limits.
+    /// That includes trims, which have no payload. A guest is paused for the cutover, which is paid for afterwards.
+    pub(crate) fn can_fill_link(&self) -> bool {
+        match self {
+            Self::Blocks(_) | Self::Repair { .. } | Self::Backlogs(_) | Self::OnLane(_) => true,
+            Self::Start { .. }
+            | Self::CatchUp
+            | Self::Point { .. }
+            | Self::Checkpoint(_)
+            | Self::Ping
+            | Self::Prepare(_)
+            | Self::Cutover(_)
+            | Self::Reached(_)
+            | Self::RetiredBlocksOnLane
+            | Self::EarlyPoint { .. }
+            | Self::Cut(_)
+            | Self::Tail { .. }
+            | Self::Sync
+            | Self::Fold => false,
+        }
+    }
+
     /// Whether this marks a recovery point.
     pub fn is_point(&self) -> bool {
         matches!(

@@ -236,8 +236,7 @@ impl Stream<'_> {
                 };
                 match way {
                     Way::Ready(frame) => {
-                        // Trims have no payload, but a flood of them fills a link like any other.
-                        if matches!(frame.message, Message::Blocks(_)) {
+                        if frame.message.can_fill_link() {
                             tokens.await;
                         }
                         io::Result::Ok(frame)

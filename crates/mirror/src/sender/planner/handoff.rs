@@ -14,8 +14,10 @@ use crate::sender::cutover::{Cutover, OtherCopies};
 use super::{Outbound, Preparation, SendAllowance};
 
 /// How many parts of backlogs are sent in one round trip. The guest's writes queue behind them, so a standby that
-/// guests wait for gets only one. The value is a judgement.
-const PARTS_MAX: usize = 8;
+/// guests wait for gets only one, and a slow link only what fills one of its frames. The value is a judgement.
+const PARTS_MAX: u64 = 8;
+/// The size of a full part, roughly.
+const PART_BYTES: u64 = 32 << 10;
 /// A handoff that may turn into a failover sends backlogs ahead for only this long, and leaves the others to its
 /// cutover. It is a small part of [`tidewater_ownership::Timing::promotion`].
 const HURRIED_TIME: Duration = Duration::from_secs(1);
@@ -60,14 +62,18 @@ impl Outbound {
     }
 
     /// Plans the next parts of the backlogs if they are due, and returns whether the peer has yet to store any.
-    fn is_sending_backlogs(&mut self, now: Instant) -> bool {
+    fn is_sending_backlogs(&mut self, now: Instant, allowance: &SendAllowance) -> bool {
         if self.run_up.is_hurried && now > *self.run_up.since.get_or_insert(now) + HURRIED_TIME {
             return false;
         }
         let is_waiting = |this: &Self| this.in_flight.applied() < this.run_up.frames;
         let is_awaited = self.volume.sync_acks().awaits(self.peer_tracker.peer());
+        let parts = match is_awaited {
+            true => 1,
+            false => (allowance.frame_bytes / PART_BYTES).clamp(1, PARTS_MAX),
+        };
         while !is_waiting(self) && !self.run_up.backlogs.has_covered_disk() {
-            (0..if is_awaited { 1 } else { PARTS_MAX }).for_each(|_| self.plan_backlogs());
+            (0..parts).for_each(|_| self.plan_backlogs());
         }
         is_waiting(self)
     }
@@ -95,7 +101,7 @@ impl Outbound {
     /// Advances the pre-sync, and returns whether its next round starts now.
     pub(super) fn is_time_to_sync(&mut self, now: Instant, allowance: &SendAllowance) -> bool {
         let is_acknowledged = matches!(self.preparation, Preparation::Acknowledged);
-        if self.is_prepared() || (is_acknowledged && self.is_sending_backlogs(now)) {
+        if self.is_prepared() || (is_acknowledged && self.is_sending_backlogs(now, allowance)) {
             return false;
         }
         let written = self.volume.backpressure().written();
