@@ -59,6 +59,10 @@ pub struct Config {
     /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub lanes_above: Option<u64>,
+    /// How much of its speed a guest may lose to the copies on its drive, in percent. With 100 they never
+    /// pause for guests, which empties a host soonest
+    #[arg(long, value_name = "PERCENT", default_value = "15", value_parser = parse_slowdown, env = "TIDEWATER_GUEST_SLOWDOWN")]
+    pub guest_slowdown: u8,
     /// What may compress the blocks that it copies to other hosts, while a link is the limit
     #[arg(long, value_enum, default_value = "auto")]
     pub compression: CompressionMode,
@@ -83,6 +87,13 @@ pub struct Config {
     /// A directory whose images `disk import` may read or take
     #[arg(long, value_name = "DIR")]
     pub allow_import: Vec<PathBuf>,
+}
+
+/// The longest rest of a copy could not keep to less than a tenth.
+fn parse_slowdown(text: &str) -> Result<u8, &'static str> {
+    let percent = text.trim().trim_end_matches('%').trim_end().parse().ok();
+    (percent.filter(|percent| (10..=100).contains(percent)))
+        .ok_or("give a whole percentage from 10 to 100")
 }
 
 /// The codecs that an agent may send with. It can always receive all of them.

@@ -42,7 +42,9 @@ mod volume;
 mod write_op;
 
 pub use differences::DifferencesFile;
-pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest, LaneQueue};
+pub use drive_queue::{
+    CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,
+};
 pub use error::{Corruption, VolumeError};
 pub use extents::extents;
 pub use gate::Gate;

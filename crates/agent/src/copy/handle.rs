@@ -21,7 +21,7 @@ use tidewater_ownership::{
     MoveStats, Requester,
 };
 use tidewater_transport::is_thread_shared;
-use tidewater_volume::{MoveBaseline, Staging, Volume};
+use tidewater_volume::{DriveGuest, MoveBaseline, Staging, Volume};
 use tidewater_waits::Cause;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
@@ -57,6 +57,7 @@ pub(crate) struct LocalCopy {
     pub thread_group: u64,
     /// The limit on copying for the device that holds the image. An image that is in place need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
+    pub(super) drive_guest: DriveGuest,
     pub(super) limiter: Limiter,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
@@ -324,7 +325,7 @@ impl LocalCopy {
         }
         let is_staged =
             matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
-        let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
+        let _on_drive = (!is_staged).then(|| self.drive_guest.begin_request());
         // Staging blocks its thread if the file system hangs. That is harmless only if the guest has the
         // thread to itself, and no standby could take the disk from this copy.
         let must_not_block = request.is_write()

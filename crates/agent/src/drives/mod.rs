@@ -360,8 +360,15 @@ impl Drives {
     }
 
     /// Returns the limit that all copies share whose images are on `device`.
-    pub(crate) fn share_of(&self, device: u64) -> Arc<DriveShare> {
-        Arc::clone(self.state.lock().shares.entry(device).or_default())
+    pub(crate) fn share_of(&self, device: u64, config: &Config) -> Arc<DriveShare> {
+        let create = || Arc::new(DriveShare::new(config.guest_slowdown));
+        Arc::clone(
+            self.state
+                .lock()
+                .shares
+                .entry(device)
+                .or_insert_with(create),
+        )
     }
 
     /// Describes each path in the flags, and the space of those that take new copies.

@@ -277,7 +277,10 @@ impl CopyStore {
         let directory = self.drive.with_reserve(self.clear(copy)?.0);
         fs::File::create(self.path(copy).join(FILLING_FILE))?;
         sync_directory(&self.path(copy))?;
-        let share = self.context.drives.share_of(self.drive.device);
+        let share = self
+            .context
+            .drives
+            .share_of(self.drive.device, &self.context.config);
         NewImage::create(directory, Path::new(IMAGE_FILE), size_bytes, &share.queue)
     }
 

@@ -203,7 +203,10 @@ impl Disk {
         to: &Arc<Drive>,
     ) -> io::Result<Option<Migration>> {
         loop {
-            let share = self.context.drives.share_of(to.device);
+            let share = self
+                .context
+                .drives
+                .share_of(to.device, &self.context.config);
             let (source, store) = (Arc::clone(copy), CopyStore::new(&self.context, to));
             let begin = move || match goal {
                 Goal::OwnImage => {

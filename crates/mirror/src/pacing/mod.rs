@@ -5,6 +5,7 @@
 //! have on a host's drive at once, and [`precedence`] says which copy goes first there. [`turns`] says
 //! when a move that is behind others opens its stream. [`downlink`] keeps a share of what the host
 //! receives for its standbys. Nothing here does I/O.
+//! [`rests`] leaves a drive to its guests for as long as the [`harm`] of copying calls for.
 //! [`arrivals`] puts background streams last at their destination.
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
@@ -17,7 +18,9 @@ pub(crate) mod burst_limit;
 pub(crate) mod cpu;
 pub(crate) mod downlink;
 pub(crate) mod drive_share;
+mod harm;
 pub(crate) mod precedence;
+mod rests;
 pub(crate) mod token_bucket;
 pub(crate) mod turns;
 

@@ -101,6 +101,8 @@ impl Intake<'_> {
         let mut earlier_bytes = target.bytes_received();
         let mut admission = None;
         let mut number = 0;
+        let drive = target.drive();
+        let mut is_handing_over = false;
         loop {
             let bytes_before = frames.bytes_read();
             let (message, payload) = tokio::time::timeout(SILENCE_TIMEOUT, frames.read()).await??;
@@ -115,6 +117,15 @@ impl Intake<'_> {
             let bytes_read = frames.bytes_read() + self.lanes.bytes_read();
             target.heard(earlier_bytes.saturating_add(bytes_read));
 
+            // Lanes write nothing that has not been announced here, so they rest too. A guest may be waiting for a
+            // handoff's frames, or for those of a standby that has a recovery point.
+            is_handing_over |= matches!(message, Message::Prepare(_));
+            if message.can_fill_link()
+                && !is_handing_over
+                && self.volume.replica().point().is_none()
+            {
+                drive.rest().await;
+            }
             let clearance = self.order.borrow_mut().arrive(&message, self.volume);
             let mut held_bytes = frames.bytes_read() - bytes_before;
             let mut payload_bytes = payload.len() as u64;

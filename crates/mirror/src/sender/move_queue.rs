@@ -163,7 +163,8 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
         link_bytes_per_second,
         wants_link: !is_limited && (is_resuming || !is_silent),
         is_resuming,
-        has_room: for_links.fold(for_drives, Duration::max).is_zero(),
+        has_room: for_links.fold(for_drives, Duration::max).is_zero()
+            && !mirror.drive.is_yielding(now),
     }
 }
 

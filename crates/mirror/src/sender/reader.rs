@@ -1,6 +1,7 @@
 //! Reads copy batches from the image, and turns them into frames.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use tidewater_volume::{CopyBatch, CopyQueue, PeerTracker, WriteOp, block_on, crash};
@@ -20,6 +21,8 @@ pub struct Reader {
     /// The copy batches that are waiting for the drive, and those that a processor is working on.
     pub(crate) reading: MemberCount,
     pub(crate) encoding: MemberCount,
+    /// How many copy batches have been planned, and have yet to be read.
+    pub(crate) unread: AtomicU64,
 }
 
 impl Reader {
@@ -48,7 +51,9 @@ impl Reader {
     ) -> io::Result<Vec<WriteOp>> {
         crash::point("claim-before-read");
         let _reading = self.reading.join();
-        self.peer_tracker.read(copy_batch, turns).await
+        let writes = self.peer_tracker.read(copy_batch, turns).await;
+        self.unread.fetch_sub(1, Relaxed);
+        writes
     }
 
     /// Returns the frame for the `writes` that were read for `copy_batch`.

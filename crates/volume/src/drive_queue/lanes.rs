@@ -61,8 +61,9 @@ impl LaneQueue {
         if has_more_room {
             self.frame_ended.notify_one();
         }
+        let began = Instant::now();
         let result = transfer();
-        self.drive.state.lock().rule.end(cost_bytes);
+        self.drive.end_copy_request(cost_bytes, began);
         *self.frames.lock() -= 1;
         self.frame_ended.notify_one();
         result

@@ -3,18 +3,22 @@
 //! Guests only say what they have on the drive, and never wait here. Each request of a copy waits for
 //! its turn, as the [`rule`] decides.
 
+mod guests;
 mod lanes;
 mod rule;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+pub use self::guests::{DriveGuest, GuestRequest, GuestUsage};
 pub use self::lanes::LaneQueue;
 use self::rule::Rule;
+pub use self::rule::SlowRoom;
 use crate::storage::Access;
 
 /// A smaller request counts as this large, because it takes the drive about as long.
@@ -26,6 +30,8 @@ const WRITE_DISCOUNT: u64 = 4;
 /// nothing.
 const REQUEST_BYTES_MIN: u64 = 128 << 10;
 const REQUEST_BYTES_MAX: u64 = 1 << 20;
+/// A hard disk transfers this much in about the time of a seek.
+const SLOW_REQUEST_BYTES: u64 = 512 << 10;
 /// Guests' requests come in bursts, so the rule goes by the most that they have had at once, in this
 /// period and the one before. The value is a judgement.
 const PERIOD: Duration = Duration::from_millis(10);
@@ -44,11 +50,20 @@ struct State {
     rule: Rule,
     period_end: Option<Instant>,
     last_guest_peak: u64,
+    guests: BTreeMap<u64, Weak<guests::Counters>>,
+    last_guest_number: u64,
 }
 
-/// Counts as one request of a guest until it is dropped.
-#[derive(Debug)]
-pub struct GuestRequest<'a>(&'a DriveQueue);
+/// Running totals of how a drive has been used.
+#[derive(Clone, Debug, Default)]
+pub struct DriveUsage {
+    /// For how long the copies have had any request on it.
+    pub copying: Duration,
+    /// For how long they have now had none.
+    pub idle_for: Duration,
+    /// Its guests, each by a number that no other has had.
+    pub guests: BTreeMap<u64, GuestUsage>,
+}
 
 /// The requests of one copying thread, which take turns on a drive in their order of arrival.
 ///
@@ -67,16 +82,26 @@ pub struct CopyQueue {
 struct Turn<'a> {
     queue: &'a CopyQueue,
     cost_bytes: u64,
+    began: Instant,
 }
 
 impl DriveQueue {
-    /// Records that a guest waits for the drive.
-    pub fn begin_guest_request(&self) -> GuestRequest<'_> {
-        let requests = self.guest_requests.fetch_add(1, Relaxed) + 1;
-        if requests > self.guest_peak.load(Relaxed) {
-            self.guest_peak.fetch_max(requests, Relaxed);
+    /// Returns what the copies and each guest have had of the drive up to `now`.
+    pub fn usage(&self, now: Instant) -> DriveUsage {
+        let state = self.state.lock();
+        let (copying, idle_for) = state.rule.occupancy(now);
+        let guests = state.guests.iter();
+        let guests = guests.filter_map(|(number, it)| Some((*number, it.upgrade()?.read())));
+        DriveUsage {
+            copying,
+            idle_for,
+            guests: guests.collect(),
         }
-        GuestRequest(self)
+    }
+
+    /// Returns the copies' room in requests, if the drive is slow and has guests.
+    pub fn slow_room(&self, now: Instant) -> Option<SlowRoom> {
+        self.state(now).rule.slow_room(now)
     }
 
     /// Records that the oldest staged write of a disk on this drive has `waited` this long.
@@ -94,6 +119,10 @@ impl DriveQueue {
         self.state(now).rule.has_guests(now)
     }
 
+    fn end_copy_request(&self, cost_bytes: u64, began: Instant) {
+        (self.state.lock().rule).end(cost_bytes, began, Instant::now());
+    }
+
     /// Locks the state, and tells the rule how many requests guests have.
     fn state(&self, now: Instant) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
@@ -102,14 +131,9 @@ impl DriveQueue {
             state.last_guest_peak = self.guest_peak.swap(requests, Relaxed);
             state.period_end = Some(now + PERIOD);
         }
-        state.rule.guest_requests = self.guest_peak.load(Relaxed).max(state.last_guest_peak);
+        let requests = self.guest_peak.load(Relaxed).max(state.last_guest_peak);
+        state.rule.note_guest_requests(requests, now);
         state
-    }
-}
-
-impl Drop for GuestRequest<'_> {
-    fn drop(&mut self) {
-        self.0.guest_requests.fetch_sub(1, Relaxed);
     }
 }
 
@@ -122,10 +146,15 @@ impl CopyQueue {
         }
     }
 
-    /// Returns how large a request should be, so that at least two fit on the drive.
+    /// Returns how large a request should be, so that at least two fit on the drive. A slow drive has room for few requests, whatever
+    /// their size.
     pub(crate) fn request_bytes(&self, access: Access) -> u64 {
         let now = Instant::now();
-        let limit_bytes = self.drive.state(now).rule.limit_bytes(now) * discount(access);
+        let rule = &self.drive.state(now).rule;
+        if rule.slow_room(now).is_some() {
+            return SLOW_REQUEST_BYTES;
+        }
+        let limit_bytes = rule.limit_bytes(now) * discount(access);
         let bytes = (limit_bytes / 2).clamp(REQUEST_BYTES_MIN, REQUEST_BYTES_MAX);
         1 << bytes.ilog2()
     }
@@ -152,6 +181,7 @@ impl CopyQueue {
         let _turn = Turn {
             queue: self,
             cost_bytes,
+            began: Instant::now(),
         };
         drop(front);
         submit().await
@@ -160,8 +190,8 @@ impl CopyQueue {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let Self { queue, cost_bytes } = *self;
-        queue.drive.state.lock().rule.end(cost_bytes);
+        let queue = self.queue;
+        queue.drive.end_copy_request(self.cost_bytes, self.began);
         queue.requests.fetch_sub(1, Relaxed);
         queue.request_ended.notify_waiters();
     }

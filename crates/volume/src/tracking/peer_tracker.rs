@@ -1,6 +1,7 @@
 //! Chooses the next blocks to copy from a peer's backlog, and reads them from the image.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use crate::write_op::WriteOp;
 /// The most runs in one copy batch, so that scattered blocks do not make it slow to read. The value
 /// is a judgement, and was not measured.
 const RUNS_MAX: usize = 128;
+/// A slow drive reads one run at a time, and a peer gives up a stream that is silent for a minute.
+const SLOW_RUNS_MAX: usize = 4;
 /// A dirty run this long may be part of a trim, which is far quicker to skip than to read. The
 /// value is a judgement, and was not measured.
 const TRIM_BLOCKS_MIN: u64 = 16;
@@ -53,6 +56,7 @@ pub struct PeerTracker {
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
+    is_drive_slow: AtomicBool,
 }
 
 /// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
@@ -105,6 +109,7 @@ impl PeerTracker {
             extent: Mutex::default(),
             last_map: Mutex::default(),
             changed: Notify::new(),
+            is_drive_slow: false.into(),
         })
     }
 
@@ -179,6 +184,11 @@ impl PeerTracker {
         Ok(data_bytes)
     }
 
+    /// Says whether the drive is slow, so that a copy batch should need few requests.
+    pub fn set_drive_slow(&self, is_slow: bool) {
+        self.is_drive_slow.store(is_slow, Relaxed);
+    }
+
     /// Takes about `bytes_max` of data from `backlog`, which must be this peer's. The caller must
     /// have emptied the mirror queue without releasing the lock since.
     pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
@@ -191,7 +201,9 @@ impl PeerTracker {
         let mut blocks_left = block_count(bytes_max);
         backlog.open_copy_batch();
         for _ in 0..RUNS_MAX {
-            if blocks_left == 0 {
+            let has_enough =
+                self.is_drive_slow.load(Relaxed) && copy_batch.data.len() >= SLOW_RUNS_MAX;
+            if blocks_left == 0 || has_enough {
                 break;
             }
             let next = if let Some(snapshot) = &copy_batch.snapshot {

@@ -110,13 +110,15 @@ pub(crate) fn start(
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
     context.guest_waits.align(&volume.waits);
+    let drive_share = context.drives.share_of(image_device, &context.config);
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
         volume: Arc::new(volume),
         thread_group: crate::threads::group_of(drive.device, image_device),
         drive,
-        drive_share: context.drives.share_of(image_device),
+        drive_guest: tidewater_volume::DriveGuest::new(&drive_share.queue),
+        drive_share,
         limiter: Limiter::default(),
         commands: sender,
         status: watch::Sender::default(),

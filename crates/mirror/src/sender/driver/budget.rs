@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_device::SECTOR_BYTES;
@@ -20,6 +21,7 @@ use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank}
 use crate::sender::compressor::{Compressor, LinkState, LinkUse, PERIOD};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
+use crate::sender::reader::Reader;
 
 /// Frames are sized to take about this long on the link, so that urgent traffic never waits longer
 /// behind one. It is less than a step of the token bucket.
@@ -65,6 +67,7 @@ pub trait Route {
 pub(super) struct Budget<'a> {
     mirror: &'a Mirror,
     route: &'a dyn Route,
+    reader: Arc<Reader>,
     /// The stream's own `--limit`.
     limit: Arc<PriorityTokenBucket>,
     sampler: RefCell<SocketSampler>,
@@ -150,8 +153,9 @@ impl<'a> Budget<'a> {
         })
     }
 
-    pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
+    pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route, reader: &Arc<Reader>) -> Self {
         Self {
+            reader: Arc::clone(reader),
             mirror,
             route,
             limit: Arc::default(),
@@ -281,7 +285,7 @@ impl<'a> Budget<'a> {
         uses.filter_map(link_use).min_by_key(|link| link.idle)
     }
 
-    /// Returns how long the next copy batch must wait for the links, and for copies that go first.
+    /// Returns how long the next copy batch must wait for the links, for guests, and for copies that go first.
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
         let class = self.copy_class();
         let for_links = self.delay(class, now);
@@ -290,11 +294,15 @@ impl<'a> Budget<'a> {
         };
         let to = &self.mirror.mirror_config.borrow().to;
         let for_others = self.mirror.drive.precedence.delay(rank, to.as_ref(), now);
+        let for_guests = (self.mirror.drive).read_delay(self.reader.unread.load(Relaxed), now);
         if for_others > for_links {
             self.held
                 .set(Some((BottleneckKind::Turn, now + for_others)));
+        } else if for_guests > for_links {
+            self.held
+                .set(Some((BottleneckKind::SourceDrive, now + for_guests)));
         }
-        for_links.max(for_others)
+        for_links.max(for_others).max(for_guests)
     }
 
     /// Returns the limit that the stream is waiting for, or has only just stopped waiting for.

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_volume::{Buffer, crash};
@@ -28,6 +29,8 @@ const LOST_AFTER: Duration = Duration::from_millis(1500);
 const OWN_PAUSE: Duration = Duration::from_millis(100);
 /// A lane's read that takes this long is taken to be why the peer is silent. The value is a judgement.
 const SLOW_READ: Duration = Duration::from_millis(100);
+/// A copy that is reading a slow drive keeps later ones off it for this long, which covers this loop's longest sleep.
+const SLOW_CLAIM_TIME: Duration = Duration::from_millis(120);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(2);
@@ -187,8 +190,7 @@ impl<'a> ControlLoop<'a> {
         {
             return Err(Error::PeerSilent(SILENCE_TIMEOUT));
         }
-        let staged_wait = now.saturating_duration_since(outbound.tracker().applied_until());
-        (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
+        self.follow_drive(outbound, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
         if self.stream.mirror.findings() > 0 {
@@ -323,6 +325,18 @@ impl<'a> ControlLoop<'a> {
         }
     }
 
+    /// Tells the drive's queue how long staged writes wait, and adapts the stream if the drive is slow.
+    fn follow_drive(&self, outbound: &Outbound, now: Instant) {
+        let queue = &self.stream.mirror.drive.queue;
+        let staged_wait = now.saturating_duration_since(outbound.tracker().applied_until());
+        queue.note_staged_wait(staged_wait, now);
+        let is_slow = queue.slow_room(now).is_some();
+        outbound.peer_tracker().set_drive_slow(is_slow);
+        if is_slow && self.stream.reading_since().is_some() {
+            self.stream.budget.claim_drive(true, now + SLOW_CLAIM_TIME);
+        }
+    }
+
     /// Takes in what the lanes have done, and asks for more of them if the stream's rate needs that.
     fn follow_lanes(&self, outbound: &mut Outbound, now: Instant) {
         let lanes = &self.stream.lanes;
@@ -387,7 +401,12 @@ impl<'a> ControlLoop<'a> {
         while let Some(item) = outbound.next_item() {
             let bytes = item.payload_bytes();
             let mut prepaid = None;
-            if matches!(item, Item::Unread(_)) && may_prepay {
+            let is_unread = matches!(item, Item::Unread(_));
+            outbound
+                .reader()
+                .unread
+                .fetch_add(is_unread.into(), Relaxed);
+            if is_unread && may_prepay {
                 budget.charge_copy_batch(bytes, now);
                 prepaid = Some(bytes);
                 may_prepay = budget.copy_delay(now).is_zero();
@@ -441,11 +460,13 @@ impl<'a> ControlLoop<'a> {
         let is_sending_instants = outbound.is_sending_instants();
         let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();
         let reading_since = self.stream.reading_since();
-        let is_yielding = reading_since.is_some()
+        let is_queued_behind_guests = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
             && !self.stream.budget.is_link_bound(now);
         let lateness = outbound.take_lateness();
         let is_limping;
+        let is_yielding = is_queued_behind_guests
+            || (outbound.has_blocks_to_copy() && mirror.drive.is_yielding(now));
         {
             let mut stats = mirror.stats.lock();
             is_limping = stats.is_limping;

@@ -152,6 +152,7 @@ mod tests {
             encoding: Default::default(),
             peer_tracker: peer_tracker.unwrap(),
             key: Default::default(),
+            unread: Default::default(),
             compressor: Default::default(),
         })
     }

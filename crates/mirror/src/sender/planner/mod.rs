@@ -291,6 +291,7 @@ impl Outbound {
                 repair_id: OnceLock::new(),
                 reading: Default::default(),
                 encoding: Default::default(),
+                unread: 0.into(),
             }),
             peer_tracker,
             items: VecDeque::new(),
