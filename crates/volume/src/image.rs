@@ -2,10 +2,12 @@
 
 mod bad_sectors;
 mod thick;
+mod write_depth;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_ownership::Validity;
 
+pub(crate) use self::write_depth::WriteDepth;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
@@ -26,10 +29,6 @@ use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count,
 use crate::volume::in_place::sync_counter::SyncCounter;
 use crate::write_op::{WriteOp, net_effect};
 
-/// How many of one group's writes the device is given at once. An idle drive needs about 32 small
-/// writes to reach its rate. Beside a move's reads each takes about 1 ms, so 75,000 a second need more.
-/// See `journal/device.md`.
-const WRITE_DEPTH: usize = 128;
 /// How many of one group's reads the device is given at once. A drive needs about this many.
 const READ_DEPTH: usize = 32;
 /// The most data that is in flight for one group of writes, which is what a read may queue behind.
@@ -375,13 +374,13 @@ impl Image {
             })
         });
         // Every write has ended by the time that this returns, also after an error.
-        let results = stream::iter(results).buffer_unordered(WRITE_DEPTH);
+        let results = stream::iter(results).buffer_unordered(write_depth::DEPTH_MAX);
         block_on(results.fold(Ok(()), async |all, result| all.and(result)))
     }
 
     /// Like [`Image::apply_all`], for writes that must not fail for lack of space.
     pub(crate) fn apply_all_from_reserve(self: &Arc<Self>, writes: &[WriteOp]) -> io::Result<()> {
-        block_on(self.write_from_reserve(writes, |_| {}))
+        block_on(self.write_from_reserve(writes, &WriteDepth::default(), |_| {}))
     }
 
     /// Like [`Image::apply_all_from_reserve`], but it does not block. `on_written` is told the size of
@@ -389,6 +388,7 @@ impl Image {
     pub(crate) async fn write_from_reserve(
         self: &Arc<Self>,
         writes: &[WriteOp],
+        depth: &WriteDepth,
         on_written: impl FnMut(u64),
     ) -> io::Result<()> {
         if self.has_preserver() {
@@ -397,7 +397,7 @@ impl Image {
         }
         let (data, trims) = net_data_and_trims(writes);
         self.apply_each_from_reserve(trims).await?;
-        let without_space = self.write_at_depth(&data, on_written).await?;
+        let without_space = self.write_at_depth(&data, depth, on_written).await?;
         self.apply_each_from_reserve(without_space).await
     }
 
@@ -413,6 +413,7 @@ impl Image {
     async fn write_at_depth(
         &self,
         data: &[WriteOp],
+        depth: &WriteDepth,
         mut on_written: impl FnMut(u64),
     ) -> io::Result<Vec<WriteOp>> {
         assert!(
@@ -427,12 +428,17 @@ impl Image {
         loop {
             while let Some((run, bytes)) = runs.next_if(|_| {
                 result.is_ok()
-                    && in_flight.len() < WRITE_DEPTH
+                    && in_flight.len() < depth.get()
                     && bytes_in_flight < WRITE_DEPTH_BYTES
             }) {
                 let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
                 let written = self.submit_write(run[0].bytes().start, parts);
-                in_flight.push(async move { (run, bytes, written.await) });
+                let (queued, began) = (in_flight.len() + 1, Instant::now());
+                in_flight.push(async move {
+                    let written = written.await;
+                    depth.note_written(queued, began.elapsed());
+                    (run, bytes, written)
+                });
                 bytes_in_flight += bytes;
             }
             let Some((run, bytes, written)) = in_flight.next().await else {

@@ -43,7 +43,7 @@ use self::line::{Line, Writer};
 use self::read_queue::{PendingFrame, ReadQueue};
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
-use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
+use crate::protocol::message::{Frame, ReceiverHello, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::sender::error::Error;
 use crate::sender::handle::{Mirror, Purpose};

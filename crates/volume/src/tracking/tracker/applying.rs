@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_ownership::Sequence;
 use tokio::sync::MutexGuard;
@@ -18,6 +18,8 @@ use crate::write_op::WriteOp;
 
 /// Writes that wait for room are woken each time this much has reached the image.
 const ROOM_STEP_BYTES: u64 = 128 << 10;
+/// A slow drive wakes them after this long, however little it has written.
+const ROOM_STEP_TIME: Duration = Duration::from_millis(10);
 
 impl Tracker {
     /// Applies every staged write to the image. It blocks. After an error the writes stay staged.
@@ -88,16 +90,28 @@ impl Tracker {
                 .await;
         }
         let writes = batches.iter().flat_map(|batch| &batch.writes);
-        let mut landed_bytes = 0;
+        let (mut landed_bytes, mut noted_at) = (0, Instant::now());
         let on_landed = |bytes: u64| {
             landed_bytes += bytes.max(BLOCK_BYTES);
-            if landed_bytes >= ROOM_STEP_BYTES {
-                self.advance(|pipeline| pipeline.note_landed(std::mem::take(&mut landed_bytes)));
+            let now = self.write_depth.adapts().then(Instant::now);
+            if landed_bytes >= ROOM_STEP_BYTES || now >= Some(noted_at + ROOM_STEP_TIME) {
+                let bytes = std::mem::take(&mut landed_bytes);
+                noted_at = now.unwrap_or(noted_at);
+                self.advance(|pipeline| {
+                    pipeline.note_landed(bytes);
+                    if let Some(now) = now {
+                        pipeline.ration_room(bytes, now);
+                    }
+                });
             }
         };
         let writes: Vec<_> = writes.cloned().collect();
         Self::save_for_instants(&peer_trackers, &writes).await;
-        if let Err(error) = self.image.write_from_reserve(&writes, on_landed).await {
+        if let Err(error) = self
+            .image
+            .write_from_reserve(&writes, &self.write_depth, on_landed)
+            .await
+        {
             return Err(self.give_up_if_lasting(writes, error).await);
         }
 

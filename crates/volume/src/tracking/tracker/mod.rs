@@ -33,7 +33,7 @@ use super::change_index::{ChangeIndex, file_name};
 use super::peer_tracker::PeerTracker;
 use super::write_buffer::WriteBuffer;
 use crate::error::VolumeError;
-use crate::image::Image;
+use crate::image::{Image, WriteDepth};
 use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::StateFile;
@@ -69,6 +69,7 @@ pub struct Tracker {
     /// The batches that recovery has found not to have been synced, until they have been dealt with.
     pub(crate) interrupted: Mutex<super::recovery::Batches>,
     admission: Admission,
+    write_depth: WriteDepth,
     buffer: WriteBuffer,
     /// It is `None` while the state file names no log.
     log: Arc<tokio::sync::Mutex<Option<Log>>>,

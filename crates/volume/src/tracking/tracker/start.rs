@@ -11,7 +11,7 @@ use super::admission::Admission;
 use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
-use crate::image::Image;
+use crate::image::{Image, WriteDepth};
 use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, STATE_FILE, StateFile};
@@ -167,6 +167,7 @@ impl Tracker {
             peer_trackers: peer_trackers.into(),
             interrupted: interrupted.into(),
             admission: Admission::default(),
+            write_depth: WriteDepth::default(),
             buffer,
             log: Arc::new(Some(log).into()),
             index: Arc::new(Index { file, synced }.into()),

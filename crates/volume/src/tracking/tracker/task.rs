@@ -35,6 +35,7 @@ impl Tracker {
         if !self.pipeline.lock().attach_task() {
             return Ok(());
         }
+        self.write_depth.adapt();
         (self.spawn_task()).inspect_err(|_| self.advance(Pipeline::detach_task))
     }
 

@@ -29,6 +29,8 @@ const BATCH_DELAY: Duration = Duration::from_millis(5);
 /// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
 /// another.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
+/// Staged writes that are older than this show that the drive cannot keep up. See `journal/slow-source.md`.
+const STAGED_TIME_MAX: Duration = Duration::from_millis(400);
 /// The pause after a batch could not be logged or applied.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A write that the image has refused this often, which takes 25 s, is taken to have met a bad sector.
@@ -110,6 +112,8 @@ pub(super) struct Pipeline {
     sealed_bytes: u64,
     /// How much of that the running [`Stage::Apply`] has written.
     landed_bytes: u64,
+    /// How much may be staged, while the drive cannot keep up.
+    ration_bytes: Option<u64>,
 
     logged: Sequence,
     applied: Sequence,
@@ -167,6 +171,7 @@ impl Pipeline {
             sealed: VecDeque::new(),
             sealed_bytes: 0,
             landed_bytes: 0,
+            ration_bytes: None,
             logged: applied,
             applied,
             applied_cost_bytes,
@@ -323,15 +328,30 @@ impl Pipeline {
     /// Room is made as each write lands, and not a batch at a time. A guest that is faster than the
     /// device is therefore slowed evenly, and a flush never has much to wait for.
     pub(super) fn begin_write(&mut self) -> Option<&mut Batch> {
-        let unwritten_bytes = self.sealed_bytes.saturating_sub(self.landed_bytes);
         let is_full = self.open.work_bytes() >= self.batch_bytes_max
-            || unwritten_bytes + self.open.work_bytes() >= 2 * self.batch_bytes_max
+            || self.unwritten_bytes() >= 2 * self.batch_bytes_max
+            || (self.ration_bytes).is_some_and(|ration| self.unwritten_bytes() > ration)
             || (is_memory_short() && self.is_large(self.open.work_bytes()));
         if is_full {
             return None;
         }
         self.writers += 1;
         Some(&mut self.open)
+    }
+
+    fn unwritten_bytes(&self) -> u64 {
+        self.sealed_bytes.saturating_sub(self.landed_bytes) + self.open.work_bytes()
+    }
+
+    /// Follows [`Pipeline::note_landed`]. While staged writes are late, only half of the `landed_bytes` are free for new
+    /// ones. A full buffer would take a failing drive 20 s, and a flush or a handoff may have to wait for all of it.
+    pub(super) fn ration_room(&mut self, landed_bytes: u64, now: Instant) {
+        let ration = (self.ration_bytes).unwrap_or(self.unwritten_bytes() + landed_bytes);
+        self.ration_bytes = (self.is_late(now)).then(|| ration.saturating_sub(landed_bytes / 2));
+    }
+
+    fn is_late(&self, now: Instant) -> bool {
+        (self.waiting_since()).is_some_and(|since| now > since + STAGED_TIME_MAX)
     }
 
     /// Ends a write, which `join` may add to the batch that it began in. Returns whether that has sealed the batch.
@@ -478,6 +498,7 @@ impl Pipeline {
         self.landed_bytes = 0;
         self.faults[Stage::Apply as usize] = None;
         self.refusals = 0;
+        self.ration_bytes = self.ration_bytes.filter(|_| self.is_late(now));
         self.want_sync(now);
     }
 

@@ -127,3 +127,25 @@ fn only_an_idle_task_parks_and_the_next_write_asks_once_for_its_thread() {
     assert!(pipeline.must_wake_task() && pipeline.unpark_task());
     assert!(pipeline.has_task() && !pipeline.unpark_task());
 }
+
+#[test]
+fn while_staged_writes_are_late_one_is_admitted_for_every_two_that_land() {
+    let began = Instant::now();
+    let mut pipeline = with_task(began);
+    write(&mut pipeline, 40, began);
+    log(&mut pipeline, Contents::Bare);
+    let now = began + 2 * STAGED_TIME_MAX;
+    let mut admitted = 0;
+    for _ in 0..40 {
+        pipeline.note_landed(4096);
+        pipeline.ration_room(4096, now);
+        while pipeline.begin_write().is_some() {
+            end_write(&mut pipeline, now);
+            admitted += 1;
+        }
+    }
+    assert_eq!(admitted, 21);
+
+    pipeline.note_applied(Sequence(1), Vec::new(), now);
+    write(&mut pipeline, 400, now);
+}
