@@ -79,6 +79,7 @@ pub struct Image {
     changes: Mutex<Option<BlockBitmap>>,
     /// Whether `changes` may be present, so that no other write takes its lock.
     is_migrating: AtomicBool,
+    is_drive_slow: AtomicBool,
     /// Present while an owner keeps pins. The lock is never held over I/O.
     preserver: Mutex<Option<Weak<dyn Preserver>>>,
 }
@@ -100,6 +101,7 @@ impl Image {
             is_in_place: false,
             changes: Mutex::default(),
             is_migrating: false.into(),
+            is_drive_slow: false.into(),
             preserver: Mutex::default(),
         }
     }
@@ -192,6 +194,15 @@ impl Image {
             return Ok(());
         };
         (preserver.upgrade().ok_or(VolumeError::Closed)?).preserve(writes)
+    }
+
+    /// Says whether the drive does few requests a second, so that copying and tracking should save them.
+    pub fn set_drive_slow(&self, is_slow: bool) {
+        self.is_drive_slow.store(is_slow, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_drive_slow(&self) -> bool {
+        self.is_drive_slow.load(Ordering::Relaxed)
     }
 
     /// Returns the disk's size.

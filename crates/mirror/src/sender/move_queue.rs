@@ -20,6 +20,9 @@ const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// first sync what the last stream brought, which takes seconds on a busy drive. The value is a
 /// judgement.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a slow drive is assumed to yield, in place of the link's rate. It is a few dozen scattered blocks. Tracking adds to
+/// such a drive's load, so its moves then start one after another.
+const SLOW_BYTES_PER_SECOND: u64 = 256 << 10;
 
 /// The admitted moves that leave one host.
 #[derive(Debug, Default)]
@@ -160,7 +163,9 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
         drive: Arc::as_ptr(&mirror.drive).addr(),
         is_connected: mirror.status.borrow().is_connected,
         bytes_remaining,
-        link_bytes_per_second,
+        link_bytes_per_second: (mirror.drive.queue.slow_room(now))
+            .map(|_| SLOW_BYTES_PER_SECOND)
+            .or(link_bytes_per_second),
         wants_link: !is_limited && (is_resuming || !is_silent),
         is_resuming,
         has_room: for_links.fold(for_drives, Duration::max).is_zero()

@@ -5,6 +5,27 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use super::DriveQueue;
+use super::rule::SLOW_REQUEST;
+
+/// Rises with each slow request of a drive's guests, and falls with each quick one.
+#[derive(Debug, Default)]
+pub(super) struct Slowness(AtomicU64);
+
+impl Slowness {
+    const HIGH: u64 = 32;
+
+    fn note(&self, latency: Duration) {
+        let next = |level: u64| match latency >= SLOW_REQUEST {
+            true => (level < 2 * Self::HIGH).then_some(level + 1),
+            false => level.checked_sub(1),
+        };
+        self.0.fetch_update(Relaxed, Relaxed, next).ok();
+    }
+
+    pub(super) fn is_high(&self) -> bool {
+        self.0.load(Relaxed) >= Self::HIGH
+    }
+}
 
 /// The guest of one disk, as its drive's queue knows it.
 #[derive(Debug)]
@@ -64,7 +85,9 @@ impl Drop for GuestRequest<'_> {
     fn drop(&mut self) {
         let DriveGuest { drive, counters } = self.guest;
         drive.guest_requests.fetch_sub(1, Relaxed);
-        let micros = u64::try_from(self.began.elapsed().as_micros()).unwrap_or(0);
+        let latency = self.began.elapsed();
+        drive.guest_slowness.note(latency);
+        let micros = u64::try_from(latency.as_micros()).unwrap_or(0);
         counters.requests.fetch_add(1, Relaxed);
         counters.waited_micros.fetch_add(micros, Relaxed);
     }

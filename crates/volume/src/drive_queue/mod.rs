@@ -42,6 +42,7 @@ pub struct DriveQueue {
     guest_requests: AtomicU64,
     /// The highest value of `guest_requests` in the current period.
     guest_peak: AtomicU64,
+    guest_slowness: guests::Slowness,
     state: Mutex<State>,
 }
 
@@ -133,6 +134,7 @@ impl DriveQueue {
         }
         let requests = self.guest_peak.load(Relaxed).max(state.last_guest_peak);
         state.rule.note_guest_requests(requests, now);
+        state.rule.guests_find_it_slow = self.guest_slowness.is_high();
         state
     }
 }

@@ -27,7 +27,7 @@ const REPORT_TIME: Duration = Duration::from_millis(5);
 /// A drive is slow once this many of the copies' requests in a row have each taken this long. One quick request
 /// ends that, so a drive that only stalls now and then is not slow.
 const SLOW_STREAK: u32 = 4;
-const SLOW_REQUEST: Duration = Duration::from_millis(8);
+pub(super) const SLOW_REQUEST: Duration = Duration::from_millis(8);
 /// A slow drive's rule lapses once no guest has come for this long. It also does once no request has ended for this much
 /// longer than the last one took, so that a request which hangs cannot stop the other copies.
 const SLOW_LAPSE: Duration = Duration::from_secs(5);
@@ -55,6 +55,8 @@ pub(super) struct Rule {
     /// The most requests that guests have lately had at once.
     guest_requests: u64,
     guest_seen_at: Option<Instant>,
+    /// Whether most of their recent requests were slow.
+    pub guests_find_it_slow: bool,
     /// How long staged writes had waited at the worst recent report, and until when that holds.
     staged: Option<(Duration, Instant)>,
 }
@@ -93,8 +95,8 @@ impl Rule {
 
     /// Returns the copies' room in requests, if the drive is slow and has guests.
     pub(super) fn slow_room(&self, now: Instant) -> Option<SlowRoom> {
-        let (streak, until) = self.slow_streak?;
-        let applies = streak >= SLOW_STREAK && now < until.min(self.guest_seen_at? + SLOW_LAPSE);
+        let is_slow = self.streak(now) >= SLOW_STREAK;
+        let applies = is_slow && now < self.guest_seen_at? + SLOW_LAPSE;
         applies.then(|| SlowRoom {
             used: self.queued_requests,
             allowed: (self.guest_requests / GUEST_REQUESTS_PER_SLOW_REQUEST).max(1),
@@ -136,9 +138,23 @@ impl Rule {
     pub(super) fn end(&mut self, cost_bytes: u64, began: Instant, now: Instant) {
         self.queued_bytes -= cost_bytes;
         self.set_queued_requests(self.queued_requests - 1, now);
-        let (took, streak) = (now - began, self.slow_streak.map_or(0, |(count, _)| count));
-        self.slow_streak =
-            (took >= SLOW_REQUEST).then(|| (streak.saturating_add(1), now + took + SLOW_LAPSE));
+        let took = now - began;
+        let streak = match took >= SLOW_REQUEST {
+            true => self.streak(began).saturating_add(1),
+            false => 0,
+        };
+        self.slow_streak = Some((streak, now + took + SLOW_LAPSE));
+    }
+
+    /// Returns how many requests in a row have been slow. Until the copies have tried the drive, they take the guests' word.
+    fn streak(&self, now: Instant) -> u32 {
+        let is_hung =
+            self.queued_requests > 0 && self.changed_at.is_some_and(|at| now >= at + SLOW_LAPSE);
+        match self.slow_streak {
+            Some((streak, until)) if now < until => streak,
+            _ if self.guests_find_it_slow && !is_hung => SLOW_STREAK,
+            _ => 0,
+        }
     }
 
     fn set_queued_requests(&mut self, requests: u64, now: Instant) {
@@ -227,6 +243,18 @@ mod tests {
         copy(rule, now, SLOW_STREAK, SLOW_REQUEST, 1);
         *now += SLOW_REQUEST + SLOW_LAPSE;
         rule.note_guest_requests(1, *now);
+        assert_eq!(rule.slow_room(*now), None);
+    }
+
+    #[test]
+    fn the_guests_word_counts_until_a_copy_has_tried_the_drive() {
+        let (rule, now) = (&mut Rule::default(), &mut Instant::now());
+        rule.note_guest_requests(1, *now);
+        rule.guests_find_it_slow = true;
+        assert!(rule.slow_room(*now).is_some());
+        copy(rule, now, 1, SLOW_REQUEST, 1);
+        assert!(rule.slow_room(*now).is_some());
+        copy(rule, now, 1, Duration::from_millis(1), 1);
         assert_eq!(rule.slow_room(*now), None);
     }
 }

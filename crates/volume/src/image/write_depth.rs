@@ -9,7 +9,7 @@ use std::time::Duration;
 /// An idle drive needs about 32 small writes to reach its rate. Beside a move's reads each takes about 1 ms, so 75,000 a
 /// second need more. See `journal/device.md`.
 pub(super) const DEPTH_MAX: usize = 128;
-const DEPTH_MIN: usize = 2;
+const DEPTH_MIN: usize = 1;
 /// A sound drive leaves this behind with its first write.
 const DEPTH_AT_FIRST: usize = 16;
 /// A sound drive needs far less for the greatest depth, even while its host is overloaded.

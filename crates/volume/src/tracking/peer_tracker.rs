@@ -1,7 +1,6 @@
 //! Chooses the next blocks to copy from a peer's backlog, and reads them from the image.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,7 +55,6 @@ pub struct PeerTracker {
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
-    is_drive_slow: AtomicBool,
 }
 
 /// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
@@ -109,7 +107,6 @@ impl PeerTracker {
             extent: Mutex::default(),
             last_map: Mutex::default(),
             changed: Notify::new(),
-            is_drive_slow: false.into(),
         })
     }
 
@@ -184,11 +181,6 @@ impl PeerTracker {
         Ok(data_bytes)
     }
 
-    /// Says whether the drive is slow, so that a copy batch should need few requests.
-    pub fn set_drive_slow(&self, is_slow: bool) {
-        self.is_drive_slow.store(is_slow, Relaxed);
-    }
-
     /// Takes about `bytes_max` of data from `backlog`, which must be this peer's. The caller must
     /// have emptied the mirror queue without releasing the lock since.
     pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
@@ -201,8 +193,7 @@ impl PeerTracker {
         let mut blocks_left = block_count(bytes_max);
         backlog.open_copy_batch();
         for _ in 0..RUNS_MAX {
-            let has_enough =
-                self.is_drive_slow.load(Relaxed) && copy_batch.data.len() >= SLOW_RUNS_MAX;
+            let has_enough = self.image.is_drive_slow() && copy_batch.data.len() >= SLOW_RUNS_MAX;
             if blocks_left == 0 || has_enough {
                 break;
             }

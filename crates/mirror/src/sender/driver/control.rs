@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_volume::{Buffer, crash};
+use tidewater_waits::BottleneckKind;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
@@ -331,7 +332,7 @@ impl<'a> ControlLoop<'a> {
         let staged_wait = now.saturating_duration_since(outbound.tracker().applied_until());
         queue.note_staged_wait(staged_wait, now);
         let is_slow = queue.slow_room(now).is_some();
-        outbound.peer_tracker().set_drive_slow(is_slow);
+        self.stream.mirror.volume.image().set_drive_slow(is_slow);
         if is_slow && self.stream.reading_since().is_some() {
             self.stream.budget.claim_drive(true, now + SLOW_CLAIM_TIME);
         }
@@ -465,8 +466,11 @@ impl<'a> ControlLoop<'a> {
             && !self.stream.budget.is_link_bound(now);
         let lateness = outbound.take_lateness();
         let is_limping;
-        let is_yielding = is_queued_behind_guests
-            || (outbound.has_blocks_to_copy() && mirror.drive.is_yielding(now));
+        let waits_for_drive = reading_since.is_some()
+            || (outbound.has_blocks_to_copy()
+                && self.stream.budget.held_by(now) == Some(BottleneckKind::SourceDrive));
+        let is_yielding =
+            is_queued_behind_guests || (waits_for_drive && mirror.drive.is_yielding(now));
         {
             let mut stats = mirror.stats.lock();
             is_limping = stats.is_limping;

@@ -164,6 +164,7 @@ impl Mirror {
         let opening = Arc::clone(&self.opening).lock_owned().await;
         let (volume, peer) = (Arc::clone(&self.volume), self.peer);
         let is_standby = self.purpose == Purpose::Standby;
+        (volume.image()).set_drive_slow(self.drive.queue.slow_room(Instant::now()).is_some());
         let open = move || {
             let outbound = Outbound::open(&volume, peer, is_standby, &hello, Instant::now())?;
             outbound.tracker().run_in_background()?;

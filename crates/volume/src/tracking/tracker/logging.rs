@@ -11,9 +11,12 @@ use tokio::sync::SemaphorePermit;
 use super::Tracker;
 use super::pipeline::{Contents, Pipeline, Sealing};
 use crate::crash;
+use crate::image::Image;
 use crate::log::frame::frame_bytes;
 use crate::log::{Log, Record};
-use crate::storage::{block_on, is_blocking, is_out_of_space, on_blocking_thread, unblock};
+use crate::storage::{
+    Directory, block_on, is_blocking, is_out_of_space, on_blocking_thread, unblock,
+};
 use crate::tracking::LOG_FILE;
 use crate::tracking::batch::Batch;
 
@@ -229,7 +232,7 @@ impl Tracker {
     fn restart_log(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<()> {
         self.check_running()?;
         let wanted_bytes = log.as_ref().map_or(0, |log| self.grown_bytes(log));
-        let grown_bytes = if self.can_afford(wanted_bytes)? {
+        let grown_bytes = if can_afford(&*self.directory, wanted_bytes)? {
             wanted_bytes
         } else {
             0
@@ -271,15 +274,8 @@ impl Tracker {
     }
 
     fn grown_bytes(&self, log: &Log) -> u64 {
-        let bytes_max = (self.image.size_bytes() / SHARE).min(self.directory.limits().log_bytes);
+        let bytes_max = log_bytes_max(&*self.directory, &self.image);
         (GROWTH_FACTOR * log.length()).min(bytes_max)
-    }
-
-    fn can_afford(&self, log_bytes: u64) -> io::Result<bool> {
-        Ok(
-            self.directory.reserve().is_whole()
-                && self.directory.free_bytes()? >= SHARE * log_bytes,
-        )
     }
 
     /// Lengthens a log that has been short of room, unless its disk is small or its drive is nearly full.
@@ -300,10 +296,8 @@ impl Tracker {
         drop(log);
         let prepared = self.with_index(index, move |this, _| {
             this.check_running()?;
-            (this
-                .can_afford(bytes)?
-                .then(|| growth.prepare().map(|()| growth)))
-            .transpose()
+            (can_afford(&*this.directory, bytes)?.then(|| growth.prepare().map(|()| growth)))
+                .transpose()
         });
         if let Some(growth) = prepared.await?
             && let Some(log) = &mut *self.log.lock().await
@@ -312,4 +306,23 @@ impl Tracker {
         }
         Ok(())
     }
+}
+
+/// Returns the size of a new tracker's log. On a slow drive a small one would fill before it had grown, and each new
+/// start would then hold up a flush for seconds (`journal/slow-source.md`).
+pub(super) fn first_log_bytes(directory: &dyn Directory, image: &Image) -> io::Result<u64> {
+    let (least, most) = (
+        directory.limits().log_bytes_min,
+        log_bytes_max(directory, image),
+    );
+    let is_large = image.is_drive_slow() && can_afford(directory, most)?;
+    Ok(if is_large { most.max(least) } else { least })
+}
+
+fn log_bytes_max(directory: &dyn Directory, image: &Image) -> u64 {
+    (image.size_bytes() / SHARE).min(directory.limits().log_bytes)
+}
+
+fn can_afford(directory: &dyn Directory, log_bytes: u64) -> io::Result<bool> {
+    Ok(directory.reserve().is_whole() && directory.free_bytes()? >= SHARE * log_bytes)
 }

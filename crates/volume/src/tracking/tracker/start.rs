@@ -8,6 +8,7 @@ use std::time::Instant;
 use tokio::sync::Notify;
 
 use super::admission::Admission;
+use super::logging::first_log_bytes;
 use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
@@ -124,7 +125,7 @@ impl Tracker {
         let staging_salt = directory.salt()?;
         let buffer = WriteBuffer::create(&**directory, staging_salt);
         old_logs::remove(&**directory)?;
-        let bytes = directory.limits().log_bytes_min;
+        let bytes = first_log_bytes(&**directory, image)?;
         let (salt, log) = directory.reserve().spend(bytes, || {
             let salt = directory.salt()?;
             Log::create(&**directory, Path::new(LOG_FILE), salt, sequence, bytes)
