@@ -117,6 +117,8 @@ impl MoveQueue {
             // A move that has not tried to reach its destination must not give up on it.
             if matches!(stage, Stage::Waiting { .. }) {
                 mirror.stats.lock().heard_at = now;
+                // On a slow drive even a first stream takes seconds to open.
+                *resume_by = (mirror.drive.queue.slow_room(now)).map(|_| now + RESUME_TIMEOUT);
             }
             resume_by.take_if(|deadline| now >= *deadline || !mirror.status.borrow().is_lost);
             moves.push((observe(mirror, resume_by.is_some(), now), stage));

@@ -73,7 +73,10 @@ impl Tracker {
         let this = Arc::clone(self);
         on_blocking_thread(async move {
             this.log_and_apply(wanted).await?;
-            this.apply_logged().await?;
+            // Later flushes can then share this sync, but a slow drive would take too long.
+            if !this.image.is_drive_slow() || this.fault().is_some() {
+                this.apply_logged().await?;
+            }
             this.sync().await
         })
         .await

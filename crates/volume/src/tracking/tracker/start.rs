@@ -146,13 +146,17 @@ impl Tracker {
             directory.sync()?;
             state.update(|state| state.commits = Some(salt))?;
         }
-        let pipeline = Pipeline::new(
+        let mut pipeline = Pipeline::new(
             sequence,
             cost_bytes,
             is_synced,
             directory.limits(),
             Instant::now(),
         );
+        if image.is_drive_slow() {
+            // The log then has the data of the first writes too, so that their flush need not wait for the image.
+            pipeline.want_flush();
+        }
         let synced = pipeline.synced();
         // An image on a file system of its own could hang alone, so it shares no thread.
         let drive =

@@ -30,7 +30,7 @@ const BATCH_DELAY: Duration = Duration::from_millis(5);
 /// another.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
 /// Staged writes that are older than this show that the drive cannot keep up. See `journal/slow-source.md`.
-const STAGED_TIME_MAX: Duration = Duration::from_millis(400);
+const STAGED_TIME_MAX: Duration = Duration::from_millis(250);
 /// The pause after a batch could not be logged or applied.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A write that the image has refused this often, which takes 25 s, is taken to have met a bad sector.
