@@ -1,5 +1,7 @@
 //! Measures what the fleet's processes use over a period.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use tidewater_api::wire::{base_url, http_client};
 use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, percentile};
@@ -56,6 +58,9 @@ impl<'a> Baseline<'a> {
     /// Agents are judged on their mean, since the kernel counts a process's time in ticks of 10 ms.
     pub(crate) fn describe_agents(&self, figures: &Figures, are_idle: bool) -> Result<()> {
         let costs = self.costs(Role::Agent)?;
+        if costs.is_empty() {
+            return Ok(());
+        }
         let mean = |of: fn(&Cost) -> f64| costs.iter().map(of).sum::<f64>() / costs.len() as f64;
         let percent = 100.0 * mean(|cost| cost.cores);
         let mib = worst(&costs, |cost| cost.mib);
@@ -65,7 +70,21 @@ impl<'a> Baseline<'a> {
         }
         figures.at_most("agent: largest PSS, MiB", mib, 20.0);
         figures.note("agent: mean PSS, MiB", mean(|cost| cost.mib));
-        figures.note("agent: mean threads", mean(|cost| cost.threads));
+        // A helper that a slow call has started may still be there.
+        let threads_max = if are_idle { 2.1 } else { 10.0 };
+        figures.at_most(
+            "agent: mean threads",
+            mean(|cost| cost.threads),
+            threads_max,
+        );
+        let mut by_name = BTreeMap::<_, f64>::new();
+        for (node, ..) in self.0.iter().filter(|it| it.0.role() == Role::Agent) {
+            for thread in node.threads().unwrap_or_default() {
+                let name = thread.name.trim_end_matches(|it: char| !it.is_alphabetic());
+                *by_name.entry(name.to_owned()).or_default() += 1.0 / costs.len() as f64;
+            }
+        }
+        println!("    {by_name:.1?}");
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use tidewater_rig::percentile;
 use crate::figures::Figures;
 use crate::guest::{Crowd, Experience};
 use crate::lag_audit::{self, Audited};
+use crate::light::is_light;
 use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{AlertBaseline, Seen, Watcher};
 
@@ -190,8 +191,9 @@ impl Trial {
         let mut protected = 0_usize;
         let busy = population.tenants.extract_if(.., |_, tenant| {
             protected += usize::from(tenant.is_protected);
-            self.sources.contains(&tenant.home)
-                || tenant.is_protected && protected.is_multiple_of(PROTECTED_GUEST_STRIDE)
+            !is_light(&tenant.home)
+                && (self.sources.contains(&tenant.home)
+                    || tenant.is_protected && protected.is_multiple_of(PROTECTED_GUEST_STRIDE))
         });
         let located = for_each(busy, async |(name, tenant)| {
             let uri = population

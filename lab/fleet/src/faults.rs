@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
 use tidewater_api::{AlertKind, Client, DiskFilter, Evacuation, Waive};
 use tidewater_ownership::HostName;
 use tidewater_rig::{Cluster, Node, Role};
@@ -52,7 +53,7 @@ pub(crate) async fn leader<'a>(
 
 /// Makes the copies of a stopped agent look as they do after a reboot. Thousands of hosts cannot have
 /// a file system each, so this changes each copy's fingerprint by touching its identity file.
-fn put_in_doubt(agent: &Node) -> Result<()> {
+pub(crate) fn put_in_doubt(agent: &Node) -> Result<()> {
     for copy in fs::read_dir(agent.data_dir().join("copies"))? {
         let identity = copy?.path().join("identity");
         // A copy that was being made or deleted has no such file.
@@ -102,6 +103,30 @@ impl Saboteur<'_> {
         self.agents(rack).try_for_each(Node::start)?;
         self.await_serving(&HashMap::new(), &[]).await?;
         Ok(rack.to_vec())
+    }
+
+    /// Kills the leading controller, and finds in its successor's log when that first admitted a move.
+    pub(crate) async fn kill_leader(&self, watcher: &Watcher) -> Result<Vec<HostName>> {
+        progress(watcher, 10).await?;
+        let victim = leader(self.cluster, &self.security, Role::Controller).await?;
+        let killed_at = Timestamp::now();
+        victim.kill();
+        progress(watcher, 100).await?;
+        let log = (leader(self.cluster, &self.security, Role::Controller).await?).log()?;
+        let seconds_until = |text: &str| {
+            let lines = log.lines().filter(|line| line.contains(text));
+            let mut times = lines.filter_map(|line| line.split(' ').next()?.parse().ok());
+            let first: Timestamp = times.find(|at| *at > killed_at).context(text.to_owned())?;
+            anyhow::Ok(first.duration_since(killed_at).as_secs_f64())
+        };
+        let figures = self.figures;
+        figures.note(
+            "another controller leads, s",
+            seconds_until("this controller leads")?,
+        );
+        figures.at_most("it admits a move, s", seconds_until(" Admit(")?, 5.0);
+        victim.start()?;
+        self.cluster.wait_until_up().map(|()| Vec::new())
     }
 
     /// Stops and starts each controller, and then the agents, a rack at a time.

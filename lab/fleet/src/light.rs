@@ -1,8 +1,11 @@
-//! Light agents, which stand in for idle hosts so that thousands of them fit in one process.
+//! Light agents, which stand in for hosts so that thousands of them fit in one process.
 //!
-//! A light agent has its own certificate and connections, and sends a controller what an idle real
-//! agent would, just as often. It stores no data and opens no stream, so it cannot take a move, and
-//! it always reports its standbys as current.
+//! A light agent has its own certificate and connections, and sends a controller what a real
+//! agent would, just as often. It stores no data and opens no stream, and it always reports its standbys
+//! as current. It can pretend to move a disk, but only to another light agent and only without TLS,
+//! because it asks for the handoff in the destination's name.
+
+mod moves;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,9 +15,11 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidewater_api::Client;
 use tidewater_api::agent::{
-    CLAIMS_MAX, CasRequest, CasResponse, CopyReport, CopyState, LagBound, MonotonicTimestamp,
-    Registration, RegistryMark, Report, StandbyReport,
+    AgentId, Arrival, CLAIMS_MAX, CasRequest, CasResponse, Comparison, CopyReport, CopyState,
+    HostTask, LagBound, MonotonicTimestamp, Orders, Registration, RegistryMark, Report,
+    StandbyReport, Standing, System, Verified,
 };
+use tidewater_api::drives::SpaceReport;
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, HostName, Position, Role, Sequence};
 use tidewater_transport::{self as transport, Security, authority};
 use tidewater_version::Version;
@@ -22,12 +27,16 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::moves::Moves;
+use crate::population::Load;
+
 /// The last part of every light host's name.
 const SUFFIX: &str = "-light";
 pub(crate) const HOSTS_PER_RACK: usize = 40;
-// The next four values are those of a real agent.
+// The next five values are those of a real agent.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL_WITH_STANDBYS: Duration = Duration::from_millis(500);
+const REPORT_INTERVAL_WITH_MOVES: Duration = Duration::from_millis(250);
 const RETRY_MIN: Duration = Duration::from_millis(250);
 const REPORTS_PER_FULL_REPORT: u64 = 32;
 
@@ -54,12 +63,16 @@ pub(crate) fn is_light(host: &HostName) -> bool {
     host.as_str().ends_with(SUFFIX)
 }
 
+/// Four light hosts follow each real one in the order of names, in which placement searches.
+pub(crate) fn host_name(number: usize) -> Result<HostName> {
+    Ok(format!("host-{:04}-{}{SUFFIX}", number / 4, number % 4).parse()?)
+}
+
 /// Starts the agents, which run until the result is dropped.
-pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
+pub(crate) fn start(options: &Options, load: Load) -> Result<JoinSet<()>> {
     let mut agents = JoinSet::new();
     for number in options.first..options.first + options.hosts {
-        // Four light hosts follow each real one in the order of names, in which placement searches.
-        let name: HostName = format!("host-{:04}-{}{SUFFIX}", number / 4, number % 4).parse()?;
+        let name = host_name(number)?;
         let security = match &options.authority {
             Some(directory) => issue(directory, &name)?,
             None => Security::insecure(),
@@ -71,10 +84,17 @@ pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
                 peer_address: format!("{name}:7001"),
                 nbd_address: format!("{name}:10809"),
                 data_directory: "/var/lib/tidewater".into(),
-                uplink_bytes_per_second: None,
+                uplink_bytes_per_second: Some(load.link),
                 drives: Default::default(),
             },
             name,
+            id: AgentId {
+                directory: number as u64 + 1,
+                boot: 1,
+                ..AgentId::default()
+            },
+            load,
+            has_new_orders: Notify::new(),
             state: Mutex::default(),
             report_due: Notify::new(),
         };
@@ -83,6 +103,7 @@ pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
             tokio::join!(
                 agent.follow_orders(),
                 agent.keep_reporting(),
+                agent.keep_moving(),
                 agent.client.keep_spread()
             );
         });
@@ -102,6 +123,9 @@ fn issue(directory: &Path, host: &HostName) -> Result<Security> {
 
 struct Agent {
     name: HostName,
+    id: AgentId,
+    load: Load,
+    has_new_orders: Notify,
     registration: Registration,
     client: Client,
     state: Mutex<State>,
@@ -114,6 +138,10 @@ struct State {
     seen: RegistryMark,
     copies: BTreeMap<CopyId, CopyReport>,
     standbys: Vec<StandbyReport>,
+    moves: Moves,
+    host_tasks: Vec<(u64, Result<Verified, String>)>,
+    arrivals: Vec<Arrival>,
+    standing: Option<Standing>,
     /// Whether the next report may leave `copies` out.
     are_copies_reported: bool,
     lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
@@ -131,7 +159,12 @@ impl Agent {
                 pause_after_failure().await;
                 continue;
             };
-            let requests = (self.state.lock()).follow(&self.name, orders.mark, &orders.records);
+            let data_bytes = (self.load.data_mib as u64) << 20;
+            let requests = (self.state.lock()).follow(&self.name, &orders, data_bytes);
+            if token != Some(orders.token) {
+                self.has_new_orders.notify_one();
+                self.report_due.notify_one();
+            }
             // Without a token the same orders come again at once, and the requests are repeated.
             token = self.ask(requests).await.ok().map(|()| orders.token);
             if token.is_none() {
@@ -156,6 +189,34 @@ impl Agent {
         Ok(())
     }
 
+    async fn keep_moving(&self) {
+        loop {
+            let (next, handoffs, seen) = {
+                let mut state = self.state.lock();
+                let next = state.moves.advance(self.load.link);
+                (next, state.moves.handoffs(), state.seen)
+            };
+            if handoffs.is_empty() {
+                let pause = next.map_or(Duration::MAX, Duration::from_secs_f64);
+                let pause = next.map_or(pause, |_| pause.min(REPORT_INTERVAL_WITH_MOVES / 2));
+                timeout(pause, self.has_new_orders.notified()).await.ok();
+            }
+            for (to, disk, change) in handoffs {
+                let position = start_of(change.target_epoch().unwrap_or_default());
+                let request = CasRequest {
+                    disk,
+                    change,
+                    seen,
+                    position,
+                };
+                match self.client.compare_and_swap(&to, &request).await {
+                    Ok(response) if response.won => self.state.lock().moves.conclude(disk),
+                    _ => pause_after_failure().await,
+                }
+            }
+        }
+    }
+
     async fn keep_reporting(&self) {
         let incarnation = fastrand::u64(..);
         let mut receipt: Option<(MonotonicTimestamp, Instant)> = None;
@@ -174,9 +235,14 @@ impl Agent {
                 let bounds = answer.lag_bounds.into_iter();
                 (state.lag_bounds).extend(bounds.map(|(copy, bound)| (copy, (bound, sent_at))));
                 state.are_copies_reported &= !answer.wants_every_copy;
+                state.standing = answer.standing.or(state.standing);
+                if !answer.arrivals.is_empty() {
+                    Arrival::merge(&mut state.arrivals, answer.arrivals, &self.name);
+                }
             }
             if !answer.wants_every_copy && !is_new_leader {
                 let interval = match report.standbys.is_empty() || answer.wants_fewer_reports {
+                    _ if !report.moves.is_empty() => REPORT_INTERVAL_WITH_MOVES,
                     true => REPORT_INTERVAL,
                     false => REPORT_INTERVAL_WITH_STANDBYS,
                 };
@@ -195,16 +261,21 @@ impl Agent {
         let is_full = !std::mem::replace(&mut state.are_copies_reported, true)
             || (number.wrapping_add(incarnation)).is_multiple_of(REPORTS_PER_FULL_REPORT);
         let micros = |at: Instant| at.elapsed().as_micros().try_into().unwrap_or(0);
+        let moves = state.moves.report();
+        let arrivals = state
+            .arrivals
+            .iter()
+            .take(if is_full { usize::MAX } else { 1 });
         let lag_bounds = state.lag_bounds.iter().map(|(copy, (bound, since))| {
             let seconds = bound.seconds + since.elapsed().as_secs_f64();
             (*copy, LagBound { seconds, ..*bound })
         });
         Report {
-            arrivals: Vec::new(),
+            arrivals: arrivals.cloned().collect(),
             deletions: Vec::new(),
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
-            agent: None,
+            agent: Some(self.id.clone()),
             registration: self.registration.clone(),
             incarnation,
             number,
@@ -213,7 +284,13 @@ impl Agent {
             certificate_expires_at: None,
             capacity_bytes: 1 << 46,
             free_bytes: 1 << 45,
-            space: Vec::new(),
+            space: vec![SpaceReport {
+                drive: None,
+                reserved_bytes: 1 << 36,
+                held_bytes: 1 << 30,
+                lacking_bytes: 0,
+                arriving: BTreeMap::new(),
+            }],
             drives: Vec::new(),
             guests: Default::default(),
             failing_guests: Default::default(),
@@ -221,13 +298,13 @@ impl Agent {
             absent_guests: Default::default(),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
-            orders_generation: None,
-            standing: None,
+            orders_generation: Some(state.seen.generation),
+            standing: state.standing,
             lost_revocation: None,
             forwarders: Default::default(),
             sockets: Default::default(),
             file_bytes_max: None,
-            system: None,
+            system: Some(System::read()),
             longest_socket_name: None,
             attachments: Default::default(),
             fillings: BTreeMap::new(),
@@ -240,25 +317,24 @@ impl Agent {
             is_shutting_down: false,
             changed_since: (!is_full).then(|| number - 1),
             copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
-            moves: Vec::new(),
+            moves,
             standbys: state.standbys.clone(),
             lag_bounds: lag_bounds.collect(),
-            host_tasks: Vec::new(),
+            host_tasks: state.host_tasks.clone(),
         }
     }
 }
 
 impl State {
-    /// Makes and deletes copies as `records` say, and returns the compare-and-swaps that are due.
-    fn follow(
-        &mut self,
-        host: &HostName,
-        mark: RegistryMark,
-        records: &[DiskRecord],
-    ) -> Vec<CasRequest> {
+    /// Makes and deletes copies as `orders` say, and returns the compare-and-swaps that are due.
+    fn follow(&mut self, host: &HostName, orders: &Orders, data_bytes: u64) -> Vec<CasRequest> {
+        let (mark, records) = (orders.mark, &orders.records);
         self.seen = self.seen.max(mark);
         self.standbys.clear();
-        self.are_copies_reported = false;
+        self.moves.follow(host, records, data_bytes);
+        let tasks = orders.host_tasks.iter();
+        self.host_tasks = Vec::from_iter(tasks.map(|(id, task)| (*id, Ok(perform(task, records)))));
+        let before = self.copies.clone();
         let mut requests = Vec::new();
         for record in records {
             let mut ask = |change| {
@@ -279,7 +355,12 @@ impl State {
                 }
                 let copy = (self.copies.entry(id)).or_insert_with(|| new_copy(record, id, role));
                 copy.notes.seen = record.mark();
-                enter_epoch(copy, record.epoch);
+                copy.allocated_bytes = data_bytes;
+                match (role, copy.state) {
+                    (Role::Retired, _) => copy.state = CopyState::Stale,
+                    (Role::Owner, CopyState::Replica) => serve(copy, record),
+                    _ => enter_epoch(copy, record.epoch),
+                }
                 match copy.state {
                     CopyState::Closed => ask(Change::Claim {
                         copy: id,
@@ -295,6 +376,7 @@ impl State {
                 }
             }
         }
+        self.are_copies_reported &= self.copies == before;
         requests
     }
 
@@ -303,13 +385,32 @@ impl State {
         let record = &response.located.record;
         self.seen = self.seen.max(response.located.mark);
         if let Some((grant, copy)) = response.grant.zip(self.copies.get_mut(&record.owner.copy)) {
-            copy.state = CopyState::Serving;
-            (copy.epochs.asked, copy.epochs.won) = (grant.epoch, grant.epoch);
+            serve(copy, record);
             copy.proof = Some(grant.proof);
-            copy.no_loss_since = Some(record.no_loss_since);
-            enter_epoch(copy, grant.epoch);
             self.are_copies_reported = false;
         }
+    }
+}
+
+fn serve(copy: &mut CopyReport, record: &DiskRecord) {
+    copy.state = CopyState::Serving;
+    (copy.epochs.asked, copy.epochs.won) = (record.epoch, record.epoch);
+    copy.no_loss_since = Some(record.no_loss_since);
+    enter_epoch(copy, record.epoch);
+}
+
+/// Finds every standby equal to its disk.
+fn perform(task: &HostTask, records: &[DiskRecord]) -> Verified {
+    let verified = records.iter().filter(|it| *task == HostTask::Verify(it.id));
+    let compared = (verified.flat_map(DiskRecord::standby_locations)).map(|at| Comparison {
+        host: at.host.clone(),
+        copy: at.copy,
+        bytes_compared: 0,
+        bytes_different: 0,
+    });
+    Verified {
+        compared: compared.collect(),
+        ..Verified::default()
     }
 }
 
@@ -360,14 +461,14 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         epochs: Default::default(),
         durable: Position::default(),
         open_id: copy.0,
-        allocated_bytes: record.size_bytes / 2,
+        allocated_bytes: 0,
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,
         bytes_received: 0,
         common_point_taken_at: None,
         awaited_standby: None,
-        point_taken_at: (!is_owner).then_some(1_800_000_000_000),
+        point_taken_at: (role == Role::Standby).then_some(1_800_000_000_000),
         no_loss_since: None,
         furthest: Position::default(),
         is_in_doubt: false,

@@ -2,12 +2,13 @@
 
 use std::env;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_api::Client;
 use tidewater_ownership::HostName;
-use tidewater_rig::{Cluster, Role, Store, built_binary};
+use tidewater_rig::{Cluster, Process, Role, Store, built_binary};
 use tidewater_transport::Security;
 use tokio::time::{Instant, sleep};
 
@@ -15,12 +16,15 @@ use crate::cost::{Baseline, metrics};
 use crate::evacuation::{Faults, Trial};
 use crate::faults::{Saboteur, leader};
 use crate::figures::Figures;
-use crate::population::{Load, Population, STANDBY_STRIDE, for_each};
+use crate::population::{Load, Population, STANDBY_STRIDE, for_each, until};
+use crate::{churn, light, patching};
 
 /// One host in this many stays down after a power failure, in the trial that has any such hosts.
 const DEAD_HOST_STRIDE: usize = 100;
 /// Each host's high-water marks are written to the registry at most once in this period.
 const HIGH_WATER_MARK_SECONDS: u64 = 120;
+/// Each light agent keeps two or three connections, and a process may be allowed only 20,000.
+const LIGHT_AGENTS_PER_PROCESS: usize = 2500;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -28,7 +32,13 @@ pub(crate) struct Options {
     hosts: usize,
     #[arg(long, default_value_t = 50)]
     racks: usize,
-    /// How many hosts a trial evacuates, unless it takes a whole rack.
+    /// Use light agents, which store nothing, in racks of 40. They suit the trials `admitted` and `leader`.
+    #[arg(long, conflicts_with = "tls")]
+    light: bool,
+    /// How many moves the trial `churn` makes.
+    #[arg(long, default_value_t = 18_400)]
+    moves: usize,
+    /// How many hosts a trial evacuates or has out at once, unless it takes a whole rack.
     #[arg(long, default_value_t = 30)]
     evacuate: usize,
     #[arg(
@@ -60,6 +70,8 @@ enum Kind {
     Rack,
     /// The leading controller, etcd's leader and a destination rack are killed in turn.
     Faults,
+    /// Only the leading controller is killed.
+    Leader,
     /// Every controller and agent is restarted during the evacuation.
     Rolling,
     /// Every agent is killed and started together.
@@ -68,6 +80,10 @@ enum Kind {
     Power,
     /// Every machine loses power, and one host in a hundred stays down until it has been waived.
     PowerAndDeadHosts,
+    /// One order patches every host but the last. No trial can follow this one.
+    Rollout,
+    /// Every disk is moved again and again, so this is for a few hosts. No trial can follow it either.
+    Churn,
 }
 
 struct Fleet<'a> {
@@ -95,26 +111,36 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
         .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);
     let mut racks = vec![Vec::new(); options.racks];
     for index in 0..options.hosts {
-        let name = format!("host-{index:04}");
         let rack = index * options.racks / options.hosts;
-        racks[rack].push(name.parse()?);
-        builder = builder.host(name, rack_name(rack));
+        if options.light {
+            racks[rack].push(light::host_name(index)?);
+        } else {
+            let name = format!("host-{index:04}");
+            racks[rack].push(name.parse()?);
+            builder = builder.host(name, rack_name(rack));
+        }
     }
     let cluster = &builder.start()?;
+    let controllers = cluster.with_role(Role::Controller);
+    let controllers = Vec::from_iter(controllers.map(|node| node.listen_address().to_string()));
+    let light_hosts = options.hosts * usize::from(options.light);
+    let _light_agents = start_light_agents(cluster, &controllers, light_hosts, load)?;
     figures.begin(&format!(
         "{} hosts in {} racks",
         options.hosts, options.racks
     ));
-    figures.note("all hosts up, s", started.elapsed().as_secs_f64());
-
-    let controllers = cluster
-        .with_role(Role::Controller)
-        .map(|node| node.listen_address().to_string());
     let security = match options.tls {
         true => Security::load(cluster.issue("operator", "fleet")?)?,
         false => Security::insecure(),
     };
-    let client = Client::new(controllers.collect(), &security);
+    let client = Client::new(controllers, &security);
+    let are_up = until("the hosts to be up", async || {
+        let up = client.status().await?.hosts_up;
+        ensure!(up == options.hosts as u64, "{up} hosts are up");
+        Ok(())
+    });
+    cluster.sandbox().explain(are_up.await)?;
+    figures.note("all hosts up, s", started.elapsed().as_secs_f64());
     let population = Population::new(client, security, load);
     let mut fleet = Fleet {
         options,
@@ -126,6 +152,29 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
     cluster.sandbox().explain(fleet.perform().await)
 }
 
+fn start_light_agents(
+    cluster: &Cluster,
+    controllers: &[String],
+    hosts: usize,
+    load: Load,
+) -> Result<Vec<Process>> {
+    let start = |first| {
+        let mut command = Command::new(env::current_exe()?);
+        command.arg("light").args([
+            format!("--controller={}", controllers.join(",")),
+            format!("--first={first}"),
+            format!("--hosts={}", LIGHT_AGENTS_PER_PROCESS.min(hosts - first)),
+            format!("--data-mib={}", load.data_mib),
+            format!("--link={}bit", 8 * load.link),
+        ]);
+        (cluster.sandbox()).spawn(&format!("light-{first}"), &mut command)
+    };
+    (0..hosts)
+        .step_by(LIGHT_AGENTS_PER_PROCESS)
+        .map(start)
+        .collect()
+}
+
 impl Fleet<'_> {
     async fn perform(&mut self) -> Result<()> {
         let hosts = self.racks.concat();
@@ -133,7 +182,9 @@ impl Fleet<'_> {
         let started = Instant::now();
         self.population.settle(&hosts).await?;
         figures.note("disks made and written, s", started.elapsed().as_secs_f64());
-        self.rest(true).await?;
+        if !self.options.light {
+            self.rest(true).await?;
+        }
         let started = Instant::now();
         self.population.protect(&hosts, STANDBY_STRIDE).await?;
         figures.note(
@@ -141,15 +192,20 @@ impl Fleet<'_> {
             started.elapsed().as_secs_f64(),
         );
         self.rest(false).await?;
+        let mut emptied = Vec::new();
         for &kind in self
             .options
             .trials
             .iter()
             .filter(|kind| **kind != Kind::None)
         {
+            self.refill(&emptied).await?;
             figures.begin(&format!("Trial: {kind:?}"));
-            self.try_out(kind).await?;
+            emptied = self.try_out(kind).await?;
             self.cluster.ensure_no_crash()?;
+        }
+        if self.options.light {
+            return Ok(());
         }
         figures.begin("At the end");
         self.population.verify(|_, _| true).await?;
@@ -192,7 +248,8 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    async fn try_out(&mut self, kind: Kind) -> Result<()> {
+    /// Returns the hosts that the trial has emptied.
+    async fn try_out(&mut self, kind: Kind) -> Result<Vec<HostName>> {
         let Self {
             cluster,
             racks,
@@ -222,24 +279,43 @@ impl Fleet<'_> {
             Kind::None | Kind::Admitted => {}
             Kind::AllAtOnce => trial.order.all_at_once = true,
             Kind::Faults => trial.faults = Faults::Kills,
+            Kind::Leader => trial.faults = Faults::Leaders,
+            Kind::Rollout => {
+                let baseline = Baseline::take(cluster, &[Role::Controller, Role::Etcd])?;
+                let max_out = self.options.evacuate;
+                patching::run(cluster, &racks.concat(), max_out, population, figures).await?;
+                return baseline.describe_controllers(figures).map(|()| Vec::new());
+            }
+            Kind::Churn => {
+                churn::run(
+                    cluster,
+                    &racks.concat(),
+                    self.options.moves,
+                    population,
+                    figures,
+                )
+                .await?;
+                return Ok(Vec::new());
+            }
             Kind::Rolling => trial.faults = Faults::Restarts,
             Kind::Rack => {
                 trial = Trial::of_capped_rack(&client, &rack_name(0), &racks[0], link).await?;
             }
             Kind::Restart => {
                 saboteur.restart_all().await?;
-                return population.await_standbys().await;
+                return population.await_standbys().await.map(|()| Vec::new());
             }
             Kind::Power | Kind::PowerAndDeadHosts => {
                 let hosts = racks.concat().into_iter().step_by(DEAD_HOST_STRIDE);
                 let dead = Vec::from_iter(hosts.filter(|_| kind == Kind::PowerAndDeadHosts));
                 saboteur.cut_all_power(&dead).await?;
-                return population.await_standbys().await;
+                return population.await_standbys().await.map(|()| Vec::new());
             }
         }
         let baseline = Baseline::take(cluster, &[Role::Controller, Role::Etcd])?;
         let tried = trial.run(population, figures, async |watcher| match kind {
             Kind::Faults => saboteur.strike(watcher).await,
+            Kind::Leader => saboteur.kill_leader(watcher).await,
             Kind::Rolling => saboteur.roll(watcher).await,
             _ => Ok(Vec::new()),
         });
@@ -249,12 +325,16 @@ impl Fleet<'_> {
         }
 
         client.set_rack_uplink(&rack_name(0), None).await?;
-        population.evict(&trial.sources).await?;
-        for_each(&trial.sources, async |host| {
-            Ok(client.uncordon_host(host).await?)
-        })
-        .await?;
-        population.settle(&trial.sources).await?;
-        population.protect(&trial.sources, STANDBY_STRIDE).await
+        Ok(trial.sources)
+    }
+
+    /// Gives `hosts` new disks in place of those that have left them.
+    async fn refill(&mut self, hosts: &[HostName]) -> Result<()> {
+        let population = &mut self.population;
+        population.evict(hosts).await?;
+        let client = &population.client;
+        for_each(hosts, async |host| Ok(client.uncordon_host(host).await?)).await?;
+        population.settle(hosts).await?;
+        population.protect(hosts, STANDBY_STRIDE).await
     }
 }

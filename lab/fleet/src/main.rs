@@ -3,6 +3,7 @@
 //! A broken promise fails the run. A figure that misses its target is marked, and
 //! fails the run only under `--strict`, since it depends on the machine.
 
+mod churn;
 mod cost;
 mod evacuation;
 mod faults;
@@ -12,6 +13,7 @@ mod lag_audit;
 mod light;
 mod local;
 mod outside;
+mod patching;
 mod population;
 mod residents;
 mod rollout;
@@ -41,7 +43,7 @@ enum Place {
     Run(local::Options),
     /// Evacuates hosts of a running cluster that holds nothing else.
     Outside(outside::Options),
-    /// Adds idle hosts that store nothing to a running cluster, until it is interrupted.
+    /// Adds hosts that store nothing to a running cluster, until it is interrupted.
     Light(light::Options),
     /// Patches a fleet that a file describes, in the model or with real agents.
     #[command(subcommand)]
@@ -60,7 +62,7 @@ async fn main() -> Result<()> {
     match place {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
-        Place::Light(options) => drop(light::start(&options)?.join_all().await),
+        Place::Light(options) => drop(light::start(&options, load)?.join_all().await),
         Place::Rollout(command) => rollout::perform(command, load.seed, &figures)?,
     }
     ensure!(

@@ -1,6 +1,8 @@
 //! The fleet's disks: making them, checking them, and putting them back after a trial.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,9 +12,12 @@ use tidewater_api::units::parse_rate;
 use tidewater_api::{AddStandby, Client, CopyRole, CreateDisk, DiskFilter, StandbyState};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_transport::Security;
-use tokio::time::{Instant, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::guest::{BLOCK_BYTES, Guest};
+use crate::figures::Figures;
+use crate::guest::{BLOCK_BYTES, Crowd, Experience, Guest};
+use crate::light::is_light;
 
 /// How long to wait for something that must happen. It is a generous guess, meant for a large fleet
 /// on a busy machine.
@@ -22,6 +27,8 @@ const REQUESTS_AT_ONCE: usize = 192;
 const TRANSFERS_AT_ONCE: usize = 24;
 /// One disk in this many has a standby.
 pub(crate) const STANDBY_STRIDE: usize = 8;
+/// What a guest that follows its disk writes in a second.
+const FOLLOWING_GUEST_BYTES: f64 = 5.0 * BLOCK_BYTES as f64;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(crate) struct Load {
@@ -37,7 +44,7 @@ pub(crate) struct Load {
     pub seed: u64,
 }
 
-/// A disk, and the host that it starts each trial on.
+/// A disk, and the host that it starts each trial on. The guest of a light host's disk does nothing.
 #[derive(Debug)]
 pub(crate) struct Tenant {
     pub home: HostName,
@@ -56,6 +63,13 @@ pub(crate) struct Population {
     /// Further disks, which are only shown: those of light hosts, and those from an earlier run.
     pub untouched: Vec<DiskName>,
     random: Rng,
+}
+
+/// Guests that write wherever their disks go. Their tenants are out of the population meanwhile.
+#[derive(Debug, Default)]
+pub(crate) struct FollowingGuests {
+    pub crowd: Arc<Crowd>,
+    tasks: JoinSet<(DiskName, Tenant, Experience)>,
 }
 
 pub(crate) fn disk_name(host: &HostName, index: usize) -> Result<DiskName> {
@@ -131,7 +145,9 @@ impl Population {
         let settled = for_each(requests, async |(request, seed)| {
             let disk = self.client.create_disk(&request).await?;
             let guest = Guest::new(seed, disk.size_bytes, BLOCK_BYTES, self.security.clone());
-            guest.install(&disk.attach_uri).await?;
+            if !is_light(&disk.owner) {
+                guest.install(&disk.attach_uri).await?;
+            }
             Ok((
                 request.name,
                 Tenant {
@@ -148,6 +164,7 @@ impl Population {
 
     /// Gives every `stride`th disk on `hosts` a standby, and waits until all are current.
     pub(crate) async fn protect(&mut self, hosts: &[HostName], stride: usize) -> Result<()> {
+        let hosts = BTreeSet::from_iter(hosts);
         let tenants = self
             .tenants
             .iter_mut()
@@ -186,7 +203,7 @@ impl Population {
         let tenants = self
             .tenants
             .iter_mut()
-            .filter(|(_, disk)| hosts.contains(&disk.home));
+            .filter(|(_, disk)| !is_light(&disk.home) && hosts.contains(&disk.home));
         let seeded: Vec<_> = tenants
             .map(|tenant| (tenant, self.random.u64(..)))
             .collect();
@@ -208,7 +225,7 @@ impl Population {
         let tenants = self
             .tenants
             .iter()
-            .filter(|(name, tenant)| wanted(name, tenant));
+            .filter(|(name, tenant)| !is_light(&tenant.home) && wanted(name, tenant));
         let verified = for_each_of(
             TRANSFERS_AT_ONCE,
             tenants,
@@ -240,6 +257,49 @@ impl Population {
             },
         );
         verified.await.map(drop)
+    }
+
+    /// Starts guests on about `count` disks. Each uses the URI that `uri` gives it.
+    pub(crate) fn start_following_guests(
+        &mut self,
+        count: usize,
+        uri: impl Fn(&DiskName, &Tenant) -> String,
+    ) -> FollowingGuests {
+        let (mut guests, all) = (FollowingGuests::default(), self.tenants.len());
+        let is_chosen =
+            |_: &_, it: &mut Tenant| !is_light(&it.home) && self.random.usize(..all) < count;
+        for (name, mut tenant) in self.tenants.extract_if(.., is_chosen) {
+            let (uri, crowd) = (uri(&name, &tenant), Arc::clone(&guests.crowd));
+            guests.tasks.spawn(async move {
+                let experience = tenant
+                    .guest
+                    .commit(&uri, FOLLOWING_GUEST_BYTES, &crowd)
+                    .await;
+                (name, tenant, experience)
+            });
+        }
+        guests
+    }
+
+    /// Stops `guests`, and fails if any has met an error.
+    pub(crate) async fn stop_guests(
+        &mut self,
+        guests: FollowingGuests,
+        figures: &Figures,
+    ) -> Result<()> {
+        guests.crowd.is_stopping.store(true, Relaxed);
+        let stopped = timeout(TIMEOUT, guests.tasks.join_all()).await;
+        let mut longest = Duration::ZERO;
+        for (name, tenant, experience) in stopped.context("a guest hangs")? {
+            ensure!(
+                experience.disturbances == 0,
+                "the guest of {name} met errors"
+            );
+            longest = longest.max(experience.longest_write);
+            self.tenants.insert(name, tenant);
+        }
+        figures.note("a guest's longest write, ms", longest.as_secs_f64() * 1e3);
+        Ok(())
     }
 
     /// Deletes the disks that started on `hosts`.

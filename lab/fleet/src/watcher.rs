@@ -11,8 +11,8 @@ use tidewater_ownership::DiskName;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
-const SHOW_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const SHOW_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The background tasks that poll the cluster. They stop when this is dropped.
 #[derive(Debug)]
