@@ -22,12 +22,7 @@ pub(crate) fn expect_host(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
 
 /// Fails unless some host is in `rack`.
 pub(crate) fn expect_rack(cluster: &Cluster, rack: &str) -> ApiResult<()> {
-    if cluster
-        .catalog
-        .hosts
-        .values()
-        .any(|host| host.registration.rack == rack)
-    {
+    if cluster.catalog.index.hosts.in_rack(rack).next().is_some() {
         return Ok(());
     }
     Err(ApiError::not_found(format!(

@@ -434,6 +434,14 @@ impl Cluster<'_> {
         records.filter_map(|record| Some((record, record.moving.as_ref()?)))
     }
 
+    /// Like [`Cluster::moves_under_way`], without the moves that only wait for their turn.
+    pub(crate) fn streaming_moves(
+        &self,
+    ) -> impl Iterator<Item = (&Versioned<DiskRecord>, &ownership::Move)> {
+        let records = self.catalog.records(&self.catalog.index.streaming);
+        records.filter_map(|record| Some((record, record.moving.as_ref()?)))
+    }
+
     /// The source's latest report on the move, if the source is up and the report is about the
     /// move's present destination.
     pub(crate) fn move_report(

@@ -108,8 +108,8 @@ pub(crate) struct Controller {
     pub rebalancing: tokio::sync::Mutex<()>,
     /// Held while an evacuation is checked and stored, so that two orders do not count on the same room.
     pub ordering_evacuation: tokio::sync::Mutex<()>,
-    /// Held for a check of the alerts, so that an older result never overwrites a newer one.
-    pub alerting: Mutex<()>,
+    /// Held for a check of the alerts, so that an older result never overwrites a newer one. It counts them.
+    pub alerting: Mutex<usize>,
     pub inbox: Inbox,
     pub may_lack_space: crate::capacity::reclaiming::Suspects,
     pub tries: Tries,
@@ -241,7 +241,7 @@ impl Controller {
             tries: Tries::default(),
             rollouts: Default::default(),
             verifications: Verifications::default(),
-            alerting: Mutex::new(()),
+            alerting: Mutex::new(0),
             inbox: Inbox::default(),
             may_lack_space: Default::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),

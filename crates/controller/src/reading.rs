@@ -1,17 +1,60 @@
 //! The ways to read a controller's state, which keep a large fleet's scans from delaying one another
 //! and the requests about single disks. `journal/scale.md` has the measurements.
 
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName};
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::ApiResult;
+use crate::state_lock::blocking;
 use crate::store::{Entry, Generation, HEAD, NameEntry};
 
 /// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
 /// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
 pub(crate) const ITEMS_PER_HOLD: usize = 256;
+
+/// Does `work`, which concerns this many `items`. If they are many, the runtime carries on without this thread.
+pub(crate) fn lengthy<T>(items: usize, work: impl FnOnce() -> T) -> T {
+    if items > ITEMS_PER_HOLD {
+        blocking(work)
+    } else {
+        work()
+    }
+}
+
+/// Up to `count` of `items`, whose turn it is in the round that has this `number`.
+pub(crate) fn in_turn<T>(
+    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+    count: usize,
+    number: usize,
+) -> impl Iterator<Item = T> {
+    let items = items.into_iter();
+    let turns = items.len().div_ceil(count).max(1);
+    items.skip(number % turns * count).take(count)
+}
+
+/// Goes round and round a set of disks that may change meanwhile, for a slow loop that must not look at all at once.
+#[derive(Debug, Default)]
+pub(crate) struct Cursor(Option<DiskId>);
+
+impl Cursor {
+    /// A loop that takes this many every two seconds is through 200,000 disks in about three minutes.
+    const DISKS_AT_ONCE: usize = 8 * ITEMS_PER_HOLD;
+
+    pub(crate) fn next(&mut self, disks: &BTreeSet<DiskId>) -> Vec<DiskId> {
+        let rest = disks.range((
+            self.0.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        ));
+        let next = Vec::from_iter(rest.take(Self::DISKS_AT_ONCE).copied());
+        self.0 = next.get(Self::DISKS_AT_ONCE - 1).copied();
+        next
+    }
+}
 
 impl Controller {
     /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
@@ -29,21 +72,17 @@ impl Controller {
 
     /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every
     /// scan of all hosts or all standbys must be made this way.
-    #[track_caller]
     pub(crate) fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
-        for slice in items.chunks(ITEMS_PER_HOLD) {
-            self.read(|cluster| look(cluster, slice));
-        }
+        lengthy(items.len(), || {
+            for slice in items.chunks(ITEMS_PER_HOLD) {
+                self.read(|cluster| look(cluster, slice));
+            }
+        });
     }
 
     /// The name of every registered host, in order.
     pub(crate) fn host_names(&self) -> Vec<HostName> {
-        self.read(|cluster| cluster.catalog.hosts.keys().cloned().collect())
-    }
-
-    /// Every disk that has a standby.
-    pub(crate) fn protected_disks(&self) -> Vec<DiskId> {
-        self.read(|cluster| cluster.catalog.index.protected.iter().copied().collect())
+        self.read(|cluster| cluster.catalog.index.hosts.all().to_vec())
     }
 
     /// Like [`Controller::catch_up`], but all who call during one check share the next. After an

@@ -3,20 +3,22 @@
 //! - *Scans* read much, for tens of milliseconds in a large fleet.
 //! - *Brief readers* look at one disk or host, and never wait for a scan.
 //! - *Writers* change the state. One with much to do takes turns: with brief readers every millisecond,
-//!   and with scans far less often. If it let a scan in each time, it would get next to nothing done.
+//!   and with scans so that it has two thirds of the time, however long those are.
 //!
 //! `journal/scale.md` has the measurements.
 
 use std::ops::{Deref, DerefMut};
 use std::panic::Location;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::cluster::State;
 
-/// How long a writer that takes turns keeps brief readers waiting, and how long it keeps scans waiting.
-/// The second is about as long as the longest regular scan, so each side gets half of a busy lock.
+/// How long a writer that takes turns keeps brief readers waiting, and the longest that it keeps scans waiting.
+/// The second is about as long as the longest scan.
 const SHORT_TURN: Duration = Duration::from_millis(1);
 const LONG_TURN: Duration = Duration::from_millis(40);
 /// A holder that keeps the lock for longer than this is logged.
@@ -29,20 +31,25 @@ pub(crate) struct StateLock {
     /// for a scan at `state`, where brief readers would queue behind it.
     gate: RwLock<()>,
     state: RwLock<State>,
+    /// The longest scan since a writer last began its turn.
+    scan_micros: AtomicU64,
 }
 
 /// A scan's hold of the lock.
 pub(crate) struct Scan<'a> {
     state: RwLockReadGuard<'a, State>,
     _gate: RwLockReadGuard<'a, ()>,
-    _timer: Timer,
+    timer: Timer,
+    longest_micros: &'a AtomicU64,
 }
 
 /// A writer's hold of the lock.
 pub(crate) struct Writer<'a> {
     state: RwLockWriteGuard<'a, State>,
     gate: RwLockWriteGuard<'a, ()>,
-    gate_since: Instant,
+    lock: &'a StateLock,
+    /// When scans get their next turn.
+    turn_end: Instant,
     timer: Timer,
 }
 
@@ -52,21 +59,32 @@ struct Timer {
     by: &'static Location<'static>,
 }
 
+/// Does `work`, which may keep this thread for long. Another takes over its tasks and its sockets meanwhile.
+pub(crate) fn blocking<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+        _ => work(),
+    }
+}
+
 impl StateLock {
     pub(crate) fn new(state: State) -> Self {
         Self {
             gate: RwLock::new(()),
             state: RwLock::new(state),
+            scan_micros: AtomicU64::new(0),
         }
     }
 
     #[track_caller]
     pub(crate) fn read(&self) -> Scan<'_> {
-        let gate = self.gate.read();
+        let gate = (self.gate.try_read_for(2 * SHORT_TURN))
+            .unwrap_or_else(|| blocking(|| self.gate.read()));
         Scan {
             state: self.state.read(),
             _gate: gate,
-            _timer: Timer::start(Location::caller()),
+            timer: Timer::start(Location::caller()),
+            longest_micros: &self.scan_micros,
         }
     }
 
@@ -76,13 +94,28 @@ impl StateLock {
 
     #[track_caller]
     pub(crate) fn write(&self) -> Writer<'_> {
-        let gate = self.gate.write();
+        let gate = (self.gate.try_write_for(2 * SHORT_TURN))
+            .unwrap_or_else(|| blocking(|| self.gate.write()));
         Writer {
             state: self.state.write(),
             gate,
-            gate_since: Instant::now(),
+            lock: self,
+            turn_end: self.begin_turn(),
             timer: Timer::start(Location::caller()),
         }
+    }
+
+    /// Returns the end of a writer's turn that begins now.
+    fn begin_turn(&self) -> Instant {
+        let scan = Duration::from_micros(self.scan_micros.swap(0, Relaxed));
+        Instant::now() + (2 * scan).clamp(SHORT_TURN, LONG_TURN)
+    }
+}
+
+impl Drop for Scan<'_> {
+    fn drop(&mut self) {
+        let micros = self.timer.since.elapsed().as_micros();
+        (self.longest_micros).fetch_max(micros.try_into().unwrap_or(0), Relaxed);
     }
 }
 
@@ -92,12 +125,12 @@ impl Writer<'_> {
         if self.timer.since.elapsed() < SHORT_TURN {
             return;
         }
-        if self.gate_since.elapsed() < LONG_TURN {
+        if Instant::now() < self.turn_end {
             RwLockWriteGuard::bump(&mut self.state);
         } else {
             let gate = &mut self.gate;
             RwLockWriteGuard::unlocked_fair(&mut self.state, || RwLockWriteGuard::bump(gate));
-            self.gate_since = Instant::now();
+            self.turn_end = self.lock.begin_turn();
         }
         self.timer.since = Instant::now();
     }

@@ -22,6 +22,6 @@ pub(crate) use emptying::{
     Departure, drive_orders, emptying, is_drive_empty, local_departures, machine_must_leave,
     must_leave_host,
 };
-pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space};
+pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space, may_be_short};
 pub(crate) use stale::expired_copies;
 pub(crate) use view::{FleetSpace, drive_spaces, host_space};

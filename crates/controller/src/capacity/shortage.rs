@@ -48,6 +48,11 @@ fn figures(status: &HostStatus) -> impl Iterator<Item = (DriveKey, u64, u64)> {
     .chain(status.drives.is_empty().then_some(whole))
 }
 
+/// Whether any of the host's drives is short of space, unless stale copies give way.
+pub(crate) fn may_be_short(status: &HostStatus) -> bool {
+    figures(status).any(|(_, free, all)| shortage(free, all, false).is_some())
+}
+
 /// The [`figures`] of the copy's drive if that is short of space. If it is not known, any of the host's counts.
 fn short_drives(
     cluster: &Cluster,

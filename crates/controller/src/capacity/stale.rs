@@ -6,7 +6,7 @@
 //! a copy that holds anything which the record does not know of.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Change, DiskRecord, KeepReason, Retired};
+use tidewater_ownership::{Change, DiskId, DiskRecord, KeepReason, Retired};
 
 use crate::cluster::Cluster;
 use crate::config::Config;
@@ -83,8 +83,12 @@ fn has_sound_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
     serves && !is_in_doubt && !differs && !is_damaged
 }
 
-/// The updates that discard retired copies whose retention has ended.
-pub(crate) fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
+/// The updates that discard those retired copies of `disks` whose retention has ended.
+pub(crate) fn expired_copies(
+    cluster: &Cluster,
+    config: &Config,
+    disks: &[DiskId],
+) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
         let keep = match retired.is_abandoned() {
@@ -93,7 +97,7 @@ pub(crate) fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Registry
         };
         retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };
-    let records = cluster.catalog.records(&cluster.catalog.index.retaining);
+    let records = cluster.catalog.records(disks);
     let discards = records.filter_map(|record| {
         // A move that is queued for that host will take the copy over.
         let destination = record.moving.as_ref().map(|job| &job.to.host);

@@ -9,12 +9,12 @@ use tokio::time::sleep;
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::failover;
-use crate::fleet::{Seconds, Silence};
+use crate::fleet::{FRESH_SECONDS, Seconds, Silence};
 use crate::store::RegistryUpdate;
 
 /// The time between two steps of a failover. A VM needs three steps, so this adds little to its outage.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
-/// How often all hosts are checked for silence. It is a judgement: a twentieth of the shortest
+/// How often the silent hosts are looked at. It is a judgement: a twentieth of the shortest
 /// `--failover-after`.
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -77,11 +77,19 @@ fn note_orders(State { catalog, fleet, .. }: &mut State) {
 fn automatic_orders(controller: &Controller, limit: Seconds) -> Vec<RegistryUpdate> {
     controller.state.write().fleet.notice_pause();
     let mut silent = Vec::<HostName>::new();
-    let mut expected = 0;
-    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
-        for host in hosts.iter().filter(|host| !cluster.is_off_on_purpose(host)) {
-            expected += 1;
-            silent.extend(cluster.is_known_down(host).then(|| host.clone()));
+    let (mut expected, unheard) = controller.read(|cluster| {
+        let unheard = (cluster.fleet.attention).unheard_since(cluster.now - FRESH_SECONDS);
+        (
+            cluster.catalog.hosts.len(),
+            Vec::from_iter(unheard.cloned()),
+        )
+    });
+    controller.read_in_slices(&unheard, |cluster, hosts| {
+        for host in hosts {
+            match cluster.is_off_on_purpose(host) {
+                true => expected -= 1,
+                false => silent.extend(cluster.is_known_down(host).then(|| host.clone())),
+            }
         }
     });
     let silence = Silence {

@@ -15,6 +15,7 @@ use tidewater_ownership::{
 };
 
 use super::activities::Activities;
+use crate::monitoring::VACANT_SECONDS_MAX;
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
 /// [`Fleet`](super::Fleet).
@@ -206,6 +207,19 @@ impl HostStatus {
                 .map(|standby| (standby.copy, standby))
                 .collect(),
         }
+    }
+
+    /// Whether this report may call for an alert that does not follow from its copies and standbys. Each such
+    /// report has its host's alerts checked. Any other alert begins only when the host's turn has come.
+    pub(super) fn may_need_alert(&self) -> bool {
+        let is_newly_vacant = |since: &Seconds| self.received - since < 2.0 * VACANT_SECONDS_MAX;
+        !self.failing_guests.is_empty()
+            || !self.mute_guests.is_empty()
+            || !self.awaiting_since.is_empty()
+            || self.vacant_since.values().any(is_newly_vacant)
+            || self.lost_revocation.is_some()
+            || self.drives.iter().any(|it| it.problem.is_some())
+            || crate::capacity::may_be_short(self)
     }
 
     /// Whether `report` lists the changes since this report, so that the two together are complete.

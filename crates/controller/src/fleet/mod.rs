@@ -5,6 +5,7 @@
 //! second. A new leader starts with none, and has it back after one round of reports.
 
 mod activities;
+mod attention;
 mod failovers;
 mod headway;
 mod host_status;
@@ -19,6 +20,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 pub(crate) use self::activities::shown_period;
+pub(crate) use attention::{OVERDUE_SECONDS, ROUTINE_LAG_SECONDS};
 pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
 use headway::Headway;
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
@@ -84,6 +86,7 @@ pub(crate) struct Fleet {
     /// When a host last proved an upgrade or a revocation that the registry lacked.
     pub reminded_at: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
+    pub attention: attention::Attention,
     /// For each name of a disk, the hosts whose last reports have guests of it.
     guest_hosts: HashMap<DiskName, BTreeSet<HostName>>,
     /// The guests that an owner has reported since their own host's last report, which lacks them.
@@ -97,6 +100,8 @@ pub(crate) struct Fleet {
     pub rollouts: HashMap<String, std::sync::Arc<crate::rollout::Outlook>>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
+    /// The moves that may have been queued since their last events.
+    pub newly_queued: Vec<MoveId>,
     /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
     /// The id of the return for which this leader has seen each standby being seeded.
@@ -109,6 +114,8 @@ pub(crate) struct Fleet {
     pub seeding: HashMap<CopyId, DiskId>,
     /// The highest durable position at which this controller knows each copy to have been.
     pub high_water_marks: HashMap<CopyId, Position>,
+    /// The disks that may have a standby whose first high-water mark has yet to be stored.
+    pub unmarked: BTreeSet<DiskId>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What each host's libvirt service has last reported.
@@ -233,6 +240,9 @@ impl Fleet {
             generation_since: 0.0,
             reminded_at: 0.0,
             hosts: HashMap::new(),
+            attention: attention::Attention::new(catalog),
+            newly_queued: progress.keys().copied().collect(),
+            unmarked: catalog.index.protected.clone(),
             guest_hosts: HashMap::new(),
             unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
@@ -393,6 +403,7 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return;
         }
+        self.attention.compare(host, previous, &report, now);
         let calls = &mut self.roll_calls;
         calls.latest_seen = calls.latest_seen.max(report.seen);
         if let Some(previous) = previous.filter(|_| report.changed_since.is_none()) {
@@ -422,6 +433,7 @@ impl Fleet {
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
+        self.attention.enter(catalog, host, Some(&status));
         self.hosts.insert(host.clone(), status);
     }
 
@@ -689,6 +701,7 @@ impl Fleet {
                 (old.admitted, old.background, &old.to) != (job.admitted, job.background, &job.to)
             };
             if old_job.is_none_or(is_new_stage) {
+                self.newly_queued.extend((!job.admitted).then_some(job.id));
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
                 *progress = MoveProgress {
                     since: now,
@@ -701,6 +714,7 @@ impl Fleet {
             }
         }
         for location in after.into_iter().flat_map(DiskRecord::standby_locations) {
+            self.unmarked.extend(after.map(|record| record.id));
             if before.is_none_or(|before| before.role(location.copy).is_none()) {
                 let promoted = old_job.filter(|job| job.successor == location.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));

@@ -9,13 +9,14 @@ use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Unfit};
 use crate::planner::{self, Purpose};
+use crate::reading::ITEMS_PER_HOLD;
 use crate::{capacity, checks, reconciler};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Waits for the owner's next report, because a guest may have filled the disk since the last one.
-/// There is no wait if the possible destinations have room even for a full disk.
+/// There is no wait if the possible destinations have room even for a full disk. Of a large fleet, a sample must.
 pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Option<&HostName>) {
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
@@ -28,7 +29,10 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
             .host_status(&record.owner.host)
             .filter(|_| cluster.is_up(&record.owner.host));
         owner.is_none_or(|owner| owner.received > asked_at)
-            || to.map_or_else(|| cluster.fleet.hosts.keys().all(fits), fits)
+            || to.map_or_else(
+                || cluster.fleet.hosts.keys().take(ITEMS_PER_HOLD).all(fits),
+                fits,
+            )
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_known).await;
 }

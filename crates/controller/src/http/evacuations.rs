@@ -218,12 +218,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
     }
     for rack in &request.racks {
         checks::expect_rack(cluster, rack)?;
-        let members = cluster
-            .catalog
-            .hosts
-            .iter()
-            .filter(|(_, host)| host.registration.rack == *rack);
-        hosts.extend(members.map(|(host, _)| host));
+        hosts.extend(cluster.catalog.index.hosts.in_rack(rack));
     }
     if hosts.is_empty() {
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));

@@ -94,7 +94,7 @@ async fn alerts(State(controller): Shared, headers: HeaderMap) -> Reply<Vec<Aler
         () = has_heard => {}
         () = has_lag_alert => {}
     }
-    refresh_alerts(&controller);
+    crate::state_lock::blocking(|| refresh_alerts(&controller));
     let mut alerts =
         controller.read(|cluster| Vec::from_iter(cluster.fleet.alerts.values().cloned()));
     if old_commands::is_old(&headers) {

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use tidewater_api::Alert;
 use tokio::time::{Instant, sleep};
 
+use super::watchlist::{self, Watchlist};
 use crate::controller::Controller;
 use crate::fleet::AlertKey;
 use crate::monitoring;
@@ -36,10 +37,7 @@ pub(crate) async fn run(controller: &Arc<Controller>) {
         loop {
             // A large fleet's check has a thread of its own, so that it and planning do not delay each other.
             let controller = Arc::clone(controller);
-            let checked = tokio::task::spawn_blocking(move || {
-                monitoring::events::announce_hosts(&controller);
-                refresh_alerts(&controller);
-            });
+            let checked = tokio::task::spawn_blocking(move || refresh_alerts(&controller));
             checked.await.ok();
             sleep(CHECK_INTERVAL).await;
         }
@@ -68,25 +66,37 @@ async fn check_registry(controller: &Controller) {
     }
 }
 
-/// Checks every alert now, and stores the result in the fleet.
+/// Checks the alerts now, and stores the result in the fleet.
 pub(crate) fn refresh_alerts(controller: &Controller) {
-    let _guard = controller.alerting.lock();
-    controller.state.write().fleet.notice_pause();
+    let mut checks = controller.alerting.lock();
+    *checks += 1;
+    let hosts = {
+        let mut state = controller.state.write();
+        state.fleet.notice_pause();
+        watchlist::take_hosts(&mut state, *checks)
+    };
+    monitoring::events::announce_hosts(controller, &hosts);
     let own_expiry = controller.security.expires_at();
     let mut firing = controller.read(|cluster| monitoring::firing(cluster, own_expiry));
     firing.about_registry(&controller.registry_troubles.lock());
-    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+    let mut list = Watchlist::default();
+    controller.read_in_slices(&hosts, |cluster, hosts| {
+        hosts.iter().for_each(|host| list.add(cluster, host));
         monitoring::check_hosts(cluster, hosts, &mut firing);
     });
-    controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
-        monitoring::check_standbys(cluster, disks, &mut firing);
-    });
-    let with_rules = controller.read(|it| Vec::from_iter(it.catalog.rules.vms().cloned()));
+    controller.read_in_slices(
+        &Vec::from_iter(list.protected.iter().copied()),
+        |cluster, disks| {
+            monitoring::check_standbys(cluster, disks, &mut firing);
+        },
+    );
+    let with_rules = Vec::from_iter(list.vms.iter().cloned());
     controller.read_in_slices(&with_rules, |cluster, vms| {
         crate::placement::check_rules(cluster, vms, &mut firing);
     });
     let mut state = controller.state.write();
     if state.leading {
+        list.carry_over(&mut state, &firing);
         monitoring::events::set_alerts(&mut state, firing);
     }
 }

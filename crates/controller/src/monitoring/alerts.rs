@@ -214,7 +214,7 @@ fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     let mut firing = Firing::default();
     firing.about_certificate(None, own_expiry);
-    for (record, job) in cluster.moves_under_way() {
+    for (record, job) in cluster.streaming_moves() {
         if let Some(message) = moves::why_stuck(cluster, record, job) {
             firing.about_disk(AlertKind::MoveStuck, record, &job.to.host, message);
         }

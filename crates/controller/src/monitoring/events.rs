@@ -47,6 +47,9 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                 wakeups.rollouts = true;
                 if let RolloutChange::Turn { host, .. } = &change {
                     wakeups.hosts.insert(host.clone());
+                    // A turn has the addresses of a host that this leader has not heard.
+                    state.fleet.attention.address_changes +=
+                        u64::from(!state.fleet.hosts.contains_key(host));
                 }
                 if let Some(event) = rollout::announce(&state.catalog, change) {
                     state.fleet.events.push(event);
@@ -76,10 +79,17 @@ pub(crate) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                 }
             }
             CatalogChange::Order(event) => state.fleet.events.push(*event),
-            CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
-                wakeups.every_host = true
+            CatalogChange::Racks => {
+                let State { catalog, fleet, .. } = state;
+                let is_capped = |rack| catalog.racks.contains_key(rack);
+                (fleet.grants).retain(|host, _| catalog.rack_of(host).is_some_and(is_capped));
+                wakeups.every_host = true;
             }
+            CatalogChange::Generation | CatalogChange::Revocations => wakeups.every_host = true,
         }
+    }
+    for host in &wakeups.hosts {
+        state.fleet.attention.draw_to(host);
     }
     wakeups
 }
@@ -103,10 +113,17 @@ fn apply_host_change(
             .flat_map(|record| record.hosts());
         wakeups.hosts.extend(peers.cloned());
         // The orders of the hosts in a capped rack list that rack's hosts.
-        let mut registrations = (before.map(|entry| &entry.registration).into_iter()).chain(after);
-        wakeups.every_host |= registrations.any(|it| state.catalog.racks.contains_key(&it.rack));
+        let registrations = (before.map(|entry| &entry.registration).into_iter()).chain(after);
+        let capped = registrations.filter(|it| state.catalog.racks.contains_key(&it.rack));
+        let neighbours = capped.flat_map(|it| state.catalog.index.hosts.in_rack(&it.rack));
+        wakeups.hosts.extend(neighbours.cloned());
+        state.fleet.attention.address_changes += 1;
     }
-    if after.is_none() {
+    let State { catalog, fleet, .. } = &mut *state;
+    fleet
+        .attention
+        .note_entry(catalog, &name, fleet.hosts.get(&name));
+    if !catalog.hosts.contains_key(&name) {
         state.fleet.index_guests(&name, &Default::default());
         if let Some(status) = state.fleet.hosts.remove(&name) {
             state.fleet.roll_calls.remove(&name, &status);
@@ -190,18 +207,24 @@ fn apply_disk_change(
 
 /// Records an event for each move whose state differs from its last event.
 pub(crate) fn announce_moves(controller: &Controller) {
-    let changed: Vec<_> = controller.read(|cluster| {
-        let changed = cluster.moves_under_way().filter_map(|(record, job)| {
+    let (changed, has_queued) = controller.read(|cluster| {
+        let changed = cluster.streaming_moves().filter_map(|(record, job)| {
             let announced = cluster.fleet.progress.get(&job.id)?.announced;
             (announced != Some(moves::move_state(cluster, record, job))).then_some(job.id)
         });
-        changed.collect()
+        (
+            Vec::from_iter(changed),
+            !cluster.fleet.newly_queued.is_empty(),
+        )
     });
-    if changed.is_empty() {
+    if changed.is_empty() && !has_queued {
         return;
     }
     let mut hold = controller.state.write();
-    for id in changed {
+    for id in std::mem::take(&mut hold.fleet.newly_queued)
+        .into_iter()
+        .chain(changed)
+    {
         hold.take_turns();
         let state = &mut *hold;
         // The move may have ended since, and that event must stay its last.
@@ -218,11 +241,10 @@ pub(crate) fn announce_moves(controller: &Controller) {
     }
 }
 
-/// Records an event for each host that has come up or gone down since its last event.
-pub(crate) fn announce_hosts(controller: &Controller) {
+/// Records an event for each of `hosts` that has come up or gone down since its last event.
+pub(crate) fn announce_hosts(controller: &Controller, hosts: &[HostName]) {
     let mut changed_hosts = Vec::new();
-    controller.state.write().fleet.notice_pause();
-    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+    controller.read_in_slices(hosts, |cluster, hosts| {
         let has_changed = |host: &&HostName| match cluster.fleet.announced_up.contains(*host) {
             true => cluster.is_known_down(host),
             false => cluster.is_up(host),

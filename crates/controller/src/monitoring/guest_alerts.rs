@@ -11,7 +11,7 @@ use crate::vms::{self, machine_error};
 
 /// How long one end of a migration may have no guest before its attachment counts as left behind.
 /// It is a judgement, which allows for a hypervisor to start, and for a script to detach the source.
-const VACANT_SECONDS_MAX: Seconds = 15.0;
+pub(crate) const VACANT_SECONDS_MAX: Seconds = 15.0;
 /// How long a request may wait for a handover. It is a judgement, and a third of the time after which Linux
 /// begins to complain of a disk.
 const HANDOVER_SECONDS_MAX: Seconds = 10.0;

@@ -4,6 +4,8 @@ pub(crate) mod alerting;
 mod alerts;
 pub(crate) mod events;
 mod guest_alerts;
+mod watchlist;
 
 pub(crate) use alerting::refresh_alerts;
 pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};
+pub(crate) use guest_alerts::VACANT_SECONDS_MAX;

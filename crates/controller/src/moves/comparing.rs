@@ -62,7 +62,7 @@ impl Comparer<'_> {
         let mut former = std::mem::take(&mut self.comparisons);
         let mut due = Vec::new();
         self.controller.read(|cluster| {
-            for (record, _) in cluster.moves_under_way() {
+            for (record, _) in cluster.streaming_moves() {
                 let Some(job) = comparison::awaiting(cluster, record) else {
                     continue;
                 };

@@ -1,7 +1,7 @@
 //! Divides each capped rack's uplink among its hosts. A host's share is its *grant*, which its
 //! agent enforces on all that it sends to other racks. All rates are in bytes per second.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::MoveState;
 use tidewater_api::agent::RackGrant;
@@ -28,74 +28,58 @@ fn steady(rate: u64) -> u64 {
     rate.saturating_add(rate / 2).saturating_add(1 << 16)
 }
 
-/// For each capped rack, the share of every host that sends out of it.
-pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
-    if cluster.catalog.racks.is_empty() {
-        return HashMap::new();
-    }
-    let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
-    let mut want = |from, to, more: Demand| {
-        let Some((rack, cap)) = capped_rack(cluster, from) else {
-            return;
-        };
-        if cluster.catalog.rack_of(to) == Some(rack) {
-            return;
-        }
-        let entry = cluster.catalog.hosts.get(from);
-        let link = entry
-            .and_then(|entry| entry.registration.uplink_bytes_per_second)
-            .unwrap_or(cap);
-        let demand = demands
-            .entry((rack, cap))
-            .or_default()
-            .entry(from)
-            .or_default();
-        demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
-        demand.moves = demand.moves.saturating_add(more.moves).min(link);
-        demand.background = demand.background.saturating_add(more.background).min(link);
+/// The share of every host that sends out of `rack`, if that has a cap.
+pub(crate) fn rack_grants(cluster: &Cluster, rack: &str) -> BTreeMap<HostName, u64> {
+    let Some(cap) = (cluster.catalog.racks.get(rack)).map(|it| it.uplink_bytes_per_second) else {
+        return BTreeMap::new();
     };
-    let may_send = |owner| capped_rack(cluster, owner).is_some() && cluster.is_up(owner);
-    for (record, job) in cluster.moves_under_way() {
-        if job.admitted && may_send(&record.owner.host) {
-            want(
-                &record.owner.host,
-                &job.to.host,
-                in_priority(record, &job.to, move_demand(cluster, record, job)),
-            );
+    let up = (cluster.catalog.index.hosts.in_rack(rack)).filter(|host| cluster.is_up(host));
+    let (hosts, demands): (Vec<_>, Vec<_>) = up
+        .filter_map(|host| Some((host.clone(), host_demand(cluster, host, rack, cap)?)))
+        .unzip();
+    let rest = cap
+        .saturating_sub(migration_share(cluster, rack))
+        .max(cap / 10);
+    hosts
+        .into_iter()
+        .zip(share_uplink(rest, &demands))
+        .collect()
+}
+
+/// What `host` would send out of its `rack`, if it has any stream that leaves that.
+fn host_demand(cluster: &Cluster, host: &HostName, rack: &str, cap: u64) -> Option<Demand> {
+    let entry = cluster.catalog.hosts.get(host)?;
+    let link = entry.registration.uplink_bytes_per_second.unwrap_or(cap);
+    let mut total = None::<Demand>;
+    let mut want = |to, more: Demand| {
+        if cluster.catalog.rack_of(to) != Some(rack) {
+            let demand = total.get_or_insert_default();
+            demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
+            demand.moves = demand.moves.saturating_add(more.moves).min(link);
+            demand.background = demand.background.saturating_add(more.background).min(link);
         }
-    }
-    let protected = cluster.catalog.records(&cluster.catalog.index.protected);
-    for record in protected.filter(|record| may_send(&record.owner.host)) {
+    };
+    for record in (cluster.catalog.on_host(host)).filter(|it| it.owner.host == *host) {
+        if let Some(job) = record.moving.as_ref().filter(|job| job.admitted) {
+            let demand = move_demand(cluster, record, job);
+            want(&job.to.host, in_priority(record, &job.to, demand));
+        }
         for location in record.standby_locations() {
-            want(
-                &record.owner.host,
-                &location.host,
-                in_priority(record, location, standby_demand(cluster, record, location)),
-            );
+            let demand = standby_demand(cluster, record, location);
+            want(&location.host, in_priority(record, location, demand));
         }
     }
-    for host in cluster.catalog.hosts.keys().filter(|host| may_send(host)) {
-        let floor = capped_rack(cluster, host).map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
-        for (peer, rate) in forwarding_demand(cluster, host) {
-            want(
-                host,
-                peer,
-                Demand {
-                    standbys: steady(rate).max(floor),
-                    moves: 0,
-                    background: 0,
-                },
-            );
-        }
+    for (peer, rate) in forwarding_demand(cluster, host) {
+        let standbys = steady(rate).max(cap / FORWARDING_GRANT_DIVISOR);
+        want(
+            peer,
+            Demand {
+                standbys,
+                ..Demand::default()
+            },
+        );
     }
-    let shares = demands.into_iter().flat_map(|((rack, cap), hosts)| {
-        let rest = cap
-            .saturating_sub(migration_share(cluster, rack))
-            .max(cap / 10);
-        let grants = share_uplink(rest, &hosts.values().copied().collect::<Vec<_>>());
-        hosts.into_keys().cloned().zip(grants)
-    });
-    shares.collect()
+    total
 }
 
 /// What is set aside for the migrations of VMs that leave `rack`.
@@ -139,12 +123,12 @@ pub(crate) fn rack_grant<'a>(
     let other_racks = peers
         .into_iter()
         .filter(|peer| cluster.catalog.rack_of(peer) != Some(rack));
-    let hosts = cluster.catalog.hosts.iter();
-    let neighbours = hosts.filter(|(_, entry)| entry.registration.rack == rack);
     Some(RackGrant {
         bytes_per_second: granted.min(cap).max(1),
         other_racks: other_racks.cloned().collect(),
-        own_rack: Some(Vec::from_iter(neighbours.map(|(name, _)| name.clone()))),
+        own_rack: Some(Vec::from_iter(
+            cluster.catalog.index.hosts.in_rack(rack).cloned(),
+        )),
     })
 }
 

@@ -76,11 +76,11 @@ fn is_sound(id: PrerequisiteId, prerequisite: &Prerequisite) -> bool {
 impl Controller {
     /// Like [`Controller::examine_machines`], for these `hosts` and all in these `racks`.
     pub(crate) async fn examine_hosts(&self, hosts: &[HostName], racks: &[String]) {
-        let (hosts, racks) = (BTreeSet::from_iter(hosts), BTreeSet::from_iter(racks));
         let sources = self.read(|cluster| {
-            let named = (cluster.catalog.hosts.iter())
-                .filter(|(host, it)| hosts.contains(host) || racks.contains(&it.registration.rack));
-            Vec::from_iter(named.map(|(host, _)| host.clone()))
+            let members = racks
+                .iter()
+                .flat_map(|it| cluster.catalog.index.hosts.in_rack(it));
+            BTreeSet::from_iter(members.chain(hosts).cloned())
         });
         self.examine_machines(sources).await;
     }

@@ -1,4 +1,6 @@
-//! Gives a single placement a few hosts to choose from, so that it holds the lock only briefly in a large fleet.
+//! Gives placements a sample of the hosts to choose from, so that their cost does not grow with the fleet.
+
+use std::collections::BTreeSet;
 
 use tidewater_ownership::HostName;
 
@@ -6,7 +8,6 @@ use super::rule::{Seat, keeps_rules};
 use crate::cluster::Cluster;
 use crate::planner::{Disk, NoPlace, Sites, Wants};
 use crate::reconciler::sites;
-use crate::store::HostEntry;
 
 /// A fleet of up to this many hosts is looked at whole. The best of so many is nearly always among the best 5%.
 const SAMPLE_HOSTS: usize = 64;
@@ -22,13 +23,13 @@ pub(crate) fn among_sample(
     place: impl Fn(Sites) -> Result<HostName, NoPlace>,
 ) -> Result<HostName, NoPlace> {
     let catalog = cluster.catalog;
-    let mut hosts = Vec::from_iter(&catalog.hosts);
-    fastrand::shuffle(&mut hosts);
+    let hosts = &catalog.index.hosts;
     let related = Vec::from_iter(disks.iter().flat_map(|disk| disk.related_hosts()));
     let racks = Vec::from_iter(related.iter().filter_map(|host| catalog.rack_of(host)));
     let owners_rack = disks.first().and_then(|disk| catalog.rack_of(&disk.owner));
     let capped_rack = owners_rack.filter(|rack| catalog.racks.contains_key(*rack));
-    let is_likely = |host: &HostName, entry: &HostEntry| {
+    let is_likely = |host: &&HostName| {
+        let entry = &catalog.hosts[*host];
         let (rack, labels) = (&entry.registration.rack, &entry.labels);
         !entry.cordoned
             && keeps_rules(
@@ -42,23 +43,52 @@ pub(crate) fn among_sample(
             .is_ok()
             && cluster.is_up(host)
     };
-    let draw = |count: usize, is_wanted: &dyn Fn(&str) -> bool| {
-        let likely = (hosts.iter())
-            .filter(|(host, it)| is_wanted(&it.registration.rack) && is_likely(host, it));
-        Vec::from_iter(likely.take(count).map(|(host, _)| *host))
-    };
+    let is_elsewhere =
+        |host: &&HostName| catalog.rack_of(host).is_some_and(|it| !racks.contains(&it));
     let mut count = SAMPLE_HOSTS;
-    while count < hosts.len() {
+    while count < catalog.hosts.len() {
         // The planner prefers another rack for safety, and the same rack under a cap. Either may be rare.
-        let mut sample = [related.clone(), draw(count, &|_| true)].concat();
-        sample.extend(draw(count / GROWTH, &|rack| !racks.contains(&rack)));
-        sample.extend((capped_rack.iter()).flat_map(|own| draw(count, &|rack| rack == *own)));
+        let mut sample = related.clone();
+        sample.extend(hosts.shuffled().filter(is_likely).take(count));
+        sample.extend(
+            hosts
+                .shuffled()
+                .filter(is_elsewhere)
+                .filter(is_likely)
+                .take(count / GROWTH),
+        );
+        let mut neighbours = Vec::from_iter(capped_rack.iter().flat_map(|it| hosts.in_rack(it)));
+        fastrand::shuffle(&mut neighbours);
+        sample.extend(neighbours.into_iter().filter(is_likely).take(count));
         if let Ok(host) = place(sites(cluster, sample.into_iter())) {
             return Ok(host);
         }
         count *= GROWTH;
     }
     place(sites(cluster, catalog.hosts.keys()))
+}
+
+/// The open hosts among which a round of planning makes this many `placements`, unless it needs every host. They
+/// include the neighbours of those `owners` that are in capped racks.
+pub(crate) fn sample_for_round<'a>(
+    cluster: &Cluster,
+    placements: usize,
+    owners: impl Iterator<Item = &'a HostName>,
+) -> Option<Vec<HostName>> {
+    let (catalog, count) = (cluster.catalog, 4 * placements.max(SAMPLE_HOSTS));
+    (count < catalog.hosts.len()).then_some(())?;
+    let is_open = |host: &&HostName| cluster.is_up(host) && !cluster.is_closed(host);
+    let mut sample = Vec::from_iter(catalog.index.hosts.shuffled().filter(is_open).take(count));
+    // A new copy should avoid the racks of two others.
+    let racks = BTreeSet::from_iter(sample.iter().map(|host| catalog.rack_of(host)));
+    let capped = owners.filter_map(|host| catalog.rack_of(host));
+    let capped = BTreeSet::from_iter(capped.filter(|rack| catalog.racks.contains_key(*rack)));
+    sample.extend(
+        capped
+            .iter()
+            .flat_map(|rack| catalog.index.hosts.in_rack(rack)),
+    );
+    (racks.len() > 2).then(|| sample.into_iter().cloned().collect())
 }
 
 #[cfg(test)]

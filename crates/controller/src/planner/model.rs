@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use indexmap::IndexMap;
 use tidewater_ownership::{DiskId, DriveId, HostName};
 
 use super::fitness::Wants;
@@ -18,8 +19,8 @@ const FLUSH_COST_BYTES: f64 = 1e6;
 /// The hosts and racks that the planner can use.
 #[derive(Clone, Debug, Default)]
 pub struct Sites {
-    /// Every host that may be a source or a destination.
-    pub hosts: BTreeMap<HostName, Site>,
+    /// Every host that may be a source or a destination. A search for a place goes through them in this order.
+    pub hosts: IndexMap<HostName, Site>,
     /// What each capped rack may send to the others, in bytes per second.
     pub rack_uplinks: BTreeMap<String, u64>,
     /// Where this round of planning is sending the VMs that are kept apart.

@@ -1,11 +1,12 @@
 //! The leader's loop that has the planner allot hosts and links to the goals that need them, and commits the result.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use tidewater_ownership::DiskId;
 use tokio::sync::MutexGuard;
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::round::{Basis, PlannerInput, Steering, carry_out, contenders};
 use super::stepping::{commit, rest, take_steps};
@@ -14,14 +15,28 @@ use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
 use crate::intents::Forecast;
-use crate::planner::{self, Machine, Plan, Sites, StandbyPlacer};
+use crate::placement::sample_for_round;
+use crate::planner::{
+    self, Decision, Departure, Machine, MachineWait, Plan, Sites, StandbyPlacer, Step, Wait,
+};
+use crate::reading::lengthy;
 use crate::reconciler::bare_sites;
 use crate::standbys::{self, mending};
 use crate::store::{Intent, RegistryUpdate};
-use crate::vms::{MachineInput, start_migration};
+use crate::vms::start_migration;
 
 /// How often a request redoes what has conflicted, before it leaves that to the loops.
 const TRIES_PER_REQUEST: usize = 3;
+/// How often a new leader looks for moves that it can admit already. The reconciler's passes are long just then.
+const EARLY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What the planner has made of one round's input.
+struct Planned {
+    plan: Plan,
+    /// Each machine that must leave, with the id of its intent.
+    departures: Vec<((Machine, String), Departure)>,
+    steering: HashMap<DiskId, Steering>,
+}
 
 /// What one round has decided.
 #[derive(Default)]
@@ -49,7 +64,13 @@ pub(crate) async fn run(controller: &Controller) {
             Err(error) => tracing::warn!(%error, "cannot plan"),
         }
         rest(began).await;
-        changes.changed().await.ok();
+        let is_new = controller.read_briefly(|it| it.seconds_listening() < FRESH_SECONDS);
+        let patience = if is_new {
+            EARLY_INTERVAL
+        } else {
+            Duration::MAX
+        };
+        timeout(patience, changes.changed()).await.ok();
     }
 }
 
@@ -73,26 +94,33 @@ pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
 /// Runs one round, and returns whether any of its decisions must be made again.
 async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiResult<bool> {
     controller.notice_pause();
-    let (is_due, mut basis, unprotected) = controller.read(|cluster| {
+    let (has_work, is_early, mut basis, unprotected) = controller.read(|cluster| {
         let (basis, unprotected) = (Basis::new(cluster), mending::due(cluster));
         let has_work = basis.has_ready_intent(cluster) || !unprotected.is_empty();
-        (has_work && knows_hosts(cluster), basis, unprotected)
+        (has_work, !knows_hosts(cluster), basis, unprotected)
     });
     let mut outcome = Outcome::default();
-    if is_due {
-        let input = gather(controller, None, !unprotected.is_empty());
-        let PlannerInput {
-            sites,
-            disks,
-            machines,
-            steering,
-            ..
-        } = input;
-        let planned = spawn_blocking(move || planner::plan(sites, disks)).await;
-        let mut plan = planned.map_err(ApiError::unavailable)?;
-        outcome.migrate_machines(controller, &mut basis, &mut plan, machines);
-        outcome.move_disks(controller, &mut basis, &plan, &steering);
-        outcome.mend(controller, plan, &unprotected);
+    if has_work && !is_early {
+        let (input, is_sample) = gather(controller, None, !unprotected.is_empty());
+        let mut planned = Planned::new(input).await?;
+        if is_sample && planned.lacks_hosts() {
+            planned = Planned::new(gather(controller, None, true).0).await?;
+        }
+        lengthy(planned.plan.disks.len(), || {
+            let Planned {
+                plan,
+                departures,
+                steering,
+            } = planned;
+            outcome.migrate_machines(controller, &mut basis, departures);
+            outcome.note_waits(&plan);
+            outcome.move_disks(controller, &mut basis, &plan.decisions, &steering);
+            outcome.mend(controller, plan, &unprotected);
+        });
+    } else if has_work && controller.read(may_admit_early) {
+        let Planned { plan, steering, .. } =
+            Planned::new(gather(controller, None, false).0).await?;
+        outcome.move_disks(controller, &mut basis, &plain_admissions(plan), &steering);
     }
     let updates = std::mem::take(&mut outcome.updates);
     outcome.publish(controller);
@@ -105,28 +133,46 @@ fn knows_hosts(cluster: &Cluster) -> bool {
         || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host))
 }
 
+fn may_admit_early(cluster: &Cluster) -> bool {
+    (cluster.moves_under_way()).any(|(record, job)| {
+        !job.admitted && cluster.is_serving(record) && cluster.is_up(&job.to.host)
+    })
+}
+
+/// The decisions of `plan` that no host which has yet to report could change. Each only admits queued moves to the
+/// destinations that those have, and all of whose hosts are up. So the links need not run dry after an election.
+fn plain_admissions(mut plan: Plan) -> Vec<Vec<Decision>> {
+    let is_up = |host| plan.sites.hosts.get(host).is_some_and(|it| it.up);
+    let heard = plan.disks.iter().filter(|it| it.related_hosts().all(is_up));
+    let heard = HashSet::<_>::from_iter(heard.map(|it| it.id));
+    let is_plain = |it: &Decision| it.steps == [Step::Admit] && heard.contains(&it.disk);
+    plan.decisions.retain(|group| group.iter().all(is_plain));
+    plan.decisions
+}
+
 /// Works out what the planner would do about the evacuation `proposed`.
 pub(crate) async fn forecast(controller: &Controller, proposed: &Intent) -> ApiResult<Forecast> {
     let (input, id) = (
-        gather(controller, Some(proposed), true),
+        gather(controller, Some(proposed), true).0,
         proposed.id.clone(),
     );
     let planned = spawn_blocking(move || Forecast::new(input, &id));
     planned.await.map_err(ApiError::unavailable)
 }
 
-/// Reads the planner's input in slices, so that no report or failover waits for all of it.
+/// Reads the planner's input in slices, so that no report or failover waits for all of it. Returns with it whether
+/// the planner has to choose among only a sample of the hosts.
 fn gather(
     controller: &Controller,
     proposed: Option<&Intent>,
     needs_every_host: bool,
-) -> PlannerInput {
+) -> (PlannerInput, bool) {
     let mut input = PlannerInput::default();
     let mut groups = controller.read(|cluster| {
         input.machines.add_migrations(cluster);
         contenders(cluster, proposed)
     });
-    groups.sort();
+    groups.sort_unstable();
     groups.dedup();
     controller.read_in_slices(&groups, |cluster, groups| {
         groups
@@ -136,15 +182,25 @@ fn gather(
     // A disk may have changed its group between two slices.
     input.disks.sort_by_cached_key(|disk| disk.id);
     input.disks.dedup_by_key(|disk| disk.id);
-    let names = match input.hosts_needed().filter(|_| !needs_every_host) {
-        Some(needed) => needed.into_iter().cloned().collect(),
+    let choices = input.choices();
+    let sample = match choices {
+        _ if needs_every_host => None,
+        None => Some(Vec::new()),
+        Some(count) => controller
+            .read(|it| sample_for_round(it, count, input.disks.iter().map(|it| &it.owner))),
+    };
+    let is_sample = choices.is_some() && sample.is_some();
+    let names = match sample {
+        Some(sample) => {
+            let names = HashSet::<_>::from_iter(input.named_hosts().chain(&sample));
+            names.into_iter().cloned().collect()
+        }
         None => controller.host_names(),
     };
-    let mut hosts = Vec::new();
+    let mut hosts = indexmap::IndexMap::with_capacity(names.len());
     controller.read_in_slices(&names, |cluster, names| {
         hosts.extend(bare_sites(cluster, names.iter()).hosts);
     });
-    let hosts = hosts.into_iter().collect();
     controller.read(|cluster| {
         let sites = Sites {
             hosts,
@@ -152,26 +208,58 @@ fn gather(
         };
         input.add_sites(cluster, sites, proposed);
     });
-    input
+    (input, is_sample)
+}
+
+impl Planned {
+    async fn new(input: PlannerInput) -> ApiResult<Self> {
+        let planned = spawn_blocking(move || {
+            let PlannerInput {
+                sites,
+                disks,
+                machines,
+                steering,
+                ..
+            } = input;
+            let mut plan = planner::plan(sites, disks);
+            let departures = planner::plan_migrations(
+                &mut plan.sites,
+                &plan.disks,
+                &machines.machines,
+                machines.under_way,
+            );
+            let wanted = machines.machines.into_iter().zip(machines.evacuations);
+            Self {
+                plan,
+                departures: wanted.zip(departures).collect(),
+                steering,
+            }
+        });
+        planned.await.map_err(ApiError::unavailable)
+    }
+
+    /// Whether anything has found no place.
+    fn lacks_hosts(&self) -> bool {
+        let is_homeless = |wait: &Wait| {
+            matches!(
+                wait,
+                Wait::NoDestination(_) | Wait::Tied(_) | Wait::NoStandbyHost(_)
+            )
+        };
+        self.plan.waiting.iter().any(|(_, wait)| is_homeless(wait))
+            || (self.departures.iter())
+                .any(|(_, it)| matches!(it, Err(MachineWait::NoDestination(_))))
+    }
 }
 
 impl Outcome {
-    /// Orders the migrations that follow from `plan`.
     fn migrate_machines(
         &mut self,
         controller: &Controller,
         basis: &mut Basis,
-        plan: &mut Plan,
-        input: MachineInput,
+        departures: Vec<((Machine, String), Departure)>,
     ) {
-        let departures = planner::plan_migrations(
-            &mut plan.sites,
-            &plan.disks,
-            &input.machines,
-            input.under_way,
-        );
-        let machines = input.machines.into_iter().zip(input.evacuations);
-        for ((Machine { vm, .. }, id), departure) in machines.zip(departures) {
+        for ((Machine { vm, .. }, id), departure) in departures {
             match departure {
                 Ok(transit) => self.updates.extend(controller.read(|cluster| {
                     let entry = basis.unchanged(cluster.catalog.machines.get(&vm)).ok()?;
@@ -183,19 +271,22 @@ impl Outcome {
         }
     }
 
-    fn move_disks(
-        &mut self,
-        controller: &Controller,
-        basis: &mut Basis,
-        plan: &Plan,
-        steering: &HashMap<DiskId, Steering>,
-    ) {
+    fn note_waits(&mut self, plan: &Plan) {
         for (disk, wait) in &plan.waiting {
             self.waiting.insert(*disk, wait.to_string());
             self.blocked
                 .extend(wait.is_obstacle().then(|| (*disk, wait.to_string())));
         }
-        controller.read_in_slices(&plan.decisions, |cluster, decisions| {
+    }
+
+    fn move_disks(
+        &mut self,
+        controller: &Controller,
+        basis: &mut Basis,
+        decisions: &[Vec<Decision>],
+        steering: &HashMap<DiskId, Steering>,
+    ) {
+        controller.read_in_slices(decisions, |cluster, decisions| {
             for together in decisions {
                 let update = together
                     .iter()

@@ -112,27 +112,39 @@ impl PlannerInput {
         self.disks.push(disk);
     }
 
-    /// The hosts that the planner needs to know of, unless it has to choose among all.
-    pub(super) fn hosts_needed(&self) -> Option<BTreeSet<&HostName>> {
-        let mut hosts = BTreeSet::new();
-        for disk in &self.disks {
-            let needs_choice = (disk.order.is_some() && disk.home.is_none())
-                || (disk.standby_must_leave && disk.standby_home.is_none());
-            (!needs_choice).then_some(())?;
-            let named = [
-                &disk.standby,
-                &disk.replacement,
-                &disk.home,
-                &disk.standby_home,
-            ];
-            hosts.extend(named.into_iter().flatten().chain([&disk.owner]));
-            hosts.extend(disk.job.iter().map(|job| &job.to));
-        }
-        for machine in &self.machines.machines {
-            hosts.extend([&machine.host, machine.home.as_ref()?]);
-        }
-        hosts.extend((self.machines.under_way.iter()).flat_map(|it| [&it.from, &it.to]));
-        Some(hosts)
+    /// The hosts that the disks and the machines name. One may be yielded many times.
+    pub(super) fn named_hosts(&self) -> impl Iterator<Item = &HostName> {
+        let of_disks = self.disks.iter().flat_map(|disk| {
+            let more = [&disk.replacement, &disk.home, &disk.standby_home];
+            disk.related_hosts().chain(more.into_iter().flatten())
+        });
+        let of_machines = (self.machines.machines.iter())
+            .flat_map(|it| it.home.iter().chain(&it.disks_host).chain([&it.host]));
+        let in_transit = (self.machines.under_way.iter()).flat_map(|it| [&it.from, &it.to]);
+        let lists = (self
+            .disks
+            .iter()
+            .flat_map(|it| [&it.only_to, &it.standby_only_to]))
+        .chain(self.machines.machines.iter().map(|it| &it.only_to));
+        let lists = BTreeSet::from_iter(lists.map(|it| &**it));
+        of_disks
+            .chain(of_machines)
+            .chain(in_transit)
+            .chain(lists.into_iter().flatten())
+    }
+
+    /// If the planner may have to choose any host, about how many it must choose at once.
+    pub(super) fn choices(&self) -> Option<usize> {
+        let free = self.disks.iter().filter(|disk| {
+            (disk.order.is_some() && disk.home.is_none())
+                || (disk.standby_must_leave && disk.standby_home.is_none())
+        });
+        let machines = (self.machines.machines.iter()).filter(|it| it.home.is_none());
+        let machines = machines.count();
+        let unplaced = free
+            .clone()
+            .filter(|it| it.job.is_none() && it.replacement.is_none());
+        (free.count() + machines > 0).then(|| unplaced.count() + machines)
     }
 
     /// Completes the input with the [`bare_sites`](super::bare_sites) of the hosts that it needs.

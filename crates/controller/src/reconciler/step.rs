@@ -14,6 +14,9 @@ use crate::standbys::{self, mending};
 use crate::store::{Group, RegistryUpdate, Versioned};
 use crate::{disks, hosts, moves, vms};
 
+/// About how many queued moves are looked at in a second, when nothing about them changes.
+const QUEUED_LOOKS_PER_SECOND: usize = 500;
+
 /// What comes next for one subject.
 #[derive(Debug, Default)]
 pub(super) struct Next {
@@ -30,8 +33,10 @@ pub(super) struct Next {
 pub(super) enum Wait {
     /// A disk's first copy is being made.
     Creation,
-    /// A move is queued or under way.
+    /// A move is under way.
     Move,
+    /// A move is queued. No timeout runs for it, so one among thousands is left alone for this long.
+    Turn(Seconds),
     /// A standby is being replaced, or a new copy is taking over an old one's image.
     Replacement,
     /// A standby is out of service, and may yet come back.
@@ -63,7 +68,7 @@ impl Next {
     pub(super) fn seconds_until_due(&self) -> Option<Seconds> {
         match self.wait {
             _ if !self.updates.is_empty() => Some(0.0),
-            Some(Wait::Report(seconds)) => Some(seconds.max(0.0)),
+            Some(Wait::Report(seconds) | Wait::Turn(seconds)) => Some(seconds.max(0.0)),
             wait => wait.map(|_| 0.0),
         }
     }
@@ -97,12 +102,14 @@ pub(super) fn step(cluster: &Cluster, subject: &Subject) -> Next {
 }
 
 fn step_group(cluster: &Cluster, group: &Group, next: &mut Next) {
+    let (index, mut has_move) = (&cluster.catalog.index, false);
     for goal in intents::goal(cluster, group, None).disks {
         step_disk(cluster, goal.record, next);
         if let Some((job, fate)) = goal.record.moving.as_ref().zip(goal.fate.as_ref()) {
             next.updates
                 .extend(step_move(cluster, goal.record, job, fate));
-            next.wait = Some(Wait::Move);
+            next.wait_if(index.streaming.contains(&goal.record.id), Wait::Move);
+            has_move = true;
         }
         step_replacement(cluster, &goal, next);
         step_mending(cluster, &goal, next);
@@ -111,6 +118,10 @@ fn step_group(cluster: &Cluster, group: &Group, next: &mut Next) {
         next.updates.extend(vms::advance_machine(cluster, vm));
         next.wait = Some(Wait::Machine);
     }
+    next.wait_if(
+        has_move,
+        Wait::Turn((index.moving.len() / QUEUED_LOOKS_PER_SECOND) as f64),
+    );
     let active = (intents::concerning(cluster, group).into_iter()).filter(|it| it.is_active());
     next.affected
         .extend(active.map(|it| Subject::Intent(it.id.clone())));

@@ -12,13 +12,16 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::ApiResult;
 use crate::fleet::{Fleet, Seconds, Unprotected};
-use crate::reading::ITEMS_PER_HOLD;
+use crate::reading::{ITEMS_PER_HOLD, lengthy};
 use crate::store::{Group, RegistryUpdate};
 
 /// About how long a small pass waits for the registry, which is no reason to rest. The value is a judgement.
 const COMMIT_TIME: Duration = Duration::from_millis(10);
 /// Bounds the rest after work that was long only because the process was paused.
 const REST_MAX: Duration = Duration::from_millis(100);
+/// How many disks a new leader looks at before it has any report. Each other one is woken by its hosts' first
+/// reports, or by their silence.
+const FIRST_DISKS_MAX: usize = 16 * ITEMS_PER_HOLD;
 
 /// A period in which the leader has seen every change. An election, a reloaded catalog, a pause of the process and a
 /// new generation or version each begin another, in which everything is looked at once.
@@ -61,8 +64,15 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     controller.notice_pause();
     let as_of = controller.read(|cluster| {
         let now = Term::of(cluster.fleet);
-        if term.replace(now) != Some(now) {
-            agenda.wake(everything(cluster));
+        let former = term.replace(now);
+        if former != Some(now) {
+            let has_reports = former.is_some_and(|it| it.clock == now.clock);
+            let disks_max = if has_reports {
+                usize::MAX
+            } else {
+                FIRST_DISKS_MAX
+            };
+            agenda.wake(everything(cluster, disks_max));
         }
         cluster.catalog.revision
     });
@@ -116,33 +126,37 @@ fn decide(controller: &Controller) -> Option<Pass> {
     let agenda = &controller.agenda;
     let mut due = agenda.take(Instant::now());
     let mut pass = due.first().map(|_| Pass::default())?;
-    while !due.is_empty() {
-        controller.read(|cluster| {
-            for _ in 0..ITEMS_PER_HOLD {
-                let Some(subject) = due.pop_first() else {
-                    break;
-                };
-                let next = step(cluster, &subject);
-                (pass.changing).extend(next.updates.first().map(|_| subject.clone()));
-                if let Some(seconds) = next.seconds_until_due() {
-                    agenda.wake_after(subject, Instant::now() + Duration::from_secs_f64(seconds));
+    lengthy(due.len(), || {
+        while !due.is_empty() {
+            controller.read(|cluster| {
+                for _ in 0..ITEMS_PER_HOLD {
+                    let Some(subject) = due.pop_first() else {
+                        break;
+                    };
+                    let next = step(cluster, &subject);
+                    (pass.changing).extend(next.updates.first().map(|_| subject.clone()));
+                    if let Some(seconds) = next.seconds_until_due() {
+                        agenda
+                            .wake_after(subject, Instant::now() + Duration::from_secs_f64(seconds));
+                    }
+                    pass.updates.extend(next.updates);
+                    pass.notes.extend(next.notes);
+                    due.extend(next.affected);
                 }
-                pass.updates.extend(next.updates);
-                pass.notes.extend(next.notes);
-                due.extend(next.affected);
-            }
-        });
-    }
+            });
+        }
+    });
     Some(pass)
 }
 
-fn everything(cluster: &Cluster) -> Vec<Subject> {
+fn everything(cluster: &Cluster, disks_max: usize) -> Vec<Subject> {
     let catalog = cluster.catalog;
     let hosts = catalog.hosts.keys().chain(catalog.waivers.keys());
     let machines = catalog.machines.busy().map(|(vm, _)| Group::Vm(vm.clone()));
     let groups = catalog
         .disks
         .values()
+        .take(disks_max)
         .map(|it| Group::of(it))
         .chain(machines);
     let intents = catalog

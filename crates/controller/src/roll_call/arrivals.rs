@@ -100,10 +100,8 @@ pub(crate) fn arrivals_for(catalog: &Catalog, host: &HostName, report: &Report) 
 pub(super) fn forgotten_hosts<'a>(cluster: &Cluster<'a>) -> impl Iterator<Item = &'a HostName> {
     let catalog = cluster.catalog;
     let began = catalog.generation.as_ref().map(|it| it.version);
-    catalog.arrivals.keys().filter(move |host| {
+    catalog.index.unregistered.iter().filter(move |host| {
         let waived = catalog.waivers.get(*host).map(|waiver| waiver.version);
-        !catalog.hosts.contains_key(*host)
-            && !catalog.is_removed(host)
-            && (waived.is_none() || waived > began)
+        !catalog.is_removed(host) && (waived.is_none() || waived > began)
     })
 }

@@ -50,9 +50,18 @@ pub(crate) struct Absentees {
 }
 
 impl Absentees {
-    /// Finds the absentees. This looks at every host, so one result serves many disks.
+    /// Finds the absentees. One result serves many disks.
     pub(crate) fn of(cluster: &Cluster) -> Self {
-        let hosts = cluster.catalog.hosts.keys().chain(forgotten_hosts(cluster));
+        let attention = &cluster.fleet.attention;
+        let unheard = attention.unheard_since(cluster.fleet.generation_since);
+        // Only a leader keeps track of the hosts, and a request may outlast its term.
+        let untracked = cluster
+            .catalog
+            .hosts
+            .keys()
+            .take_while(|_| !cluster.leading);
+        let hosts = BTreeSet::from_iter(unheard.chain(&attention.troubled).chain(untracked));
+        let hosts = hosts.into_iter().chain(forgotten_hosts(cluster));
         let (waived, silent): (Vec<_>, Vec<_>) = hosts
             .filter(|host| {
                 !cluster.has_reported_since(host, cluster.fleet.generation_since)

@@ -80,7 +80,8 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
 /// Returns the disks that may need a roll call. One may be listed more than once.
 fn due<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a DiskId> {
     let Cluster { catalog, fleet, .. } = cluster;
-    let troubled = fleet.hosts.values().flat_map(|host| {
+    let hosts = (fleet.attention.troubled.iter()).filter_map(|host| fleet.hosts.get(host));
+    let troubled = hosts.flat_map(|host| {
         let copies = host.troubled.iter();
         copies.filter_map(|copy| Some(&host.copies.get(copy)?.disk))
     });

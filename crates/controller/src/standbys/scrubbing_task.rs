@@ -1,6 +1,6 @@
 //! Has each disk compared with its standby every `--scrub-interval`. `standbys::scrubbing` chooses the disks.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use jiff::SignedDuration;
@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::scrubbing::{self, Candidate};
 use crate::controller::Controller;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::reading::Cursor;
 use crate::store::RegistryUpdate;
 
 /// The length of a slice. With 2,000 hosts that all scrub, the registry gets seven writes a second.
@@ -29,6 +30,9 @@ struct Scrubber<'a> {
     running: Vec<(Candidate, HostTaskHandle<'a>)>,
     /// The disks whose last slices have failed, and when each may be tried again.
     postponed: HashMap<DiskId, Instant>,
+    /// The disks of the owners whose slices have just ended. The others are looked at in turn.
+    freed: BTreeSet<DiskId>,
+    cursor: Cursor,
 }
 
 /// Runs for as long as this controller leads.
@@ -43,6 +47,8 @@ pub(crate) async fn run(controller: &Controller) {
             .clamp(ROUND_INTERVAL_MIN, ROUND_INTERVAL_MAX),
         running: Vec::new(),
         postponed: HashMap::new(),
+        freed: BTreeSet::new(),
+        cursor: Cursor::default(),
     };
     loop {
         sleep(scrubber.round_interval).await;
@@ -74,6 +80,7 @@ impl Scrubber<'_> {
                         self.postponed.insert(slice.disk, Instant::now() + delay);
                     }
                 }
+                (self.freed).extend(cluster.catalog.on_host(&slice.owner).map(|it| it.id));
                 false
             })
         });
@@ -85,7 +92,9 @@ impl Scrubber<'_> {
         let controller = self.controller;
         self.postponed.retain(|_, until| *until > Instant::now());
         let mut candidates = Vec::new();
-        controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
+        let mut disks = std::mem::take(&mut self.freed);
+        disks.extend(controller.read(|it| self.cursor.next(&it.catalog.index.protected)));
+        controller.read_in_slices(&Vec::from_iter(disks), |cluster, disks| {
             let records = cluster.catalog.records(disks);
             let records = records.filter(|record| !self.postponed.contains_key(&record.id));
             candidates

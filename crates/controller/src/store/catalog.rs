@@ -66,8 +66,7 @@ pub(crate) struct Catalog {
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
-    /// Each host's rack. Finding it among 10,000 sorted names took a third of a check of the alerts.
-    racks: HashMap<HostName, String>,
+    pub hosts: super::hosts::Hosts,
     by_generation: HashMap<u64, BTreeSet<DiskId>>,
     by_vm: BTreeMap<String, BTreeSet<DiskId>>,
     pub loads: super::loads::Loads,
@@ -79,6 +78,8 @@ pub(crate) struct Index {
     pub deleted: BTreeSet<DiskId>,
     /// Disks with a move, queued or under way.
     pub moving: BTreeSet<DiskId>,
+    /// Those whose moves have a stream, because they are admitted or are promotions.
+    pub streaming: BTreeSet<DiskId>,
     /// Disks with a copy that a verification found to differ.
     pub differing: BTreeSet<DiskId>,
     /// Disks whose names end with their ids, as they do when another disk has had the same name.
@@ -102,6 +103,10 @@ pub(crate) struct Index {
     pub ownerless: BTreeSet<DiskId>,
     /// Each host's last arrival, the oldest first.
     pub arrivals: BTreeSet<(u64, HostName)>,
+    /// The hosts that have arrived, and are not registered.
+    pub unregistered: BTreeSet<HostName>,
+    /// Every request's result, the oldest first.
+    pub results: BTreeSet<(Timestamp, uuid::Uuid)>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each intent, all its moves.
@@ -197,12 +202,9 @@ impl Catalog {
             HostEntry::PREFIX => {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
                 let name: HostName = id.parse()?;
-                match self.hosts.get(&name) {
-                    Some(host) => {
-                        (self.index.racks).insert(name.clone(), host.registration.rack.clone())
-                    }
-                    None => self.index.racks.remove(&name),
-                };
+                let rack = self.hosts.get(&name).map(|it| &it.registration.rack);
+                self.index.hosts.set(&name, rack);
+                self.index_registration(&name);
                 return Ok(Some(CatalogChange::Host { name, before }));
             }
             Intent::PREFIX => return Ok(Some(self.set_intent(id, decode(change)?, false))),
@@ -258,6 +260,7 @@ impl Catalog {
                 if let Some(before) = set(&mut self.arrivals, change)? {
                     self.index.arrivals.remove(&(before.0, host.clone()));
                 }
+                self.index_registration(&host);
                 let after = self.arrivals.get(&host).map(|after| (after.0, host));
                 self.index.arrivals.extend(after);
             }
@@ -280,7 +283,11 @@ impl Catalog {
                 set(&mut self.stored_high_water_marks, change)?;
             }
             RequestEntry::PREFIX => {
-                set(&mut self.requests, change)?;
+                let id = id.parse()?;
+                if let Some(before) = set(&mut self.requests, change)? {
+                    self.index.results.remove(&(before.at, id));
+                }
+                (self.index.results).extend(self.requests.get(&id).map(|it| (it.at, id)));
             }
             _ => {
                 return Ok(self
@@ -290,6 +297,13 @@ impl Catalog {
             }
         }
         Ok(None)
+    }
+
+    fn index_registration(&mut self, host: &HostName) {
+        match self.arrivals.contains_key(host) && !self.hosts.contains_key(host) {
+            true => self.index.unregistered.insert(host.clone()),
+            false => self.index.unregistered.remove(host),
+        };
     }
 
     /// The highest id below `limit` that a disk has, or has had until it was deleted.
@@ -469,15 +483,12 @@ impl Catalog {
     }
 
     pub(crate) fn rack_of(&self, host: &HostName) -> Option<&str> {
-        Some(self.index.racks.get(host)?)
+        self.index.hosts.rack_of(host)
     }
 
     /// Whether the hosts are in more than one rack.
     pub(crate) fn has_several_racks(&self) -> bool {
-        let mut racks = self.hosts.values().map(|host| &host.registration.rack);
-        racks
-            .next()
-            .is_some_and(|first| racks.any(|rack| rack != first))
+        self.index.hosts.rack_count() > 1
     }
 
     /// When the latest move that `evacuation` made of `disk` was started.
@@ -580,6 +591,10 @@ impl Index {
                 matches!(record.origin, Origin::Import { .. }),
             ),
             (&mut self.moving, record.moving.is_some()),
+            (
+                &mut self.streaming,
+                (record.moving.iter()).any(|job| job.admitted || record.is_promotion(job)),
+            ),
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),

@@ -17,6 +17,7 @@ mod entries;
 mod evacuations;
 mod failovers;
 mod homes;
+mod hosts;
 mod intents;
 mod loads;
 mod log;

@@ -5,7 +5,7 @@
 //! results and tombstones. It stores the late statistics of moves, and the copies' high-water
 //! marks.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
@@ -16,6 +16,8 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
+use crate::fleet::FRESH_SECONDS;
+use crate::reading::Cursor;
 use crate::store::{
     Entry, FailoverEntry, HighWaterMarksEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate,
     RequestEntry, ScrubEntry, Tombstone,
@@ -43,13 +45,19 @@ const KEEP_VM_MOVES: SignedDuration = SignedDuration::from_hours(1);
 
 /// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
+    let mut retaining = Cursor::default();
     for tick in 1_usize.. {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
         let mut updates = controller.read(|cluster| {
             let mut updates = moves::store_late_stats(cluster);
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
-                updates.extend(capacity::expired_copies(cluster, &controller.config));
+                let disks = retaining.next(&cluster.catalog.index.retaining);
+                updates.extend(capacity::expired_copies(
+                    cluster,
+                    &controller.config,
+                    &disks,
+                ));
                 updates.extend(expired_results(cluster));
             }
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
@@ -68,25 +76,37 @@ pub(super) async fn run(controller: &Controller) {
 fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpdate> {
     // The next leader has only the registry to tell it whether a standby that is down has a recovery
     // point, so a standby's first high-water mark is stored at once.
-    let mut newly_seeded = HashSet::new();
-    controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
-        let standbys = (cluster.catalog.records(disks)).flat_map(|disk| disk.standby_locations());
-        let unrecorded =
-            standbys.filter(|standby| standbys::has_unrecorded_point(cluster, standby));
-        newly_seeded.extend(unrecorded.map(|standby| standby.host.clone()));
+    let unmarked = Vec::from_iter(std::mem::take(&mut controller.state.write().fleet.unmarked));
+    let (mut due, mut still_unmarked) = (BTreeSet::new(), Vec::new());
+    controller.read_in_slices(&unmarked, |cluster, disks| {
+        for record in cluster.catalog.records(disks) {
+            let standbys = record.standby_locations();
+            for at in standbys.filter(|at| cluster.stored_high_water_mark(at).is_none()) {
+                still_unmarked.push(record.id);
+                due.extend(standbys::has_unrecorded_point(cluster, at).then(|| at.host.clone()));
+            }
+        }
     });
+    (controller.state.write().fleet.unmarked).extend(still_unmarked);
     // The other hosts take turns, so that the registry sees no bursts. A host that has fallen silent is
     // stored at once, because it will not tell the next leader itself.
-    let hosts = Vec::from_iter(controller.host_names().into_iter().enumerate());
+    controller.read(|cluster| {
+        let hosts = cluster.catalog.index.hosts.all().iter();
+        let in_turn =
+            (hosts.skip(tick % TICKS_PER_HIGH_WATER_MARKS)).step_by(TICKS_PER_HIGH_WATER_MARKS);
+        let silent = (cluster.fleet.attention).unheard_since(cluster.now - FRESH_SECONDS);
+        due.extend(
+            in_turn
+                .chain(silent.filter(|it| cluster.host_status(it).is_some()))
+                .cloned(),
+        );
+    });
     let mut updates = Vec::new();
-    controller.read_in_slices(&hosts, |cluster, hosts| {
-        let due = hosts.iter().filter(|(index, host)| {
-            index % TICKS_PER_HIGH_WATER_MARKS == tick % TICKS_PER_HIGH_WATER_MARKS
-                || newly_seeded.contains(host)
-                || (cluster.host_status(host)).is_some_and(|status| !status.is_fresh(cluster.now))
-        });
-        let registered = due.filter(|(_, host)| cluster.catalog.hosts.contains_key(host));
-        updates.extend(registered.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
+    controller.read_in_slices(&Vec::from_iter(due), |cluster, hosts| {
+        let registered = hosts
+            .iter()
+            .filter(|host| cluster.catalog.hosts.contains_key(host));
+        updates.extend(registered.filter_map(|host| store_high_water_marks(cluster, host)));
     });
     updates
 }
@@ -116,10 +136,11 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Registry
 fn expired_results(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let (catalog, now) = (cluster.catalog, Timestamp::now());
     let through = catalog.results_expired_through();
-    let (covered, uncovered): (Vec<_>, Vec<_>) = (catalog.requests.iter())
-        .filter(|(id, it)| {
-            **id != RequestEntry::EXPIRY && now.duration_since(it.at) > KEEP_REQUESTS
-        })
+    let old = (catalog.index.results.iter())
+        .take_while(|(at, _)| now.duration_since(*at) > KEEP_REQUESTS);
+    let (covered, uncovered): (Vec<_>, Vec<_>) = old
+        .filter_map(|(_, id)| catalog.requests.get_key_value(id))
+        .filter(|(id, _)| **id != RequestEntry::EXPIRY)
         .partition(|(_, it)| it.version.0 <= through);
     let mut updates = deletions::<RequestEntry>(cluster, covered.iter().map(|it| it.0).collect());
     if let Some(revision) = uncovered.iter().map(|(_, it)| it.version.0).max() {

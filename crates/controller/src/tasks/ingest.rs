@@ -10,6 +10,7 @@ use tidewater_ownership::HostName;
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
+use crate::reading::lengthy;
 use crate::reconciler::wakeups;
 use crate::roll_call;
 
@@ -21,25 +22,30 @@ const HOSTS_REPORTING_OFTEN_MAX: usize = 4000;
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
-        let mut state = controller.state.write();
-        let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
-        for waiting in waiting {
-            let WaitingReport {
-                host,
-                report,
-                reply,
-            } = waiting;
-            state.take_turns();
-            if reply
-                .send(receive(controller, &mut state, &host, report))
-                .is_err()
-            {
-                tracing::debug!(%host, "a host did not wait for the response to its report");
-            }
+        let count = controller.inbox.waiting.lock().len();
+        lengthy(count, || receive_all(controller));
+    }
+}
+
+fn receive_all(controller: &Controller) {
+    let mut state = controller.state.write();
+    let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
+    for waiting in waiting {
+        let WaitingReport {
+            host,
+            report,
+            reply,
+        } = waiting;
+        state.take_turns();
+        if reply
+            .send(receive(controller, &mut state, &host, report))
+            .is_err()
+        {
+            tracing::debug!(%host, "a host did not wait for the response to its report");
         }
-        if state.catalog.rollouts.has_hosts_out() {
-            controller.rollouts.news.notify_one();
-        }
+    }
+    if state.catalog.rollouts.has_hosts_out() {
+        controller.rollouts.news.notify_one();
     }
 }
 

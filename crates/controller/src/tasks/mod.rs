@@ -28,26 +28,34 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     let for_ingest = controller.clone();
     spawned.spawn(async move { ingest::run(&for_ingest).await });
     election::run(controller, || async {
-        // So do these, so that neither holds up a failover or a roll call. They end with the term.
-        let mut reconciling = tokio::task::JoinSet::new();
-        let for_steps = controller.clone();
-        reconciling.spawn(async move { reconciler::stepping::run(&for_steps).await });
-        let for_plans = controller.clone();
-        reconciling.spawn(async move { reconciler::planning::run(&for_plans).await });
+        // So does all of the leader's work but failovers and roll calls, so that nothing holds those up. These
+        // tasks end with the term.
+        let mut others = tokio::task::JoinSet::new();
+        let it = controller.clone();
+        others.spawn(async move { reconciler::stepping::run(&it).await });
+        let it = controller.clone();
+        others.spawn(async move { reconciler::planning::run(&it).await });
+        others.spawn(keep_house(controller.clone()));
         tokio::join!(
-            reconciling.join_all(),
+            others.join_all(),
             roll_call::task::run(controller),
-            moves::granting::run(controller),
-            moves::comparing::run(controller),
             failover::task::run(controller),
-            standbys::scrubbing_task::run(controller),
-            crate::capacity::reclaiming::run(controller),
-            monitoring::alerting::run(controller),
-            crate::events::storing::run(controller),
-            crate::hosts::control_plane::run(controller),
-            crate::rollout::run(controller),
-            gc::run(controller)
         );
     })
     .await;
+}
+
+async fn keep_house(controller: std::sync::Arc<Controller>) {
+    let controller = &controller;
+    tokio::join!(
+        moves::granting::run(controller),
+        moves::comparing::run(controller),
+        standbys::scrubbing_task::run(controller),
+        crate::capacity::reclaiming::run(controller),
+        monitoring::alerting::run(controller),
+        crate::events::storing::run(controller),
+        crate::hosts::control_plane::run(controller),
+        crate::rollout::run(controller),
+        gc::run(controller)
+    );
 }

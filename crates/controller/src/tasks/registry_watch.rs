@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::controller::Controller;
 use crate::failure::ApiError;
 use crate::monitoring;
+use crate::reading::lengthy;
 use crate::reconciler;
 use crate::store::{Catalog, CatalogChange, Entry, Generation, Incompatible, RETRY_DELAY};
 
@@ -54,7 +55,7 @@ async fn load_and_follow(controller: &Controller) -> Result<(), Interruption> {
                     controller.cached_revision.send_replace(None);
                     return Ok(());
                 }
-                Ok(changes) => apply(controller, changes)?,
+                Ok(changes) => lengthy(changes.len(), || apply(controller, changes))?,
                 Err(error) => {
                     tracing::debug!(%error, "the registry watch ended");
                     return Ok(());

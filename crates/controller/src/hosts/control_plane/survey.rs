@@ -21,9 +21,17 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs for as long as this controller leads.
 pub(crate) async fn run(controller: &Controller) {
+    // Locating the seats takes a look at every host, so it is repeated only once some address has changed.
+    let (mut located_for, mut seats) = (None, Vec::new());
     loop {
+        let changes = controller
+            .read_briefly(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
+        let services = services(controller);
+        if located_for.replace((changes, services.clone())) != located_for {
+            seats = locate(controller, services);
+        }
         let mut plane = ControlPlane {
-            seats: locate(controller),
+            seats: seats.clone(),
             ..ControlPlane::default()
         };
         if !plane.hosts().is_empty() {
@@ -52,17 +60,23 @@ fn publish(controller: &Controller, plane: &ControlPlane) {
     }
 }
 
-/// Every seat, with its host. That is the one whose agent listens at the seat's address, or else whose machine
-/// has that address too. Where several agents share a machine, none of them stands for it.
-fn locate(controller: &Controller) -> Vec<Seat> {
+/// The service and the address of every seat.
+fn services(controller: &Controller) -> Vec<(Service, String)> {
     let members = controller.store.registry.members().into_iter();
     let controllers = controller
         .followers
         .versions()
         .into_keys()
         .chain([controller.address.clone()]);
-    let seats = (members.map(|it| (Service::Etcd, it)))
-        .chain(controllers.map(|it| (Service::Controller, it)));
+    (members.map(|it| (Service::Etcd, it)))
+        .chain(controllers.map(|it| (Service::Controller, it)))
+        .collect()
+}
+
+/// Every seat, with its host. That is the one whose agent listens at the seat's address, or else whose machine
+/// has that address too. Where several agents share a machine, none of them stands for it.
+fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat> {
+    let seats = services.into_iter();
     let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
     controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
         for ((_, address), [listening, having]) in &mut seats {

@@ -45,7 +45,22 @@ async fn list_disks(
     controller.await_figures().await;
     let disks = controller.read_current(|cluster| {
         checks::check_disk_filter(cluster, &filter)?;
-        let ids = cluster.catalog.names.range(range).map(|(_, id)| &id.0);
+        let (catalog, mut few) = (cluster.catalog, std::collections::BTreeMap::new());
+        let of_host = filter.host.iter().flat_map(|host| catalog.on_host(host));
+        for record in of_host.chain(filter.vm.iter().flat_map(|vm| catalog.of_vm(vm))) {
+            few.extend(
+                catalog
+                    .names
+                    .get(&record.name)
+                    .map(|id| (record.name.clone(), id.clone())),
+            );
+        }
+        let names = if filter.host.is_some() || filter.vm.is_some() {
+            &few
+        } else {
+            &catalog.names
+        };
+        let ids = names.range(range).map(|(_, id)| &id.0);
         let records = cluster
             .catalog
             .records(ids)

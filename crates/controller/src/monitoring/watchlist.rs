@@ -1,0 +1,65 @@
+//! Chooses the hosts whose alerts are checked, each with the standbys and the VMs that it has a part in.
+//!
+//! Those are the hosts that have news or are overdue, those that the last check has left in doubt, and a slice of
+//! the others in turn. The turns find what only time brings about, such as the end of a certificate.
+
+use std::collections::BTreeSet;
+
+use tidewater_ownership::{DiskId, HostName};
+
+use super::Firing;
+use crate::cluster::{Cluster, State};
+use crate::fleet::{OVERDUE_SECONDS, ROUTINE_LAG_SECONDS};
+use crate::reading::{ITEMS_PER_HOLD, in_turn};
+use crate::standbys;
+
+/// What one check looks at besides its hosts.
+#[derive(Debug, Default)]
+pub(super) struct Watchlist {
+    pub protected: BTreeSet<DiskId>,
+    /// The VMs that have rules.
+    pub vms: BTreeSet<String>,
+    /// The owners whose reports do not vouch for their standbys.
+    doubtful: Vec<HostName>,
+}
+
+/// Returns the hosts for the check that has this `number`.
+pub(super) fn take_hosts(state: &mut State, number: usize) -> Vec<HostName> {
+    let overdue = state.fleet.now() - OVERDUE_SECONDS;
+    let attention = &mut state.fleet.attention;
+    let mut hosts = std::mem::take(&mut attention.for_alerts);
+    hosts.extend(attention.unheard_since(overdue).cloned());
+    hosts.extend(in_turn(state.catalog.index.hosts.all(), ITEMS_PER_HOLD, number).cloned());
+    Vec::from_iter(hosts)
+}
+
+impl Watchlist {
+    pub(super) fn add(&mut self, cluster: &Cluster, host: &HostName) {
+        let catalog = cluster.catalog;
+        let has_rules = |vm: &&String| catalog.rules.of_vm(vm).is_some();
+        let machines = catalog.machines.concerning(host).map(|(vm, _)| vm);
+        self.vms.extend(machines.filter(has_rules).cloned());
+        for record in catalog.on_host(host) {
+            self.vms.extend(record.vm.iter().filter(has_rules).cloned());
+            if let Some(standby) = record.standby_locations().next()
+                && self.protected.insert(record.id)
+            {
+                let lag = standbys::standby_report(cluster, record, standby)
+                    .and_then(|_| standbys::measured_lag(cluster, record, standby));
+                if lag.is_none_or(|it| it > ROUTINE_LAG_SECONDS + OVERDUE_SECONDS) {
+                    self.doubtful.push(record.owner.host.clone());
+                }
+            }
+        }
+    }
+
+    /// Has the next check look at what is still in doubt, and at whatever is `firing`.
+    pub(super) fn carry_over(self, state: &mut State, firing: &Firing) {
+        let next = &mut state.fleet.attention.for_alerts;
+        next.extend(self.doubtful);
+        for (_, disk, host) in firing.messages.keys() {
+            let record = disk.as_ref().and_then(|it| state.catalog.named(it));
+            next.extend(host.iter().chain(record.map(|it| &it.owner.host)).cloned());
+        }
+    }
+}
