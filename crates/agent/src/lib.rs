@@ -18,6 +18,7 @@
 //! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
 //! replication stream has a thread of its own, so a slow disk or peer delays nobody else.
 
+mod chores;
 mod config;
 mod context;
 mod control;
@@ -26,6 +27,7 @@ mod drives;
 mod export;
 mod health;
 mod host;
+mod memory;
 mod meter;
 mod metrics;
 mod peer;

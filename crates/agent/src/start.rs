@@ -29,7 +29,7 @@ use crate::export::{Exports, keep_runs, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
-use crate::{copy, metrics, peer};
+use crate::{copy, memory, metrics, peer};
 
 /// The file in the data directory that holds its id.
 const ID_FILE: &str = "id";
@@ -102,6 +102,7 @@ pub async fn run(
     {
         return Err(Error::Certificate(config.name));
     }
+    memory::limit_arenas();
     let path = config.data.clone();
     let unusable = |cause| Error::Data {
         path: path.clone(),
@@ -189,6 +190,7 @@ pub async fn run(
         ));
     }
     services.spawn(forget_flushes_once_opened(opening.clone()));
+    services.spawn(memory::keep_trimmed(Arc::clone(&host)));
     services.spawn(keep_runs(Arc::clone(&host)));
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(crate::host::cuts::keep_cutting(Arc::clone(&host)));

@@ -60,10 +60,10 @@ impl DeletionWatch {
         if now >= *next_look && Arc::strong_count(&self.is_deleted) == 1 {
             *next_look = now + Self::INTERVAL;
             let (volume, is_deleted) = (Arc::downgrade(volume), Arc::clone(&self.is_deleted));
-            tokio::task::spawn_blocking(move || {
+            tokio::spawn(crate::chores::run(move || {
                 let found = volume.upgrade().is_some_and(|it| it.is_image_deleted());
                 is_deleted.store(found, Ordering::Relaxed);
-            });
+            }));
         }
         self.is_deleted.load(Ordering::Relaxed).then(|| {
             format!(

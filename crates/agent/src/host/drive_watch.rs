@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::disk::Disk;
 use super::{Host, reserve};
+use crate::chores;
 use crate::context::Context;
 use crate::drives::Drive;
 use crate::drives::drive::{Candidate, Problem};
@@ -183,7 +184,7 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
     if needs_label && !context.drives.may_label() {
         return Ok(());
     }
-    let saved = unblock({
+    let saved = chores::run({
         let (context, drive) = (Arc::clone(context), Arc::clone(&drive));
         move || save(&context, &drive)
     });

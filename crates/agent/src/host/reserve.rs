@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidewater_ownership::CopyId;
 use tidewater_space::Margins;
 use tidewater_volume::storage::is_out_of_space;
-use tidewater_volume::unblock;
 
+use crate::chores;
 use crate::config::Config;
 use crate::drives::Drive;
 use crate::drives::space::Space;
@@ -79,7 +79,7 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
         let (host, path) = (Arc::clone(&host), drive.path.clone());
         let result;
         (result, sizes) =
-            unblock(move || (resize(&host, &drive), watch_growth(&host, &drive, &sizes))).await;
+            chores::run(move || (resize(&host, &drive), watch_growth(&host, &drive, &sizes))).await;
         match (&result, was_short) {
             (Err(error), false) if is_out_of_space(error) => tracing::warn!(
                 ?path,
