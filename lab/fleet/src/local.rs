@@ -324,7 +324,9 @@ impl Fleet<'_> {
             baseline.describe_controllers(figures)?;
         }
 
-        client.set_rack_uplink(&rack_name(0), None).await?;
+        for rack in &trial.order.racks {
+            client.set_rack_uplink(rack, None).await?;
+        }
         Ok(trial.sources)
     }
 

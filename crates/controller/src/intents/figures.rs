@@ -55,7 +55,14 @@ pub(super) fn work_left(
     };
     let mut disks = Vec::from_iter(remaining.records().map(as_ordered));
     assume_unreported_full(cluster, &mut disks);
-    let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
+    // A destination matters only if the way there may cross a cap, or if it seeds the next standby.
+    let is_capped = |host| {
+        (cluster.catalog.rack_of(host)).is_some_and(|it| cluster.catalog.racks.contains_key(it))
+    };
+    let far = disks
+        .iter()
+        .filter(|it| it.is_promoted() || it.standby_must_leave || is_capped(&it.owner));
+    let destinations = far.filter_map(|disk| Some(&disk.job.as_ref()?.to));
     let hosts = disks.iter().map(|disk| &disk.owner).chain(destinations);
     let hosts = std::collections::BTreeSet::from_iter(hosts);
     (reconciler::bare_sites(cluster, hosts.into_iter()), disks)

@@ -250,7 +250,12 @@ pub(crate) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
         return intent.bytes_seeded;
     }
     let mut sum = 0_u64;
-    for group in groups(cluster, intent) {
+    let is_protected = |group: &Group| {
+        group
+            .records(cluster.catalog)
+            .any(|it| it.standby.is_some())
+    };
+    for group in BTreeSet::from_iter(scope(cluster, intent).filter(is_protected)) {
         let leaving = demand(cluster, intent, &group).standbys;
         for record in group.records(cluster.catalog) {
             let Some(standby) = &record.standby else {

@@ -222,17 +222,18 @@ pub(crate) fn unplaced(
     forecast: &Forecast,
     is_dry_run: bool,
 ) -> Vec<Blocked> {
-    let remaining = remaining_work(cluster, entry);
+    let remaining = std::cell::LazyCell::new(|| remaining_work(cluster, entry));
     let hands_over = is_dry_run || !entry.is_preparing;
     let successors = forecast.homeless_successors.iter().filter(|_| hands_over);
     let disks = (forecast.plan.waiting.iter().chain(successors)).filter_map(|(disk, wait)| {
-        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
         let is_listed = match wait {
             Wait::NoDestination(_) | Wait::NoStandbyHost(_) => true,
             Wait::Tied(_) => is_dry_run,
             _ => false,
         };
-        is_listed.then(|| Blocked {
+        is_listed.then_some(())?;
+        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
+        Some(Blocked {
             disk: record.name.clone(),
             reason: wait.to_string(),
         })
@@ -354,7 +355,7 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
 /// The evacuation's own moves, in the order of their rank.
 fn moves_of(cluster: &Cluster, entry: &Intent) -> Vec<Move> {
     let mut moves = Vec::from_iter(latest_moves(cluster, &entry.id));
-    moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
+    moves.sort_by_cached_key(|entry| (entry.job.rank, entry.started_at));
     moves
         .into_iter()
         .map(|entry| show_move(cluster, entry))

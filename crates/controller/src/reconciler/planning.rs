@@ -27,6 +27,8 @@ use crate::vms::start_migration;
 
 /// How often a request redoes what has conflicted, before it leaves that to the loops.
 const TRIES_PER_REQUEST: usize = 3;
+/// A large round's decisions are stored in parts of this many, so that the registry works on one while the next is made.
+const DECISIONS_AT_ONCE: usize = 500;
 /// How often a new leader looks for moves that it can admit already. The reconciler's passes are long just then.
 const EARLY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -99,32 +101,50 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
         let has_work = basis.has_ready_intent(cluster) || !unprotected.is_empty();
         (has_work, !knows_hosts(cluster), basis, unprotected)
     });
-    let mut outcome = Outcome::default();
+    let (began, mut outcome) = (Instant::now(), Outcome::default());
+    let (mut decisions, mut steering) = (Vec::new(), HashMap::new());
     if has_work && !is_early {
         let (input, is_sample) = gather(controller, None, !unprotected.is_empty());
         let mut planned = Planned::new(input).await?;
         if is_sample && planned.lacks_hosts() {
             planned = Planned::new(gather(controller, None, true).0).await?;
         }
+        (decisions, steering) = (
+            std::mem::take(&mut planned.plan.decisions),
+            planned.steering,
+        );
         lengthy(planned.plan.disks.len(), || {
-            let Planned {
-                plan,
-                departures,
-                steering,
-            } = planned;
-            outcome.migrate_machines(controller, &mut basis, departures);
-            outcome.note_waits(&plan);
-            outcome.move_disks(controller, &mut basis, &plan.decisions, &steering);
-            outcome.mend(controller, plan, &unprotected);
+            outcome.migrate_machines(controller, &mut basis, planned.departures);
+            outcome.note_waits(&planned.plan);
+            outcome.mend(controller, planned.plan, &decisions, &unprotected);
         });
     } else if has_work && controller.read(may_admit_early) {
-        let Planned { plan, steering, .. } =
-            Planned::new(gather(controller, None, false).0).await?;
-        outcome.move_disks(controller, &mut basis, &plain_admissions(plan), &steering);
+        let planned = Planned::new(gather(controller, None, false).0).await?;
+        (decisions, steering) = (plain_admissions(planned.plan), planned.steering);
     }
+    let seconds_planning = began.elapsed().as_secs_f64();
+    let (first, rest) = decisions.split_at(DECISIONS_AT_ONCE.min(decisions.len()));
+    outcome.move_disks(controller, &mut basis, first, &steering);
     let updates = std::mem::take(&mut outcome.updates);
     outcome.publish(controller);
-    Ok(commit(controller, basis.revision, updates).await? || basis.is_outdated)
+    let as_of = basis.revision;
+    let mut later = rest.chunks(DECISIONS_AT_ONCE).map(|part| {
+        // The next round says why any of these was refused.
+        let mut outcome = Outcome::default();
+        outcome.move_disks(controller, &mut basis, part, &steering);
+        outcome.updates
+    });
+    let has_conflicted = commit(controller, as_of, updates, &mut later).await?;
+    if !decisions.is_empty() {
+        let (count, seconds) = (decisions.len(), began.elapsed().as_secs_f64());
+        tracing::debug!(
+            count,
+            seconds_planning,
+            seconds,
+            "a round's decisions are stored"
+        );
+    }
+    Ok(has_conflicted || basis.is_outdated)
 }
 
 /// Whether it is late enough to plan. A new leader would take the hosts that have yet to report for dead ones.
@@ -304,11 +324,17 @@ impl Outcome {
     }
 
     /// Gives new standbys to the `unprotected` groups, with the room that `plan` has left.
-    fn mend(&mut self, controller: &Controller, plan: Plan, unprotected: &[mending::Group]) {
+    fn mend(
+        &mut self,
+        controller: &Controller,
+        plan: Plan,
+        decisions: &[Vec<Decision>],
+        unprotected: &[mending::Group],
+    ) {
         if unprotected.is_empty() {
             return;
         }
-        let changing: HashSet<_> = plan.decisions.iter().flatten().map(|it| it.disk).collect();
+        let changing: HashSet<_> = decisions.iter().flatten().map(|it| it.disk).collect();
         let mut placer = StandbyPlacer::new(plan.sites);
         for group in unprotected {
             if !group.iter().any(|disk| changing.contains(disk)) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_registry::Revision;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::agenda::Subject;
@@ -10,7 +11,7 @@ use super::step::{Note, step};
 use super::sweep::Sweep;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::failure::ApiResult;
+use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, Seconds, Unprotected};
 use crate::reading::{ITEMS_PER_HOLD, lengthy};
 use crate::store::{Group, RegistryUpdate};
@@ -84,27 +85,37 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
     }
     controller.reconciled.send_replace(());
     let has_steps = !pass.updates.is_empty();
-    if commit(controller, as_of, pass.updates).await? {
+    if commit(controller, as_of, pass.updates, &mut std::iter::empty()).await? {
         agenda.wake(pass.changing);
     }
     Ok(has_steps)
 }
 
-/// Commits `updates`, which were decided from the revision `as_of`. Returns whether any has conflicted with a later
-/// change, which the catalog then has.
+/// Commits `updates`, and each part of `more` as soon as it has been made. All were decided from the revision `as_of`.
+/// Returns whether any has conflicted with a later change, which the catalog then has.
 pub(super) async fn commit(
     controller: &Controller,
     as_of: Revision,
     updates: Vec<RegistryUpdate>,
+    more: &mut (dyn ExactSizeIterator<Item = Vec<RegistryUpdate>> + Send),
 ) -> ApiResult<bool> {
-    if updates.is_empty() {
+    if updates.is_empty() && more.len() == 0 {
         return Ok(false);
     }
     // This fails if the store has gone back, where it might accept what the lost one would have refused.
     controller.catch_up().await?;
-    let stored = controller.store.commit_all(updates, "controller").await?;
-    match stored.conflicts {
-        0 => controller.reach(stored.latest).await.map(|()| false),
+    let mut commits = JoinSet::new();
+    for part in [updates].into_iter().chain(more) {
+        let store = controller.store.clone();
+        commits.spawn(async move { store.commit_all(part, "controller").await });
+    }
+    let (mut latest, mut conflicts) = (Revision::default(), 0);
+    while let Some(stored) = commits.join_next().await {
+        let stored = stored.map_err(ApiError::unavailable)??;
+        (latest, conflicts) = (latest.max(stored.latest), conflicts + stored.conflicts);
+    }
+    match conflicts {
+        0 => controller.reach(latest).await.map(|()| false),
         _ => controller
             .catch_up()
             .await
