@@ -143,3 +143,123 @@ fn has_same_traffic(previous: &HostStatus, report: &Report) -> bool {
         && previous.forwarding_demand.len() == report.forwarding_demand.len()
         && before.abs_diff(now) <= before / 10
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use tidewater_registry::Revision;
+
+    use super::*;
+    use crate::cluster::State;
+    use crate::monitoring::events::apply_changes;
+
+    fn registration() -> Value {
+        json!({"rack": "r", "peer_address": "a:1", "nbd_address": "a:2", "data_directory": "/data"})
+    }
+
+    fn register(state: &mut State, host: &str, is_present: bool) {
+        let entry =
+            json!({"registration": registration(), "protocol_version": 10, "cordoned": false});
+        let (key, entry) = (format!("host/{host}"), entry.to_string());
+        let change =
+            (state.catalog).apply(&key, is_present.then_some(entry.as_bytes()), Revision(1));
+        apply_changes(state, Vec::from_iter(change));
+    }
+
+    /// A report that was made just now, by a host which has one standby and owns the disk of another.
+    fn routine(state: &State, number: u64) -> Value {
+        let (disk, at) = (uuid::Uuid::nil(), json!({"epoch": 1, "sequence": 1}));
+        let copy = json!({"disk": disk, "name": "db", "copy": "1", "size_bytes": 1, "state": "Replica",
+            "epochs": tidewater_ownership::DurableEpochs::default(), "durable": at, "furthest": at,
+            "notes": tidewater_ownership::ReplicaNotes::default(), "open_id": 1, "point_taken_at": number,
+            "allocated_bytes": number, "write_bytes_per_second": 0, "writes_per_second": 0,
+            "flushes_per_second": 0, "bytes_received": number});
+        let standby = json!({"disk": disk, "copy": "2", "epoch": 1, "seeded": true, "caught_up": true,
+            "lag_seconds": 0.5, "durable": at, "open_id": 1, "bytes_per_second": 100 + number, "bytes_remaining": 0});
+        json!({"registration": registration(), "protocol_version": 10, "incarnation": 1, "number": number,
+            "echo": [state.fleet.stamp(), 0], "seen": {"generation": 0, "revision": 0}, "guests": {}, "sockets": {},
+            "capacity_bytes": 1_u64 << 44, "free_bytes": 1_u64 << 43, "forwarded_bytes_per_second": 0,
+            "failing_guests": [], "copies": [copy], "moves": [], "standbys": [standby], "host_tasks": []})
+    }
+
+    fn hear(state: &mut State, host: &str, report: Value) {
+        let report = serde_json::from_value(report).unwrap();
+        (state.fleet).apply_report(&state.catalog, &host.parse().unwrap(), report);
+    }
+
+    /// Whether a report that differs from the routine by `change` has its host's alerts and its grant looked at.
+    fn attention_for(change: Option<(&str, Value)>) -> (bool, bool) {
+        let state = &mut State::new(false, None, None, Default::default());
+        register(state, "ash", true);
+        hear(state, "ash", routine(state, 1));
+        let (host, mut report) = ("ash".parse().unwrap(), routine(state, 2));
+        if let Some((path, value)) = change {
+            *report.pointer_mut(path).unwrap() = value;
+        }
+        let (mut attention, report) = (
+            Attention::default(),
+            serde_json::from_value(report).unwrap(),
+        );
+        attention.compare(&host, state.fleet.hosts.get(&host), &report, 0.0);
+        let status = HostStatus::new(report, 0.0, None, None);
+        attention.enter(&state.catalog, &host, Some(&status));
+        (
+            attention.for_alerts.contains(&host),
+            attention.for_grants.contains(&host),
+        )
+    }
+
+    #[test]
+    fn only_a_report_with_news_draws_attention() {
+        assert_eq!(attention_for(None), (false, false));
+        assert_eq!(
+            attention_for(Some(("/standbys/0/bytes_remaining", json!(50)))),
+            (false, true)
+        );
+        for (path, value) in [
+            ("/incarnation", json!(2)),
+            ("/free_bytes", json!(1)),
+            ("/failing_guests", json!(["db"])),
+            ("/copies", json!([])),
+            ("/copies/0/open_id", json!(2)),
+            ("/copies/0/state", json!("Missing")),
+            ("/copies/0/point_taken_at", json!(null)),
+            ("/standbys", json!([])),
+            ("/standbys/0/seeded", json!(false)),
+            ("/standbys/0/lag_seconds", json!(2.0)),
+            ("/standbys/0/lag_seconds", json!(null)),
+        ] {
+            assert!(attention_for(Some((path, value))).0, "{path}");
+        }
+    }
+
+    #[test]
+    fn the_unheard_hosts_are_those_that_a_scan_would_find() {
+        let state = &mut State::new(false, None, None, Default::default());
+        let (mut random, mut moment) = (fastrand::Rng::with_seed(1), 0.0);
+        for number in 1..2000 {
+            let host = format!("h{}", random.u8(..6));
+            let (mut report, is_known) = (
+                routine(state, number),
+                state.catalog.hosts.contains_key(&host.parse().unwrap()),
+            );
+            match random.u8(..20) {
+                0 => state.fleet = state.fleet.renewed(&state.catalog, &state.catalog),
+                1 | 2 => moment = state.fleet.now(),
+                kind @ 3..15 if is_known => {
+                    if kind < 6 {
+                        report["echo"].take();
+                    }
+                    hear(state, &host, report);
+                }
+                kind => register(state, &host, kind < 18),
+            }
+            let cluster = state.current();
+            let scanned =
+                (state.catalog.hosts.keys()).filter(|it| !cluster.has_reported_since(it, moment));
+            let mut indexed = Vec::from_iter(state.fleet.attention.unheard_since(moment));
+            indexed.sort();
+            assert_eq!(indexed, Vec::from_iter(scanned));
+        }
+    }
+}
