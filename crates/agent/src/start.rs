@@ -129,7 +129,7 @@ pub async fn run(
     config.vhost_dir = Some(std::path::absolute(vhost_dir).map_err(unusable)?);
     record_flushes(&config.data);
     // This comes before any other file is touched, because it refuses a directory that is too new.
-    let owner = open_host_file(&config).map_err(unusable)?;
+    let owner = aside(|| open_host_file(&config)).map_err(unusable)?;
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
     }
@@ -147,7 +147,8 @@ pub async fn run(
             admitted = await_admission(&client, &config.name) => admitted?,
         }
     }
-    let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
+    let reserve =
+        aside(|| Reserve::open(Arc::new(LocalDirectory(config.data.clone())))).map_err(unusable)?;
     let unix_listener = config
         .nbd_socket
         .as_deref()
@@ -155,7 +156,7 @@ pub async fn run(
         .transpose()?;
 
     let registration = register(&config, peer_address, nbd_address);
-    let agent = identify(&config.data, &locked, &reserve);
+    let agent = aside(|| identify(&config.data, &locked, &reserve));
     let key = AgentKey::new(agent.directory, agent.machine, &registration);
     let client = client.with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
@@ -230,6 +231,12 @@ pub async fn run(
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }
     result
+}
+
+/// Waits for `work` on a thread of its own. A thread that flushes a file gets a worker from the kernel, and keeps that
+/// for as long as it lives.
+fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(work).join()).expect("the work does not panic")
 }
 
 /// Keeps the last agent's failed flushes on record until each of `disks` has stored what they may have cost it.
