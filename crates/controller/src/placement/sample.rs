@@ -50,13 +50,10 @@ pub(crate) fn among_sample(
         // The planner prefers another rack for safety, and the same rack under a cap. Either may be rare.
         let mut sample = related.clone();
         sample.extend(hosts.shuffled().filter(is_likely).take(count));
-        sample.extend(
-            hosts
-                .shuffled()
-                .filter(is_elsewhere)
-                .filter(is_likely)
-                .take(count / GROWTH),
-        );
+        let lacking =
+            (count / GROWTH).saturating_sub(sample.iter().copied().filter(is_elsewhere).count());
+        let elsewhere = hosts.shuffled().filter(is_elsewhere);
+        sample.extend(elsewhere.filter(is_likely).take(lacking));
         let mut neighbours = Vec::from_iter(capped_rack.iter().flat_map(|it| hosts.in_rack(it)));
         fastrand::shuffle(&mut neighbours);
         sample.extend(neighbours.into_iter().filter(is_likely).take(count));
