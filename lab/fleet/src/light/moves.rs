@@ -49,6 +49,9 @@ impl Moves {
                     dirty_map: vec![0; 128],
                     error: None,
                     is_copied: false,
+                    waits_for: None,
+                    is_destination_slow: false,
+                    cannot_converge: false,
                 },
             });
             (running.record, running.report.to) = (record.clone(), job.to.copy);
