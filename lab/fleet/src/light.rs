@@ -6,6 +6,7 @@
 //! because it asks for the handoff in the destination's name.
 
 mod moves;
+mod stock;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::moves::Moves;
+pub(crate) use self::stock::stock;
 use crate::population::Load;
 
 /// The last part of every light host's name.
@@ -353,12 +355,15 @@ impl State {
                     ask(Change::Release { copy: id });
                     continue;
                 }
+                let is_stocked =
+                    !self.copies.contains_key(&id) && record.epoch > Epoch::UNINITIALIZED;
                 let copy = (self.copies.entry(id)).or_insert_with(|| new_copy(record, id, role));
                 copy.notes.seen = record.mark();
                 copy.allocated_bytes = data_bytes;
                 match (role, copy.state) {
                     (Role::Retired, _) => copy.state = CopyState::Stale,
                     (Role::Owner, CopyState::Replica) => serve(copy, record),
+                    (Role::Owner, _) if is_stocked => serve(copy, record),
                     _ => enter_epoch(copy, record.epoch),
                 }
                 match copy.state {

@@ -25,6 +25,8 @@ const DEAD_HOST_STRIDE: usize = 100;
 const HIGH_WATER_MARK_SECONDS: u64 = 120;
 /// Each light agent keeps two or three connections, and a process may be allowed only 20,000.
 const LIGHT_AGENTS_PER_PROCESS: usize = 2500;
+/// So many light hosts, or more, get their disks from [`light::stock`].
+const STOCKED_HOSTS_MIN: usize = 200;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -176,10 +178,18 @@ fn start_light_agents(
 }
 
 impl Fleet<'_> {
-    async fn perform(&mut self) -> Result<()> {
+    async fn populate(&mut self) -> Result<()> {
         let hosts = self.racks.concat();
         let figures = self.figures;
         let started = Instant::now();
+        if self.options.light && hosts.len() >= STOCKED_HOSTS_MIN {
+            light::stock(&mut self.population, &self.cluster.store(), &hosts).await?;
+            figures.note(
+                "disks and standbys stocked, s",
+                started.elapsed().as_secs_f64(),
+            );
+            return Ok(());
+        }
         self.population.settle(&hosts).await?;
         figures.note("disks made and written, s", started.elapsed().as_secs_f64());
         if !self.options.light {
@@ -191,6 +201,12 @@ impl Fleet<'_> {
             "standbys added and current, s",
             started.elapsed().as_secs_f64(),
         );
+        Ok(())
+    }
+
+    async fn perform(&mut self) -> Result<()> {
+        let figures = self.figures;
+        self.populate().await?;
         self.rest(false).await?;
         let mut emptied = Vec::new();
         for &kind in self

@@ -199,7 +199,7 @@ impl Cluster {
     }
 
     /// The controllers' `--store`.
-    fn store(&self) -> String {
+    pub fn store(&self) -> String {
         let members = self
             .with_role(Role::Etcd)
             .map(|member| member.listen_address().to_string());

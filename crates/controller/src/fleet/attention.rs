@@ -120,6 +120,7 @@ fn is_routine(previous: &HostStatus, report: &Report) -> bool {
         before.is_some_and(|it| (it.epoch, it.open_id) == (now.epoch, now.open_id))
             && now.seeded == Some(true)
             && now.error.is_none()
+            && !now.is_limping
             && now.lag_seconds.is_some_and(|it| it <= ROUTINE_LAG_SECONDS)
     };
     previous.incarnation == report.incarnation

@@ -231,6 +231,14 @@ fn gather(
     (input, is_sample)
 }
 
+/// Puts each source's decisions of a large round together, so that it gets new orders once and not for each disk.
+fn gather_by_source(plan: &mut Plan) {
+    if plan.decisions.len() > DECISIONS_AT_ONCE {
+        let sources = HashMap::<_, _>::from_iter(plan.disks.iter().map(|it| (it.id, &it.owner)));
+        (plan.decisions).sort_by_cached_key(|group| sources.get(&group.first()?.disk).copied());
+    }
+}
+
 impl Planned {
     async fn new(input: PlannerInput) -> ApiResult<Self> {
         let planned = spawn_blocking(move || {
@@ -242,6 +250,7 @@ impl Planned {
                 ..
             } = input;
             let mut plan = planner::plan(sites, disks);
+            gather_by_source(&mut plan);
             let departures = planner::plan_migrations(
                 &mut plan.sites,
                 &plan.disks,
