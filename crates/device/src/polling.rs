@@ -41,7 +41,11 @@ const CROWDED_AFTER: Duration = Duration::from_micros(500);
 const CROWDED_FACTOR: u32 = 50;
 const CROWDED_TIME_MAX: Duration = Duration::from_millis(500);
 
+/// A polling thread offers its processor to others this often. The value is a judgement.
+const YIELD_INTERVAL: Duration = Duration::from_micros(10);
+
 thread_local! {
+    static NEXT_YIELD: Cell<Option<Instant>> = const { Cell::new(None) };
     static CROWDED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -53,9 +57,12 @@ pub fn give_way() -> bool {
     let before = Instant::now();
     if CROWDED_UNTIL.get().is_some_and(|until| before < until) {
         return false;
+    } else if NEXT_YIELD.get().is_some_and(|next| before < next) {
+        return true;
     }
     std::thread::yield_now();
     let lost = before.elapsed();
+    NEXT_YIELD.set(Some(before + lost + YIELD_INTERVAL));
     if lost >= CROWDED_AFTER {
         CROWDED_UNTIL.set(Some(
             before + lost + (lost * CROWDED_FACTOR).min(CROWDED_TIME_MAX),

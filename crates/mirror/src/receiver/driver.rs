@@ -9,9 +9,11 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
@@ -41,9 +43,11 @@ const BATCH_FRAMES_MAX: usize = 32;
 /// How long such a batch waits for frames that are already on their way on lanes.
 const BATCH_TIME_MAX: Duration = Duration::from_micros(500);
 /// A batch that guests wait for ends at the first recovery point after this much data.
-const AWAITED_BYTES_MAX: usize = 512 << 10;
+const AWAITED_BYTES_MAX: usize = 128 << 10;
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
+/// The same while guests wait (see `journal/commit-timeline.md`).
+const AWAITED_INLINE_BYTES_MAX: usize = 2 << 20;
 
 /// What a receiver needs from the agent: the preparation for a handoff, and the state that outlives
 /// one stream.
@@ -364,12 +368,16 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let first_sync = batch
             .iter()
             .position(|(message, _)| matches!(message, Message::Sync));
+        let inline_bytes_max = match inbound.is_awaited() {
+            true => AWAITED_INLINE_BYTES_MAX,
+            false => INLINE_BYTES_MAX,
+        };
         let is_quick = batch.iter().all(is_plain_data)
             && batch
                 .iter()
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
-                <= INLINE_BYTES_MAX;
+                <= inline_bytes_max;
         let apply = move |_: &Volume| {
             let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
@@ -381,8 +389,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         for (index, differing) in differing.into_iter().enumerate() {
             // A guest that waits for its write can then send its flush while the drive works.
             if first_sync == Some(index) {
-                replies.write_held().await?;
-                inbound.sync()?;
+                let (mut sending, mut sent) = (pin!(replies.write_held()), None);
+                inbound.sync(|| sent = sending.as_mut().now_or_never())?;
+                match sent {
+                    Some(result) => result?,
+                    None => sending.await?,
+                }
                 durable = self.volume.durable_position();
             }
             replies.hold(&Reply::Applied { differing, durable }, &[])?;
@@ -409,7 +421,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
 
     /// Waits for `work`, and tells the sender now and then that this end is busy.
     async fn while_busy<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
-        let mut running = std::pin::pin!(work);
+        let mut running = pin!(work);
         loop {
             match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
                 Ok(result) => return Ok(result),

@@ -67,6 +67,8 @@ pub struct Inbound {
     turns: CopyQueue,
     /// Whether there has been a [`Message::CatchUp`] since the last recovery point.
     is_catching_up: bool,
+    /// Whether the last recovery point was a [`Message::Tail`].
+    has_tail: bool,
     ahead: ReceivedAhead,
 }
 
@@ -121,6 +123,7 @@ impl Inbound {
                 has_sealed_point: false,
                 turns: CopyQueue::default(),
                 is_catching_up: false,
+                has_tail: false,
                 ahead: ReceivedAhead::default(),
             },
             hello,
@@ -159,6 +162,11 @@ impl Inbound {
             checkpoint: checkpoint.number,
             durable: volume.durable_position(),
         })
+    }
+
+    /// Returns whether guests are likely to be waiting for the next writes.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.has_tail && self.follows_point()
     }
 
     fn follows_point(&self) -> bool {
@@ -213,9 +221,9 @@ impl Inbound {
         Ok(differing)
     }
 
-    /// Carries out each [`Message::Sync`] of the last batch.
-    pub fn sync(&self) -> io::Result<()> {
-        self.volume.replica().sync_sealed_writes()
+    /// Carries out each [`Message::Sync`] of the last batch. It may call `meanwhile` while the drive works.
+    pub fn sync(&self, meanwhile: impl FnOnce()) -> io::Result<()> {
+        self.volume.replica().sync_sealed_writes(meanwhile)
     }
 
     /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
@@ -332,14 +340,18 @@ impl Inbound {
                 point,
                 through,
                 durably,
-            } => replica.seal_with_tail(point, through, durably)?,
+            } => {
+                self.has_tail = true;
+                replica.seal_with_tail(point, through, durably)?;
+            }
             // Such an owner takes no tail over, so each position must be stored.
             Message::EarlyPoint { point, early, .. } => {
                 replica.seal_with_tail(point, early.through, true)?
             }
-            Message::Sync => replica.sync_sealed_writes()?,
+            Message::Sync => replica.sync_sealed_writes(|| ())?,
             Message::Point { point, durably } => {
                 self.is_catching_up = false;
+                self.has_tail = false;
                 replica.seal_point(point, durably || !self.has_sealed_point)?;
                 if !std::mem::replace(&mut self.has_sealed_point, true) {
                     self.volume.rely_on_cache()?;

@@ -348,8 +348,9 @@ impl<'a> ControlLoop<'a> {
         let sent_bytes = lanes.jobs.take_sent_bytes();
         if sent_bytes > 0 {
             outbound.count_sent(sent_bytes);
-            let is_compressing = outbound.reader().compressor.is_compressing();
-            lanes.keep_up_with(outbound.bytes_per_second(), is_compressing);
+            let needs_spare =
+                outbound.reader().compressor.is_compressing() || outbound.is_awaited();
+            lanes.keep_up_with(outbound.bytes_per_second(), needs_spare);
         }
     }
 

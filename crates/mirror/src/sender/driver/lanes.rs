@@ -32,8 +32,8 @@ const LANE_BYTES_PER_SECOND: u64 = 400_000_000;
 const LANES_MIN: u8 = 4;
 /// A stream gets no more than this many for its link's rate alone, because its drive may be slower.
 const UNPROVEN_LANES_MAX: u8 = 8;
-/// Lanes that compress are several times slower.
-const COMPRESSING_LANES_MIN: u8 = 8;
+/// Lanes that compress are several times slower, and a write that a guest waits for should find several idle.
+const SPARE_LANES_MIN: u8 = 8;
 /// A smaller copy would be over before lanes had paid for their handshakes.
 const LARGE_COPY_BYTES: u64 = 64 << 20;
 /// Lanes are closed once the stream has not been fast for this long.
@@ -146,14 +146,10 @@ impl Lanes {
         }
     }
 
-    /// Adds lanes to a fast stream, if its rate calls for more.
-    pub(super) fn keep_up_with(&self, bytes_per_second: u64, is_compressing: bool) {
+    /// Adds lanes to a fast stream, if its rate calls for more or it `needs_spare` ones.
+    pub(super) fn keep_up_with(&self, bytes_per_second: u64, needs_spare: bool) {
         if self.count() > 0 {
-            let least = if is_compressing {
-                COMPRESSING_LANES_MIN
-            } else {
-                0
-            };
+            let least = if needs_spare { SPARE_LANES_MIN } else { 0 };
             self.want(lanes_for(bytes_per_second).max(least));
         }
     }

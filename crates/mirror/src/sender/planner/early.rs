@@ -57,6 +57,11 @@ impl Outbound {
         self.volume.sync_acks().wanted(self.peer_tracker.peer())
     }
 
+    /// Returns whether guests wait for the peer.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.wanted().is_some()
+    }
+
     /// An owner takes no tail over from a peer that is known to differ, so no flush may rest on one there.
     pub(super) fn may_have_tail(&self) -> bool {
         self.knows_tails && self.sparing.is_none()

@@ -25,6 +25,9 @@ use super::{HEARTBEAT_INTERVAL, Item, Outbound, Preparation, STALL_TIMEOUT, Send
 /// The most that copying saves up of its share. It is about the share of a full mirror queue of 64
 /// MiB.
 const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
+/// A large write that a guest waits for is cut this small, so that several lanes carry it at once
+/// (`journal/commit-timeline.md`).
+const AWAITED_FRAME_BYTES_MAX: u64 = 256 << 10;
 
 impl Outbound {
     /// Plans whatever is due. `unix_millis` is the time of day, which only labels recovery points.
@@ -236,7 +239,11 @@ impl Outbound {
             .is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up);
         let cut = backlog.take_queued_cut().filter(|_| follows_point);
         let has_cut = cut.is_some();
-        let queued_write_bytes = self.plan_queued_writes(backlog, cut, allowance.frame_bytes);
+        let frame_bytes = match self.is_awaited() {
+            true => allowance.frame_bytes.min(AWAITED_FRAME_BYTES_MAX),
+            false => allowance.frame_bytes,
+        };
+        let queued_write_bytes = self.plan_queued_writes(backlog, cut, frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
         let share = queued_write_bytes / BULK_GUARANTEE;

@@ -45,6 +45,8 @@ const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 const SEGMENTS_PER_FREE_SPACE: u64 = 64;
 /// A segment's file is reused, and its unfolded records stay in memory, up to this many times its usual size.
 const SLACK: u64 = 3;
+/// A file is lengthened by at most this many of [`Limits::log_step_bytes`], for which one commit waits.
+const STEPS_AT_ONCE_MAX: u64 = 4;
 
 /// The log's files, and what has been appended to them.
 #[derive(Debug)]
@@ -518,22 +520,22 @@ impl StandbyLog {
     /// Makes the sealed recovery points durable, if they are not yet.
     pub(super) fn sync_points(&mut self) -> io::Result<()> {
         self.write_heard()?;
-        self.sync_sealed_writes()
+        self.sync_sealed_writes(|| ())
     }
 
     /// Like [`StandbyLog::sync_points`], but the newest position may stay in memory.
-    pub(super) fn sync_sealed_writes(&mut self) -> io::Result<()> {
-        self.unsynced_point.map_or(Ok(()), |_| self.sync())
+    pub(super) fn sync_sealed_writes(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
+        self.unsynced_point.map_or(Ok(()), |_| self.sync(meanwhile))
     }
 
     /// Makes all records durable, so that the sealed ones may be folded, and starts a new segment if
     /// one is due.
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
         let is_awaited = self.tail.end().is_some();
-        (self.current.file).sync(self.end, &mut self.buffer, is_awaited)?;
+        (self.current.file).sync(self.end, &mut self.buffer, is_awaited, meanwhile)?;
         self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {
@@ -562,7 +564,10 @@ impl StandbyLog {
             && self.prepared_bytes < offset + step_bytes / 4
             && !ends_here
         {
-            self.prepared_bytes = self.current.file.prepare(offset, step_bytes)?;
+            // Each step costs a commit a turn of the file system's journal, so they grow with the segment.
+            let left_bytes = self.limits.segment_bytes.saturating_sub(offset);
+            let steps = (offset.min(left_bytes / 2) / step_bytes).clamp(1, STEPS_AT_ONCE_MAX);
+            self.prepared_bytes = self.current.file.prepare(offset, steps * step_bytes)?;
         }
         Ok(())
     }
@@ -586,7 +591,7 @@ impl StandbyLog {
     /// Makes the catch-up so far durable. It survives a restart once [`StandbyLog::staging`] is stored.
     pub(super) fn save_catch_up(&mut self) -> io::Result<()> {
         self.write_unsealed()?;
-        self.sync()?;
+        self.sync(|| ())?;
         self.saved = Some(self.current.place(self.end.offset));
         Ok(())
     }
