@@ -257,3 +257,18 @@ fn a_flush_covers_buffered_writes_and_those_that_have_left_the_buffer() {
         assert_eq!(written_blocks(&volume), blocks);
     });
 }
+
+#[test]
+fn a_closed_standby_leaves_the_buffer_of_its_next_opening_alone() {
+    let (disk, closed) = standby_with_buffered_write();
+    closed.replica().sync_sealed_writes(|| ()).unwrap();
+    disk.arm(Fault::Error, 0);
+    closed.close().unwrap_err();
+
+    let volume = Volume::open(Arc::new(disk.clone())).unwrap().unwrap();
+    volume.replica().seal_point(point(1), true).unwrap();
+    volume.rely_on_cache().unwrap();
+    write_to_tail(&volume, 2).unwrap();
+    closed.close().unwrap_err();
+    assert_eq!(written_blocks(&after_kill(&disk)), 3);
+}

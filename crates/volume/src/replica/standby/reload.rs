@@ -161,6 +161,7 @@ impl Replica {
 
     /// The state file must no longer name the log.
     pub(super) fn remove_log(&self) -> io::Result<()> {
+        self.state.check_open()?;
         free_memory(&*self.directory, Piece::Frames);
         self.remove_files(LOG_FILES)
     }
@@ -169,6 +170,8 @@ impl Replica {
     ///
     /// After a loss the buffer is ignored. The files may have been rolled back, and its frames would not fit those.
     fn save_log_buffer(&self, salt: u64, first: u64) -> io::Result<()> {
+        // Once the copy is closed, the buffer may belong to its next opening.
+        self.state.check_open()?;
         let cache = self.state.get().cache;
         if cache == Cache::Lost
             || StandbyLog::save_buffer(&*self.directory, salt, first)?
