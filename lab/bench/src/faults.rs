@@ -106,6 +106,8 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 fn run(product: &Product, options: &Options, case: Option<(Victim, Fault)>) -> Result<Figures> {
     let hosts = [&[SOURCE][..], &DESTINATIONS, &STANDBYS].concat();
     let builder = (product.in_racks(options.link_mbit, &hosts, &[], |position| position))
+        // This is the product's default, which the rig turns off for shaped links.
+        .env(Role::Controller, "TIDEWATER_AVOID_SLOW_AFTER", "2s")
         .controllers(3)
         .store(Store::Etcd { members: 3 });
     with_cluster(builder, |cluster| {
