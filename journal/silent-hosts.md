@@ -30,3 +30,7 @@ would have doubled the load on a slow registry, and a claim that is made twice c
 
 A guest waits for etcd's election only if the leader fails between the source's last look at the registry and the commit. That look came before the pre-sync, which takes up to 2 s on a busy drive. It is now repeated after a
 pre-sync of over 50 ms, so the window is little more than the pause itself. A shorter `--election-timeout` would shorten the wait, but etcd shares its hosts' drives, and a needless election holds up every handoff.
+
+## Measured
+
+`frozen_destination_holds_a_handoff.py` aims at the two waits, one run each. A destination that freezes at the cutover cost the guest 2.23 s at 14f354d1, and now costs 0.69 s. A frozen standby cost 1.60 s, and now 0.66 s.

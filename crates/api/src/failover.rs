@@ -533,6 +533,18 @@ mod tests {
         timeout(REPEAT_AFTER, called).await.unwrap().unwrap();
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_swap_does_not_give_a_frozen_controller_its_whole_head_start() {
+        let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = vec![frozen.local_addr().unwrap().to_string(); 2];
+        let controllers = Controllers::new(&addresses, &Security::insecure());
+        let began = Instant::now();
+
+        controllers.until_next_try(RetryPolicy::Swap, Some(0)).await;
+
+        assert!(began.elapsed() < HEAD_START / 2);
+    }
+
     #[tokio::test]
     async fn a_long_poll_does_not_wait_for_a_silent_controller_that_is_not_the_preferred_one() {
         let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
