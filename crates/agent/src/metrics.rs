@@ -89,6 +89,15 @@ fn render(host: &Host, report: &Report) -> String {
         "Whether a controller has just taken a report",
         is_in_touch,
     );
+    let service = report.health.drives.iter().map(|it| {
+        let path = it
+            .drive
+            .and_then(|id| report.registration.drives.in_use.get(&id));
+        let path = path.unwrap_or(&report.registration.data_directory);
+        (path.display(), f64::from(it.service_micros.high) / 1e6)
+    });
+    let help = "How long each drive has lately been busy for each request";
+    scrape.family("drive_service_seconds", help, "path", service);
     if let Some(system) = &report.system {
         let kernel = [(&system.kernel, 1.0)];
         scrape.family(

@@ -73,6 +73,9 @@ pub struct PathHealth {
     pub held_percent: Spread,
     /// The most that has lately been delivered.
     pub bytes_per_second: u64,
+    /// Whether a stream has found the peer too slow to wait for. The leader adds this from the rest of the report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_late: bool,
 }
 
 /// Says that a guest's host cannot reach the owner of its disk.
@@ -104,6 +107,8 @@ pub enum Symptom {
     LostPerMille(u32),
     /// As in [`PathHealth::bytes_per_second`].
     BytesPerSecond(u64),
+    /// As in [`PathHealth::is_late`].
+    Lateness,
 }
 
 /// The leader's finding that a drive or a path is slow.

@@ -88,6 +88,7 @@ impl Paths {
                 lost_per_mille: figures.losses(),
                 held_percent: figures.held_percent.spread(),
                 bytes_per_second: u64::from(figures.kib_per_second.spread().high) << 10,
+                is_late: false,
             };
             *health.sent_bytes_per_second.get_or_insert(0) += path.bytes_per_second;
             if path.lost_per_mille.high > 0 || path.held_percent.high > 0 {

@@ -10,6 +10,7 @@ mod failovers;
 mod headway;
 mod host_status;
 mod lag;
+mod laggards;
 mod libvirt;
 mod obstacles;
 mod pace;
@@ -171,6 +172,7 @@ pub(crate) struct MoveProgress {
     pub advanced: Seconds,
     pub pace: Pace,
     pub headway: Headway,
+    pub watch: laggards::Watch,
     /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
@@ -421,7 +423,7 @@ impl Fleet {
             }
         }
         let (health, is_full) = (
-            std::mem::take(&mut report.health),
+            self.take_health(catalog, host, &mut report),
             report.changed_since.is_none(),
         );
         self.health.observe(catalog, host, health, is_full, now);
@@ -435,6 +437,7 @@ impl Fleet {
         self.apply_move_reports(catalog, host, &status);
         self.attention.enter(catalog, host, Some(&status));
         self.hosts.insert(host.clone(), status);
+        self.watch_for_laggards(catalog, host);
     }
 
     /// The hosts whose last reports have a guest of `disk`, or that have forwarded requests for it since.
@@ -709,6 +712,7 @@ impl Fleet {
                     advanced: now,
                     pace: Pace::default(),
                     headway: Headway::new(now),
+                    watch: Default::default(),
                     ..*progress
                 };
             }
@@ -776,6 +780,7 @@ impl MoveProgress {
             advanced: now,
             pace: Pace::default(),
             headway: Headway::new(now),
+            watch: Default::default(),
             ended: None,
             announced: None,
         }

@@ -101,6 +101,7 @@ fn describe_paths(cluster: &Cluster, host: &HostName) -> Vec<String> {
 
 fn describe(symptom: Symptom) -> String {
     match symptom {
+        Symptom::Lateness => "gives answers too late for a guest to wait for".to_owned(),
         Symptom::ServiceMicros(micros) => format!(
             "needs {:.1} ms for each request, which is far more than a sound one does",
             f64::from(micros) / 1000.0

@@ -72,7 +72,12 @@ fn replica_ailment(
     record: &DiskRecord,
     replica: &CopyLocation,
 ) -> Option<Ailment> {
-    (!cluster.fleet.health.verdicts.is_empty()).then_some(())?;
+    let job = record.moving.as_ref().filter(|job| job.to == *replica);
+    let progress = job.and_then(|job| cluster.fleet.progress.get(&job.id));
+    let lag = (progress.filter(|it| it.watch.is_lagging())).map(|_| Ailment::Intake);
+    if cluster.fleet.health.verdicts.is_empty() {
+        return lag;
+    }
     let host = &replica.host;
     let drive = cluster.copy_report(replica).map(|copy| copy.drive);
     let of_host = match (ailment(cluster, host), drive) {
@@ -80,7 +85,9 @@ fn replica_ailment(
         (Some(Ailment::Drive), Some(_)) => None,
         (ailment, _) => ailment,
     };
-    of_host.or_else(|| (slow_peers(cluster, record).any(|it| it == host)).then_some(Ailment::Path))
+    of_host
+        .or_else(|| (slow_peers(cluster, record).any(|it| it == host)).then_some(Ailment::Path))
+        .or(lag)
 }
 
 /// Whether the disk's `replica` is on a slow drive or behind a slow path.

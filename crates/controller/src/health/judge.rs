@@ -112,7 +112,7 @@ impl Judge {
             fills_link,
         };
         self.count(&share, Sign::Plus);
-        let mut findings = self.weigh_paths(&paths, &share.flows);
+        let mut findings = self.weigh_paths(&paths, &share);
         // A drive that would be sound beside the fastest peers needs no look at the real ones.
         let is_doubtful = |it: &&DriveHealth| rule::weigh_drive(it, Some(0)) != Evidence::Sound;
         for drive in share.drives.iter().filter(is_doubtful) {
@@ -148,23 +148,30 @@ impl Judge {
     }
 
     /// Says what each of one host's troubled `paths` shows. Their `flows` must have been counted.
-    fn weigh_paths(&self, paths: &[PathOnLink], flows: &[Flow]) -> BTreeMap<HostPart, Evidence> {
+    fn weigh_paths(&self, paths: &[PathOnLink], share: &Share) -> BTreeMap<HostPart, Evidence> {
         let own_narrow = paths.iter().map(narrow_rate).sum();
         let weigh = |(&(path, link), flow): (&PathOnLink, &Flow)| {
             let mut company = self.paths.company(flow);
             company.narrow = company.narrow.max(own_narrow);
             let losses = self.paths.losses.is_common_beside(flow);
+            // Losses slow each path by a different amount, and a narrow or full link delays every answer.
+            let low_rates = losses || self.paths.rates.is_common_beside(flow);
+            let is_full = |end: &HostName| self.shares.get(end).is_some_and(|it| it.fills_link);
+            let lateness = low_rates
+                || share.fills_link
+                || is_full(&path.peer)
+                || self.paths.lateness.is_common_beside(flow);
             let common = Common {
                 losses,
-                // Losses slow each path by a different amount.
-                low_rates: losses || self.paths.rates.is_common_beside(flow),
+                low_rates,
+                lateness,
             };
             (
                 HostPart::Path(path.peer.clone()),
                 rule::weigh_path(path, link, company, common),
             )
         };
-        paths.iter().zip(flows).map(weigh).collect()
+        paths.iter().zip(&share.flows).map(weigh).collect()
     }
 
     /// Advances the cases of `host`. A part that is not among the `findings` counts as sound.
@@ -235,6 +242,7 @@ impl Judge {
     fn count(&mut self, share: &Share, sign: Sign) {
         self.drives.count(&share.drives, sign);
         self.paths.losses.count_sound(share.has_sound_path, sign);
+        self.paths.lateness.count_sound(share.has_sound_path, sign);
         self.paths.rates.count_sound(share.fills_link, sign);
         share
             .flows
@@ -357,6 +365,7 @@ fn flows(
                 narrow: narrow_rate(it) * u128::from(!rule::fills(own_narrow, link)),
             },
             is_lossy: rule::is_lossy_peer(path),
+            is_late: path.is_late,
             is_starved: !fills_link && path.held_percent.high > 0,
         }
     };

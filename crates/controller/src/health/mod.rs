@@ -10,6 +10,7 @@ mod effects;
 mod judge;
 mod peers;
 mod rule;
+mod streams;
 
 pub(crate) use alerts::{check, describe_host, describe_outage};
 pub(crate) use effects::{

@@ -97,6 +97,7 @@ pub(super) struct Flow {
     pub racks: [String; 2],
     pub rates: Company,
     pub is_lossy: bool,
+    pub is_late: bool,
     /// Whether it keeps data waiting, while its sender gets out only a small part of what it should, over all paths together.
     pub is_starved: bool,
 }
@@ -135,6 +136,7 @@ pub(super) struct PathPeers {
     troubled: [Tally<String>; 2],
     narrow: [Tally<String>; 2],
     pub losses: Census,
+    pub lateness: Census,
     /// Its sound hosts are those that fill their links.
     pub rates: Census,
 }
@@ -145,8 +147,12 @@ impl PathPeers {
             self.troubled[end].change(rack, sign, flow.rates.troubled);
             self.narrow[end].change(rack, sign, flow.rates.narrow);
         }
-        if flow.is_lossy {
+        // Where all links are narrower than they were said to be, whichever gets the most traffic loses packets.
+        if flow.is_lossy || flow.is_starved {
             self.losses.count_ailing(flow, sign);
+        }
+        if flow.is_late {
+            self.lateness.count_ailing(flow, sign);
         }
         if flow.is_starved {
             self.rates.count_ailing(flow, sign);

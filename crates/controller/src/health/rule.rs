@@ -79,6 +79,7 @@ pub(super) struct Company {
 pub(super) struct Common {
     pub losses: bool,
     pub low_rates: bool,
+    pub lateness: bool,
 }
 
 /// Whether this much traffic shows that a link of `link` bytes a second works.
@@ -107,6 +108,8 @@ pub(super) fn weigh_path(
         Evidence::Slow(Symptom::BytesPerSecond(path.bytes_per_second))
     } else if loses(path.lost_per_mille.low) {
         Evidence::Slow(Symptom::LostPerMille(path.lost_per_mille.low))
+    } else if path.is_late && !common.lateness {
+        Evidence::Slow(Symptom::Lateness)
     } else if is_narrow || loses(path.lost_per_mille.high) {
         Evidence::Mixed
     } else {
@@ -122,7 +125,7 @@ pub(super) fn is_lossy_peer(path: &PathHealth) -> bool {
 /// Whether a path is no worse than its peers, if `ailing` other paths have the same trouble and `sound` hosts have
 /// shown that they can do better. A minority is enough, because trouble shows only on the paths that are pushed hardest.
 pub(super) fn is_common(ailing: u128, sound: u128) -> bool {
-    ailing > 0 && 2 * ailing >= sound
+    3 * ailing > sound
 }
 
 /// Whether a host is the cause of its slow paths. `others` says, for each of them, how many the other end has.

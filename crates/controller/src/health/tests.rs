@@ -72,6 +72,7 @@ impl Play {
             lost_per_mille: steady(lost),
             held_percent: steady(held),
             bytes_per_second: rate,
+            is_late: false,
         });
     }
 
@@ -242,6 +243,24 @@ fn paths_with_little_to_carry_do_not_make_a_narrow_network_look_like_one_bad_hos
     assert!(play.run(30).is_well());
     (60..80).for_each(|it| play.host(it).sent_bytes_per_second = Some(LINK));
     assert_eq!(play.run(4).lone_paths().len(), 3);
+}
+
+#[test]
+fn a_late_standby_is_judged_unless_its_owners_link_is_full_or_many_are_late() {
+    let culprits = |late: usize, sent| {
+        let mut play = Play::new(10, 100);
+        (0..10).for_each(|it| play.host(it).has_sound_path = true);
+        for owner in 0..late {
+            play.add_path(owner, owner + 5, 0, 0, 0);
+            play.host(owner).paths[0].is_late = true;
+            play.host(owner).sent_bytes_per_second = Some(sent);
+        }
+        play.run(30).lone_paths().len()
+    };
+    assert_eq!(
+        [culprits(1, 0), culprits(1, LINK), culprits(5, 0)],
+        [1, 0, 0]
+    );
 }
 
 #[test]

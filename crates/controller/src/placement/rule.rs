@@ -65,6 +65,9 @@ pub enum Ailment {
     /// Its path to one other host.
     #[error("has a slow path to the disk's owner")]
     Path,
+    /// Whatever holds back one move to it.
+    #[error("takes the disk in far more slowly than other hosts would")]
+    Intake,
 }
 
 /// An amount of what machines use.
