@@ -23,7 +23,8 @@ def pump(source, sink, host):
     with contextlib.suppress(OSError): sink.shutdown(socket.SHUT_RDWR)
 def proxy(listener, host, number):
     while near := listener.accept()[0]:
-        far = socket.create_connection((f'10.9.0.{number}', 7500 + number))
+        try: far = socket.create_connection((f'10.9.0.{number}', 7500 + number))
+        except OSError: continue
         for end in near, far: end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         apart(pump, near, far, host); apart(pump, far, near, '')
 for number, name in enumerate(enter, 1):

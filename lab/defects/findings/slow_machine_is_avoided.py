@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """Ash has a disk with a guest. Birch becomes slow while a copy is on it or going to it, and cedar is well.
-The first argument is the fault: `drive` (100 writes a second), `loss` (5% of the packets that birch sends or gets) or `link` (a tenth of birch's --uplink).
+The first argument is the fault: `drive` (100 writes a second, or 6 with `crawling`), `loss` (5% of the packets that birch sends or gets) or `link` (a tenth of birch's --uplink).
 The second is the copy's purpose: `move` or `vm` (neither names a host), `evacuation`, `rollout` or `standby`. With `leader` the controller is restarted too.
 Right: an alert names birch, the copy ends up on cedar, and the alert ends once birch is well. It needs gcc and /dev/fuse."""
 from cluster import *
@@ -21,7 +21,7 @@ def work():
         at = random.randrange(96 * 256) * 4096; content[at:at + 4096] = os.urandom(4096); guest.pwrite(content[at:at + 4096], at); guest.flush()
 writer = threading.Thread(target=work, daemon=True); writer.start()
 def set_fault(is_on):
-    if fault == 'drive': drive['delay_micros'] = 10000 * is_on
+    if fault == 'drive': drive['delay_micros'] = (160000 if 'crawling' in sys.argv else 10000) * is_on
     elif fault == 'link': sh('tc qdisc add dev birch root tbf rate 4mbit burst 32k latency 20ms' if is_on else 'tc qdisc del dev birch root')
     elif is_on: sh('nft "add table bridge f; add chain bridge f f { type filter hook forward priority 0; }; ' + ''.join(f'add rule bridge f f {way} birch numgen random mod 20 0 drop;' for way in ('iifname', 'oifname')) + '"')
     else: sh('nft delete table bridge f')

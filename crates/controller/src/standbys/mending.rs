@@ -64,6 +64,15 @@ fn is_failing(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) ->
     is_out_of_service(cluster, record, standby) || health::limps(cluster, record, standby)
 }
 
+/// A sync standby that its owner has stopped waiting for is out of service, but still gets every write.
+fn follows_owner(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    let is_only_late = standbys::standby_report(cluster, record, standby)
+        .is_some_and(|it| it.is_limping)
+        && cluster.is_up(&standby.host)
+        && (cluster.copy_report(standby)).is_some_and(|it| it.error.is_none());
+    is_only_late || !is_out_of_service(cluster, record, standby)
+}
+
 /// The disk's standby or replacement that works, but slowly.
 pub(crate) fn slow_standby<'a>(
     cluster: &Cluster,
@@ -72,8 +81,7 @@ pub(crate) fn slow_standby<'a>(
     let mut standbys = record
         .standby_locations()
         .filter(|at| !record.is_background(at));
-    standbys
-        .find(|at| health::limps(cluster, record, at) && !is_out_of_service(cluster, record, at))
+    standbys.find(|at| health::limps(cluster, record, at) && follows_owner(cluster, record, at))
 }
 
 /// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
@@ -222,7 +230,7 @@ fn choose_host(
             .filter_map(|it| Some((&it.owner, slow_standby(cluster, it)?))),
     );
     let is_protected = |record: &&Versioned<DiskRecord>| {
-        (record.standby_locations()).any(|at| !is_out_of_service(cluster, record, at))
+        (record.standby_locations()).any(|at| follows_owner(cluster, record, at))
     };
     let is_optional = !slow.is_empty() && records.iter().all(is_protected);
     let host = match placer.place(disks, &preferred_hosts(cluster, records)) {
