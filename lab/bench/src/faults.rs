@@ -110,6 +110,11 @@ fn run(product: &Product, options: &Options, case: Option<(Victim, Fault)>) -> R
         .env(Role::Controller, "TIDEWATER_AVOID_SLOW_AFTER", "2s")
         .controllers(3)
         .store(Store::Etcd { members: 3 });
+    let builder = builder.env(
+        tidewater_rig::Role::Controller,
+        "TIDEWATER_AVOID_SLOW_AFTER",
+        "2s",
+    );
     with_cluster(builder, |cluster| {
         Trial { cluster, options }.measure(product, case)
     })

@@ -1,7 +1,7 @@
 //! Finds the moves that would end far sooner if they began again on another host.
 //!
 //! This needs no diagnosis. A destination may be short of processors, be busy with its own guests, or have a drive that
-//! cannot be measured. So it raises no alert and concerns only the one move, which is given one second chance.
+//! cannot be measured. So it raises no alert and replaces no standby. Each move is given one second chance.
 
 use tidewater_api::BottleneckKind;
 use tidewater_api::agent::MoveReport;
@@ -18,6 +18,8 @@ const PERIODS: u8 = 2;
 const FACTOR: f64 = 5.0;
 /// Beginning again must promise to halve the time, and to save this much besides.
 const SAVING_SECONDS_MIN: Seconds = 20.0;
+/// For this long afterwards, other hosts are preferred to the destination of a move that has lagged.
+const DISFAVOUR_SECONDS: Seconds = 120.0;
 /// The usual rate is the median among the sources of this many moves.
 const SAMPLE_MOVES: usize = 32;
 
@@ -78,6 +80,13 @@ impl Watch {
 }
 
 impl Fleet {
+    /// Whether a move to `host` has lately lagged.
+    pub(crate) fn has_lagged(&self, host: &HostName, now: Seconds) -> bool {
+        self.lagged_at
+            .get(host)
+            .is_some_and(|at| now - at < DISFAVOUR_SECONDS)
+    }
+
     /// Looks at the moves in the latest report of `host`.
     pub(super) fn watch_for_laggards(&mut self, catalog: &Catalog, host: &HostName) {
         let Some(status) = (self.hosts.get(host)).filter(|_| self.health.patience.is_some()) else {
@@ -92,6 +101,11 @@ impl Fleet {
             watch.observe(status.received, report, |rate| {
                 (self.prospects(catalog, record, report, rate)).is_some_and(Prospects::lags)
             });
+            if let Some(job) = record.moving.as_ref().filter(|_| watch.is_lagging()) {
+                self.lagged_at
+                    .retain(|_, at| status.received - *at < DISFAVOUR_SECONDS);
+                self.lagged_at.insert(job.to.host.clone(), status.received);
+            }
             (self.progress.entry(report.id)).and_modify(|it| it.watch = watch);
         }
     }

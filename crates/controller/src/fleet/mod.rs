@@ -95,6 +95,8 @@ pub(crate) struct Fleet {
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
     pub health: Judge,
+    /// When a move to each host was last found to lag.
+    lagged_at: HashMap<HostName, Seconds>,
     pub control_plane: crate::hosts::ControlPlane,
     pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::Question>,
     /// The outlook of each rollout that has not ended, by its id.
@@ -250,6 +252,7 @@ impl Fleet {
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),
             health: Judge::default(),
+            lagged_at: HashMap::new(),
             control_plane: Default::default(),
             power_off_questions: HashMap::new(),
             rollouts: HashMap::new(),

@@ -1,15 +1,14 @@
 //! Finds another destination for an operator's move that named none, if the chosen one turns out to be slow or out
 //! of its guest's reach. The planner and the scheduler do the same for the moves of evacuations and rollouts.
 
-use tidewater_api::MoveState;
 use tidewater_ownership::{Change, DiskRecord, HostName, Move};
 use tidewater_version::Version;
 
-use super::state::move_state;
+use super::state::is_copied;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::planner::{self, Purpose};
-use crate::reconciler::planner_disk;
+use crate::reconciler::{planner_disk, sites};
 use crate::store::{Intent, RegistryUpdate, Versioned, Wish};
 use crate::{disks, health, intents, placement, vms};
 
@@ -27,12 +26,12 @@ pub(crate) fn redirect_move(
     let (id, from) = (job.id, &job.to.host);
     job.may_go_elsewhere.then_some(())?;
     let why = health::why_leave(cluster, record, from)?;
-    // The operator of a move that is held and ready may be migrating its guest to that host.
-    (move_state(cluster, record, job) < MoveState::Ready).then_some(())?;
+    // The operator of a move that is held and has copied its disk may be migrating its guest to that host.
+    (!(job.held && is_copied(cluster, record, job))).then_some(())?;
     let disk = planner_disk(cluster, record);
     let place = |sites| planner::place(&sites, &disk, Purpose::Move);
     let to = placement::among_sample(cluster, &disk.wants, &[&disk], place).ok()?;
-    (to != *from && !disk.abandoned.contains(&to)).then_some(())?;
+    is_better(cluster, record, from, &to).then_some(())?;
     let note = format!("move {id} goes to {to}, because {from} {why}");
     let to = new_copy_on(&to);
     let changes = [Change::Redirect { id, to }, Change::Admit(id)];
@@ -50,12 +49,19 @@ pub(crate) fn redirect_vm(cluster: &Cluster, intent: &Intent) -> Option<Registry
         || machine.is_some_and(|it| it.hosts().any(|host| host == from));
     (!has_begun).then_some(())?;
     let to = vms::choose_host(cluster, vm, None).ok()?;
-    let has_failed = |it: &Versioned<_>| planner_disk(cluster, it).abandoned.contains(&to);
-    (to != *from && !records().any(has_failed)).then_some(())?;
+    records()
+        .all(|it| is_better(cluster, it, from, &to))
+        .then_some(())?;
     let note = format!("{vm} is to move to {to}, because {from} {why}");
     let (mut changed, mut put) = (intent.clone(), put.clone());
     put.owner = Some(to);
     changed.wish = Wish::Put(put);
     changed.date_after_evacuations(cluster);
     Some(intents::store(cluster, cluster.new_update(), &changed).note(note))
+}
+
+fn is_better(cluster: &Cluster, record: &DiskRecord, slow: &HostName, new: &HostName) -> bool {
+    let disk = planner_disk(cluster, record);
+    let sites = sites(cluster, [slow, new].into_iter().chain(&disk.standby));
+    new != slow && sites.is_better(&disk, [slow, new], disk.standby.as_ref())
 }

@@ -82,6 +82,7 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
     round.queue(&mut groups);
     for group in &groups {
         round.redirect_if_lost(group);
+        round.redirect_if_ailing(group);
         round.leave_unfit_destination(group);
         round.activate_if_nearly_done(group);
         round.release_hold(group);
@@ -226,7 +227,7 @@ impl Round {
         self.redirect(group, to);
     }
 
-    /// Redirects a group if its destination is gone, is slow, is being evacuated or no longer suits
+    /// Redirects a group if its destination is gone, is being evacuated or no longer suits
     /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     /// It also follows an intent that now names another host.
     fn redirect_if_lost(&mut self, group: &Group) {
@@ -257,12 +258,33 @@ impl Round {
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
                 || (disk.home.is_none() && !is_allowed(&disk.only_to, &job.to))
                 || self.sites.hosts.get(&job.to).is_none_or(|it| it.evacuating)
-                || self.sites.is_ailing(&job.to, disk)
                 || (self.sites.check_suitable(&job.to, disk))
                     .is_err_and(|it| it != Unfit::NoLibvirt && !(is_preparing && it.is_tie()))
         };
         if (self.is_parted(group) || group.iter().any(|index| is_lost(&self.disks[*index])))
             && let Ok(to) = self.choose(group)
+        {
+            self.redirect(group, &to);
+        }
+    }
+
+    /// Redirects a group whose destination is slow or out of its guest's reach, if there is a better one.
+    fn redirect_if_ailing(&mut self, group: &Group) {
+        let is_held = self.order(group).hold;
+        let ailing = self.members(group).find_map(|disk| {
+            let job = disk
+                .job
+                .as_ref()
+                .filter(|it| it.stage != MoveStage::Queued)?;
+            // The operator may be migrating the guest there, or the VM's other disks may have arrived.
+            let is_too_late = (is_held && job.is_copied)
+                || (!job.held && disk.siblings.as_ref() == Some(&job.to));
+            (!is_too_late && self.sites.is_ailing(&job.to, disk)).then(|| job.to.clone())
+        });
+        if let Some(slow) = ailing
+            && let Ok(to) = self.choose(group)
+            && (self.members(group))
+                .all(|it| self.sites.is_better(it, [&slow, &to], it.standby.as_ref()))
         {
             self.redirect(group, &to);
         }

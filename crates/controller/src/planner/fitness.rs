@@ -201,6 +201,24 @@ impl Sites {
             || self.hosts.get(host).is_some_and(is_refused)
     }
 
+    /// Whether a copy of `disk` should go to `new` in place of `slow`. Speed is not bought with safety, so it does not
+    /// join the rack of the copy on `other`.
+    pub fn is_better(
+        &self,
+        disk: &Disk,
+        [slow, new]: [&HostName; 2],
+        other: Option<&HostName>,
+    ) -> bool {
+        let rack = |host| self.hosts.get(host).map(|site| &site.rack);
+        let is_unreached = disk.wants.needs.unreached.iter().any(|it| it.0 == *slow);
+        !disk.shuns(new)
+            && self
+                .hosts
+                .get(new)
+                .is_some_and(|it| it.traits.ailment.is_none())
+            && (is_unreached || rack(new) == rack(slow) || rack(new) != other.and_then(rack))
+    }
+
     /// Notes that a VM is going to `host`, for the rest of the round.
     pub(super) fn expect_vm(&mut self, needs: &Needs, seat: Seat, host: &HostName) {
         if let Some(site) = self.hosts.get_mut(host) {

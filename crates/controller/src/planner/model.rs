@@ -380,6 +380,11 @@ impl Disk {
         home.is_some_and(|home| home == host || self.standby.as_ref() == Some(host))
     }
 
+    /// Whether `host` has lately failed the disk, or is slow for it.
+    pub fn shuns(&self, host: &HostName) -> bool {
+        self.abandoned.contains(host) || self.wants.needs.avoided.contains(host)
+    }
+
     /// The hosts that the cost of a place for the disk depends on.
     pub fn related_hosts(&self) -> impl Iterator<Item = &HostName> {
         let copies = [&self.owner].into_iter().chain(&self.standby);

@@ -44,6 +44,7 @@ struct Cost {
     is_to_be_emptied: bool,
     apart_from_siblings: bool,
     shares_rack_with_other_copy: bool,
+    is_slow: bool,
     /// A standby of a moving disk would share a rack with the other end of that move.
     shares_rack_with_third_copy: bool,
     /// A standby could take over only by breaking its VM's rule.
@@ -65,7 +66,7 @@ impl Cost {
     fn is_faultless(self) -> bool {
         let is_risky =
             self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
-        let is_costly = self.is_to_be_emptied || self.is_beside_its_group;
+        let is_costly = self.is_slow || self.is_to_be_emptied || self.is_beside_its_group;
         !is_risky && !is_costly && self.other_senders == 0
     }
 }
@@ -177,6 +178,7 @@ pub(super) fn place_together(
 ) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
+    let mut slow_but_apart = None;
     let constraints: Vec<_> = disks
         .iter()
         .map(|disk| Constraints::new(sites, disk, purpose))
@@ -224,6 +226,17 @@ pub(super) fn place_together(
             }
             Err(why @ (Unfit::Down | Unfit::Closed)) => no_place.count(host, why),
             _ if disks.iter().any(|it| is_occupied(it, host, purpose)) => no_place.occupied += 1,
+            Err(why @ Unfit::Slow(_)) if purpose == Purpose::Standby => {
+                candidate.is_insisted_on = true;
+                if sites.check_site(site, candidate, disks, purpose).is_ok()
+                    && constraints
+                        .iter()
+                        .all(|it| it.other_copys_rack != Some(&site.rack))
+                {
+                    slow_but_apart = Some(host);
+                }
+                no_place.count(host, why);
+            }
             Err(why) => no_place.count(host, why),
             Ok(()) => {
                 let cost = |it: &Constraints| Cost {
@@ -237,7 +250,13 @@ pub(super) fn place_together(
             }
         }
     }
-    best.map(|(_, host)| host.clone()).ok_or(no_place)
+    // A slow standby protects a disk better than one in its owner's rack does.
+    let choose = |(cost, host): (Cost, _)| {
+        slow_but_apart
+            .filter(|_| cost.shares_rack_with_other_copy)
+            .unwrap_or(host)
+    };
+    best.map(choose).cloned().ok_or(no_place)
 }
 
 /// Whether `host` is among those that an evacuation is limited to, or there is no such limit.
@@ -334,7 +353,10 @@ impl<'a> Constraints<'a> {
             disk,
             preparation: leaves.and_then(|host| sites.hosts.get(host)?.preparation.as_ref()),
             planned: destination.filter(|_| is_move),
-            siblings: disk.siblings.as_ref().filter(|_| is_move),
+            // Siblings that are only on their way to a slow host leave it too.
+            siblings: (disk.siblings.as_ref()).filter(|host| {
+                is_move && !(destination == Some(*host) && sites.is_ailing(host, disk))
+            }),
             other_copys_rack: other_copy.and_then(rack),
             third_copys_rack: third_copy.and_then(rack),
             capped_rack: rack(&disk.owner).filter(|rack| {
@@ -357,6 +379,7 @@ impl<'a> Constraints<'a> {
             is_to_be_emptied: site.preparation.is_some(),
             apart_from_siblings: self.siblings.is_some_and(|there| there != host),
             shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
+            is_slow: site.traits.has_lagged || disk.wants.needs.avoided.contains(host),
             shares_rack_with_third_copy: self.third_copys_rack == Some(&site.rack),
             is_beside_its_group: false,
             lacks_seed: disk.seeds.iter().all(|(seed_host, _)| seed_host != host),

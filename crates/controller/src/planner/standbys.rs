@@ -258,7 +258,16 @@ impl Round {
             self.sample_size,
         );
         // Replacements that are failing stay, unless there is a host that has not failed them too.
-        let has_failed = |host: &HostName| disks.iter().any(|it| it.abandoned.contains(host));
+        let has_failed = |host: &HostName| {
+            disks.iter().any(|disk| {
+                let slow =
+                    (disk.replacement.as_ref()).filter(|it| disk.wants.needs.avoided.contains(it));
+                disk.abandoned.contains(host)
+                    || slow.is_some_and(|it| {
+                        !self.sites.is_better(disk, [it, host], Some(&disk.owner))
+                    })
+            })
+        };
         match usable.first() {
             Some(host) if choice.as_ref().ok().is_none_or(has_failed) => Ok((*host).clone()),
             _ => choice,

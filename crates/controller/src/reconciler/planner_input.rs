@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::placement;
 use crate::planner::{Disk, Job, MoveStage, Site, Sites};
 use crate::store::Intent;
-use crate::{capacity, health, moves, standbys, vms};
+use crate::{capacity, moves, standbys, vms};
 
 /// The planner's view of `hosts`, including whether they are being evacuated.
 pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
@@ -151,7 +151,6 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         abandoned: abandoned
             .map(|retired| retired.location.host.clone())
             .chain(obstacles.unreached(record.id).cloned())
-            .chain(health::avoided_hosts(cluster, record))
             .collect(),
         siblings: siblings_host(cluster, record),
         order: None,

@@ -239,7 +239,8 @@ fn choose_host(
     };
     let host = host.map_err(|why| format!("no host can take it: {why}"))?;
     let rack = |host| cluster.catalog.rack_of(host);
-    let is_worse = disks.iter().any(|disk| disk.abandoned.contains(&host))
+    let is_worse = health::ailment(cluster, &host).is_some()
+        || disks.iter().any(|disk| disk.shuns(&host))
         || (slow.iter())
             .any(|(owner, old)| rack(&host) == rack(&owner.host) && rack(&host) != rack(&old.host));
     match is_optional && is_worse {
