@@ -35,16 +35,35 @@ A hard refusal would have blocked the evacuation of the very host whose card is 
 
 ## Wrong guesses
 
-`overload_raises_an_alert_of_slowness.py` runs six hosts with twelve guests at full speed and two evacuations, and then slows every drive or every link. Drives raised no false alert from the first try. Paths took four:
+`overload_raises_an_alert_of_slowness.py` runs six hosts with twelve guests at full speed and two evacuations, and then slows every drive or every link. Drives raised no false alert from the first try. Paths took five:
 
 | the peers of a path were | all links at a tenth | all links lose 3% | cause |
 | --- | --- | --- | --- |
 | all other paths in use; common if half ail | false in 1 of 1 | false in 1 of 1 | Paths that a full link excused counted as sound. |
 | one census for losses and one for rates; common at a third | 2 of 2 | 1 of 2 | A lossy path carries few packets, and kept its old clean samples for long. |
 | the same, with the latest losses counted at once | 2 of 2 | 1 of 2 | 15 paths that carried little outvoted 6 that lost packets. And losses made one path narrow. |
-| ailing paths against sound *hosts*; common losses excuse low rates | not yet run | not yet run | |
+| ailing paths against sound *hosts*; common losses excuse low rates | 1 of 1 | 0 of 1 | The one host that got the most traffic lost packets, while the others only had backlogs. |
+| the same, and a backlog on a host that sends little counts among the losses | 0 of 4 | 0 of 2 | |
 
-The lesson is that a peer is evidence only if it has been pushed as hard.
+The lesson is that a peer is evidence only if it has been pushed as hard. With nothing slowed but every link full, no run of three raised an alert, and neither did two with all processes on two cores.
+
+## What no counter shows
+
+A destination may be short of processors, or sit behind something that reads slowly. TCP then only says that the peer has no room, as it does for a sound host that is busy with its guests. An alert would often be false.
+So such a move is treated as a batch system treats a straggler: if beginning again would halve its time, it does so, once, with no alert. A sync standby that its owner has stopped waiting for does count as a slow
+path, unless a link is full or the owner lacks processors.
+
+`evacuation_waits_for_a_slow_destination.py` empties three hosts onto four in a minute, and slows one of those after 10 s. These are its times over what the links need. Without a fault that is 1.06.
+
+| the destination | nothing avoided | verdicts, and a second chance | and suspects are a worse choice for everyone |
+| --- | --- | --- | --- |
+| has a tenth of its link | over 4.97 | 1.14, 1.32 | LINKS |
+| does 10 writes a second | 1.32 | 1.14 | |
+| is behind a proxy that passes a tenth | not measured | 1.20, 1.54 | 1.12, 1.12, 1.16 |
+| runs for 2 ms in each 500 | not measured | 1.61, 1.05 | |
+
+At first each source had to find the same bad host for itself, which the last column mends. The paused agent is not caught at all. In the run that was traced, it took data at nearly the full rate,
+and only each handoff took some 10 s. The slower run was not traced.
 
 ## Verdicts are not stored
 
@@ -71,4 +90,9 @@ These are from `slow_machine_is_avoided.py`, with a debug build on 32 cores at a
 | a tenth of the link | an evacuation's move, and a VM's | 8 | 8 | 5 to 11 |
 | 5% of packets lost | a sync standby | 16, 26 | 47, 56 | 32 |
 
-Losses take longest, because the guest is slowed so much that its packets are few.
+Losses take longest, because the guest is slowed so much that its packets are few. With samples that end at five losses and not at eight, one run took 13 s.
+
+## In the tests
+
+A loop-mounted drive whose file is on a stalling drive really limps, and a shaped link is really narrow. So the rig turns the judging off for clusters with simulated drives or network namespaces, unless a test
+sets `TIDEWATER_AVOID_SLOW_AFTER`. All other tests and all stories run with the default.

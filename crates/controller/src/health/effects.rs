@@ -46,6 +46,14 @@ pub(crate) fn ailment(cluster: &Cluster, host: &HostName) -> Option<Ailment> {
     (!has_another).then_some(Ailment::Drive)
 }
 
+/// Whether `host` may be the cause of a move's lag, or of a slow path.
+pub(crate) fn is_suspect(cluster: &Cluster, host: &HostName) -> bool {
+    let verdicts = &cluster.fleet.health.verdicts;
+    let mut peers = verdicts.paths.get(host).into_iter().flatten();
+    cluster.fleet.has_lagged(host, cluster.now)
+        || peers.any(|(peer, _)| !verdicts.at_fault.contains(peer))
+}
+
 fn is_drive_slow(cluster: &Cluster, host: &HostName, drive: DriveKey) -> bool {
     (cluster.fleet.health.verdicts.drives.get(host)).is_some_and(|it| it.contains_key(&drive))
 }

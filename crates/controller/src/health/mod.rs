@@ -14,7 +14,8 @@ mod streams;
 
 pub(crate) use alerts::{check, describe_host, describe_outage};
 pub(crate) use effects::{
-    ailment, avoided_hosts, is_drive_avoided, limps, outages, unreached_hosts, why_leave,
+    ailment, avoided_hosts, is_drive_avoided, is_suspect, limps, outages, unreached_hosts,
+    why_leave,
 };
 pub(crate) use judge::Judge;
 

@@ -165,6 +165,13 @@ fn few_are_judged_at_once_and_a_host_that_dies_makes_room() {
 }
 
 #[test]
+fn a_large_fleet_has_no_more_than_64_culprits() {
+    let mut play = Play::new(10_000, 100);
+    (0..1000).for_each(|host| play.set_drive(host, 50_000, 50_000));
+    assert_eq!(play.run(9).slow_drives().len(), 64);
+}
+
+#[test]
 fn a_verdict_ends_after_a_probation_that_grows_with_each_relapse() {
     let mut play = Play::new(5, 100);
     let probations = [(); 3].map(|()| {

@@ -17,7 +17,7 @@ pub(crate) fn traits(cluster: &Cluster, host: &HostName) -> Traits {
         labels: entry.map(|it| it.labels.clone()).unwrap_or_default(),
         file_bytes_max: cluster.host_status(host).and_then(|it| it.file_bytes_max),
         ailment: health::ailment(cluster, host),
-        has_lagged: cluster.fleet.has_lagged(host, cluster.now),
+        is_suspect: health::is_suspect(cluster, host),
     }
 }
 

@@ -51,8 +51,8 @@ pub struct Traits {
     pub file_bytes_max: Option<u64>,
     /// What would slow any new copy there.
     pub ailment: Option<Ailment>,
-    /// Whether a move to it has lately been far slower than others. That only makes it a worse choice.
-    pub has_lagged: bool,
+    /// Whether it may be slow, although that is not proved. That only makes it a worse choice.
+    pub is_suspect: bool,
 }
 
 /// What is far slower than its peers. Each message follows the host's name.

@@ -379,7 +379,7 @@ impl<'a> Constraints<'a> {
             is_to_be_emptied: site.preparation.is_some(),
             apart_from_siblings: self.siblings.is_some_and(|there| there != host),
             shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
-            is_slow: site.traits.has_lagged || disk.wants.needs.avoided.contains(host),
+            is_slow: site.traits.is_suspect || disk.wants.needs.avoided.contains(host),
             shares_rack_with_third_copy: self.third_copys_rack == Some(&site.rack),
             is_beside_its_group: false,
             lacks_seed: disk.seeds.iter().all(|(seed_host, _)| seed_host != host),

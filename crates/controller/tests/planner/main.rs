@@ -8,6 +8,7 @@ mod machines;
 mod precedence;
 mod preparations;
 mod rounds;
+mod slow_hosts;
 mod standbys;
 
 use tidewater_controller::planner::{Disk, Ledger, Order, Site, Sites};
