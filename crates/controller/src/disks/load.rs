@@ -78,9 +78,7 @@ fn with_guests_on<'a>(
     } else if !cluster.is_serving(record) && done(&requests) == 0.0 {
         Some(Cause::Owner)
     } else {
-        guests()
-            .any(|(host, _)| host != owner)
-            .then_some(Cause::Path)
+        was_forwarded(&parts, owner).then_some(Cause::Path)
     };
     let rates = requests
         .counts
@@ -100,6 +98,18 @@ fn with_guests_on<'a>(
         longest_seconds: all.map(|it| it.longest_micros as f64 / 1e6),
         causes: shares(&requests, parts.iter().flat_map(|(_, it)| &it.causes), rest),
     }
+}
+
+/// Whether any guest's requests were served on another host. The present `owner` may have got the disk only since.
+fn was_forwarded(parts: &Parts, owner: &HostName) -> bool {
+    let servers = parts
+        .iter()
+        .filter(|(_, it)| it.causes.contains_key(&Cause::Drive));
+    let mut servers = Vec::from_iter(servers.map(|(host, _)| *host));
+    if servers.is_empty() {
+        servers.push(owner);
+    }
+    (parts.iter()).any(|(host, it)| it.guests.is_some() && servers != [*host])
 }
 
 fn done(requests: &GuestRequests) -> f64 {
@@ -141,7 +151,20 @@ fn shares<'a>(
     times
 }
 
-/// Ranks the disks that had requests, or those of them that `host` has used or served, and shows `limit` of them.
+/// The disks that `host` has just used or served, and those that it owns, whose requests may not even reach it.
+fn disks_of(cluster: &Cluster, host: &HostName) -> BTreeSet<DiskId> {
+    let Some(status) = cluster.host_status(host) else {
+        return BTreeSet::new();
+    };
+    let is_owned =
+        |disk: &DiskId| (cluster.catalog.disks.get(disk)).is_some_and(|it| it.owner.host == *host);
+    let owned = status.copies.values().map(|it| it.disk).filter(is_owned);
+    let activity = status.activities.of(shown_period(cluster.now));
+    let active = activity.into_iter().flat_map(|it| it.disks.keys().copied());
+    owned.chain(active).collect()
+}
+
+/// Ranks the disks that had requests, or those of them that are of `host`, and shows `limit` of them.
 pub(crate) fn busiest(
     cluster: &Cluster,
     order: TopOrder,
@@ -149,13 +172,8 @@ pub(crate) fn busiest(
     host: Option<&HostName>,
 ) -> Busiest {
     let period = shown_period(cluster.now);
-    let chosen = host.map(|host| {
-        cluster
-            .host_status(host)
-            .and_then(|it| it.activities.of(period))
-    });
-    let is_chosen =
-        |disk| chosen.is_none_or(|it| it.is_some_and(|activity| activity.disks.contains_key(disk)));
+    let chosen = host.map(|host| disks_of(cluster, host));
+    let is_chosen = |disk| chosen.as_ref().is_none_or(|it| it.contains(disk));
     // The cluster's lock is held, so the fleet is walked only once, and nothing is hashed.
     let (mut guests, mut requests, mut bytes) = (Vec::new(), 0.0, 0_u64);
     for (host, status) in &cluster.fleet.hosts {
@@ -247,6 +265,22 @@ mod tests {
         );
         assert_eq!(split(1000, 1010, path), [(Cause::Drive, 1.0)]);
         assert_eq!(split(0, 1000, path), []);
+    }
+
+    #[test]
+    fn the_path_is_blamed_by_where_requests_were_served_and_not_by_where_the_disk_is_now() {
+        let [ash, birch] = ["ash", "birch"].map(|name| name.parse::<HostName>().unwrap());
+        let part = |has_guest: bool, serves: bool| DiskActivity {
+            guests: has_guest.then(GuestRequests::default),
+            causes: serves.then_some((Cause::Drive, 1)).into_iter().collect(),
+        };
+        let (both, guest, server) = (part(true, true), part(true, false), part(false, true));
+        assert!(!was_forwarded(&vec![(&ash, &both)], &birch));
+        assert!(was_forwarded(
+            &vec![(&ash, &guest), (&birch, &server)],
+            &ash
+        ));
+        assert!(was_forwarded(&vec![(&ash, &guest)], &birch));
     }
 
     #[test]

@@ -196,7 +196,12 @@ fn why_blocked(
         _ if record.moving.is_some() => obstacle,
         _ if must_stay(cluster, &intent.id, record.id) => Some("its move was aborted".to_owned()),
         Some(Rival::Intent(rival)) => Some(format!("{rival} comes first")),
-        None => cluster.fleet.waiting.get(&record.id).cloned().or(obstacle),
+        None => cluster
+            .fleet
+            .waiting
+            .get(&record.id)
+            .map(ToString::to_string)
+            .or(obstacle),
     }
 }
 

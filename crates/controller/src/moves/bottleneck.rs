@@ -22,6 +22,7 @@ pub(crate) fn bottleneck(cluster: &Cluster, record: &DiskRecord, job: &Move) -> 
             let is_paused =
                 intent.is_some_and(|it| it.state == tidewater_api::EvacuationState::Paused);
             let is_stopped = is_paused
+                || (cluster.fleet.waiting.get(&record.id)).is_some_and(|it| !it.is_for_its_turn())
                 || record.queued_promotion().is_some()
                 || moves::source_problem(cluster, record).is_some();
             (!is_stopped).then_some(Kind::Turn)?

@@ -90,7 +90,7 @@ fn why_waiting(
     } else if record.queued_promotion().is_some() {
         Some(why_promotion_waits(cluster, record, job))
     } else if job.background && moves::is_copied(cluster, record, job) {
-        let waiting = cluster.fleet.waiting.get(&record.id).cloned();
+        let waiting = cluster.fleet.waiting.get(&record.id).map(Wait::to_string);
         waiting.or_else(|| Some("copied, and kept near until its evacuation starts".to_owned()))
     } else if cluster
         .move_report(record, job)
@@ -108,7 +108,12 @@ fn why_waiting(
     } else {
         let held = (job.held && state == MoveState::Ready)
             .then(|| format!("held until `tidewater move complete {}`", job.id));
-        cluster.fleet.waiting.get(&record.id).cloned().or(held)
+        cluster
+            .fleet
+            .waiting
+            .get(&record.id)
+            .map(Wait::to_string)
+            .or(held)
     }
 }
 

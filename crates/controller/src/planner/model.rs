@@ -283,9 +283,20 @@ pub enum Wait {
     /// No host can take the standby. The text is that of a [`super::NoPlace`].
     #[error("no host can take its standby: {0}")]
     NoStandbyHost(String),
+    /// What was planned for the disk could not be carried out.
+    #[error("{0}")]
+    Refused(String),
 }
 
 impl Wait {
+    /// Whether the move waits only because others go first.
+    pub fn is_for_its_turn(&self) -> bool {
+        matches!(
+            self,
+            Self::SourceLink(_) | Self::RackUplink(_) | Self::DestinationLink(_)
+        )
+    }
+
     /// Whether the wait lasts until a host returns or an operator acts, and no move's alert covers it.
     pub fn is_obstacle(&self) -> bool {
         matches!(

@@ -45,7 +45,7 @@ struct Planned {
 struct Outcome {
     updates: Vec<RegistryUpdate>,
     /// Why each disk waits.
-    waiting: HashMap<DiskId, String>,
+    waiting: HashMap<DiskId, crate::planner::Wait>,
     /// The same for those that have met an obstacle.
     blocked: HashMap<DiskId, String>,
     waiting_machines: HashMap<String, String>,
@@ -302,7 +302,7 @@ impl Outcome {
 
     fn note_waits(&mut self, plan: &Plan) {
         for (disk, wait) in &plan.waiting {
-            self.waiting.insert(*disk, wait.to_string());
+            self.waiting.insert(*disk, wait.clone());
             self.blocked
                 .extend(wait.is_obstacle().then(|| (*disk, wait.to_string())));
         }
@@ -325,7 +325,8 @@ impl Outcome {
                 match update {
                     Ok(update) => self.updates.push(update),
                     Err(why) => {
-                        (self.waiting).extend(together.iter().map(|it| (it.disk, why.to_string())))
+                        let wait = crate::planner::Wait::Refused(why.to_string());
+                        (self.waiting).extend(together.iter().map(|it| (it.disk, wait.clone())))
                     }
                 }
             }

@@ -92,6 +92,8 @@ impl Watch {
 /// Renders `top` in at most `rows` lines, by shortening the longer of its two lists.
 fn lines(mut top: Top, trouble: Option<String>, rows: usize) -> Vec<String> {
     let mut lines = Vec::from_iter(trouble);
+    top.disks.truncate(rows);
+    top.moves.truncate(rows);
     while lines.len() + top.for_people().lines().count() > rows {
         match (top.disks.len(), top.moves.len()) {
             (..=1, ..=1) => break,
