@@ -11,6 +11,6 @@ So a crash of both hosts could replace the only good version of a flushed sector
 | List bytes instead of blocks | The change index, from which the owner's interrupted writes come, knows only blocks. |
 | **Leave it alone, and send such a standby no tail** | Chosen. It is treated like a standby of version 9 and stores each flush's position, so its guest is slower until it is repaired. |
 
-Damage that no verification has found yet can still come back in a block that was partly written just before both hosts crashed, as it can from an async standby.
+Damage that no verification has found yet could still come back, until [review 1191](review-1191-a-tail-was-taken-in-whole-blocks.md).
 
 `reverted_devices::an_owner_takes_no_block_from_a_sync_standby_that_is_known_to_differ` and `no_flush_rests_on_the_tail_of_a_standby_that_is_known_to_differ` test this.

@@ -52,6 +52,8 @@ pub(crate) struct DoubtFile {
     evidence: FileEvidence,
     /// See [`DoubtFile::was_only_image_replaced`].
     was_only_image_replaced: bool,
+    /// Whether the image was another file than the one that was last known to be current.
+    pub(crate) has_other_image: bool,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
     /// Reading this never waits for a sync.
     ends_at: Mutex<Option<Position>>,
@@ -93,6 +95,7 @@ impl DoubtFile {
         let was_only_image_replaced = evidence == FileEvidence::Replaced
             && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
             && !was_state_restored_in_place(&**directory);
+        let has_other_image = stored.is_some_and(|it| it.fingerprint.has_other_image(&fingerprint));
         let mut trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
         let is_retired = fits_retirement(&**directory, identity);
         if !is_retired && directory.metadata(Path::new(RETIRED_FILE)).is_some() {
@@ -109,6 +112,7 @@ impl DoubtFile {
             slot: Mutex::new(slot),
             evidence,
             was_only_image_replaced,
+            has_other_image,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
             is_retired: is_retired.into(),
         })

@@ -78,7 +78,10 @@ pub enum VolumeError {
     #[error("an earlier process may still be writing to the file")]
     EarlierWriter,
     /// The log is missing, damaged or cut short, so the image may lack flushed writes.
-    #[error("the log is damaged, so the image may lack flushed writes")]
+    #[error(
+        "the log is damaged, so the image may lack the writes that were flushed in its last seconds. \
+         If no other copy is as new, copy that `image.raw` elsewhere and give it to `tidewater disk import`"
+    )]
     LogDamaged,
     /// The tracker has halted, and logs no more batches.
     #[error("change tracking has stopped")]

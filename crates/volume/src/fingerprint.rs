@@ -91,6 +91,12 @@ impl Fingerprint {
         self.files.map(identity) == now.files.map(identity)
     }
 
+    /// Whether the image is known to be another file `now`. A change of its owner or its label leaves it the same.
+    pub(crate) fn has_other_image(&self, now: &Self) -> bool {
+        let image = |files: Files| (files.image_inode, files.image_created);
+        (self.files.zip(now.files)).is_some_and(|(then, now)| image(then) != image(now))
+    }
+
     /// What has happened to the files since this fingerprint was taken, given the one of `now`.
     pub(crate) fn compare(&self, now: &Self) -> FileEvidence {
         if self.files != now.files {

@@ -116,6 +116,16 @@ impl fmt::Debug for BlockRange {
 pub struct BlockSet(RangeSet);
 
 impl BlockSet {
+    /// Returns the blocks that hold any of `bytes`.
+    pub fn covering(bytes: &RangeSet) -> Self {
+        Self(
+            bytes
+                .iter()
+                .map(|it| BlockRange::covering(it).numbers())
+                .collect(),
+        )
+    }
+
     /// Whether the set holds no block.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -179,11 +179,55 @@ fn files_whose_log_was_copied_while_in_use_are_quarantined() {
     assert_eq!(validity_once_copied(folder.path()), Validity::Quarantined);
 }
 
+#[test]
+fn files_that_were_copied_after_their_image_or_their_log_are_quarantined() {
+    for (older, is_tracked) in [("image", false), ("image", true), ("log", true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let (volume, path) = (owner(folder.path()), folder.path().join(older));
+        if is_tracked {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        let bytes = fs::read(&path).unwrap();
+        commit(&volume, 0, 1);
+        volume.bump_durable_sequence().unwrap();
+        if let Some(tracker) = volume.tracker() {
+            tracker.record_sync().unwrap();
+        }
+        drop(volume);
+        fs::write(path, bytes).unwrap();
+
+        let found = validity_once_copied(folder.path());
+        assert_eq!(found, Validity::Quarantined, "{older}, {is_tracked}");
+    }
+}
+
+#[test]
+fn copied_files_vouch_for_their_writes_only_after_an_orderly_close() {
+    for is_closed in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let volume = owner(folder.path());
+        commit(&volume, 0, 1);
+        volume.bump_durable_sequence().unwrap();
+        let reached = volume.vouched_position();
+        if is_closed {
+            volume.close().unwrap();
+        }
+        drop(volume);
+
+        let vouched = once_copied(folder.path(), Volume::vouched_position);
+        assert_eq!(vouched >= reached, is_closed);
+    }
+}
+
 fn validity_once_copied(folder: &Path) -> Validity {
+    once_copied(folder, |volume| volume.epochs().validity)
+}
+
+fn once_copied<T>(folder: &Path, look: impl FnOnce(&Volume) -> T) -> T {
     let other = tempfile::tempdir().unwrap();
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), other.path().join(file.file_name())).unwrap();
     }
     Volume::erase_identity(&LocalDirectory(folder.into())).unwrap();
-    open(other.path()).epochs().validity
+    look(&open(other.path()))
 }

@@ -18,6 +18,9 @@ ash.mount()
 drive.sh(f"tar -C {ash.dir} {'' if sys.argv[1:] == ['control'] else '--exclude log'} -cSf {rig.ROOT}/files.tar copies")
 drive.sh(f"rm -r {ash.dir}/copies && tar -C {ash.dir} -xf {rig.ROOT}/files.tar")
 rig.agent("ash")
+if sys.argv[1:] == ["control"]:
+    # Files that were copied after a crash wait for an operator, if a controller had heard of their writes.
+    assert rig.until(lambda: rig.tw("disk force-start db", check=False) and buffers.read_afresh(19) is not None, 30)
 found = []
 assert rig.until(lambda: found.append(buffers.read_afresh(19)) or found[-1] is not None or "copy_kept" in drive.alerts(), 30)
 print(f"flushed 3, read {found[-1]}; alerts: {drive.alerts()}")

@@ -108,7 +108,7 @@ fn expect_listed_after_power_cuts(disk: &Disk) {
         disk.crash(Fault::PowerCut);
         disk.restart();
         let volume = Volume::open(Arc::new(disk.clone())).unwrap().unwrap();
-        let listed = Vec::from_iter(volume.replica().tail().unwrap().blocks.iter());
+        let listed = Vec::from_iter(volume.replica().tail().unwrap().blocks().iter());
         assert!(listed == [EARLY_BLOCK], "early writes stay listed");
     }
 }
@@ -142,7 +142,7 @@ fn a_segment_is_retired_once_its_early_writes_are_logged_although_later_ones_are
         replica
             .tail()
             .unwrap()
-            .blocks
+            .blocks()
             .iter()
             .eq([BlockRange::single(1)])
     );

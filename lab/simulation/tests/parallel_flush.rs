@@ -15,7 +15,7 @@ use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
 use tidewater_simulation::{Disk, Fault, interleaved, new_identity, seeds};
 use tidewater_version::Version;
 use tidewater_volume::storage::{Limits, block_on};
-use tidewater_volume::{BLOCK_BYTES, Runs, StandbyProgress, Volume};
+use tidewater_volume::{BLOCK_BYTES, Runs, StandbyProgress, Volume, pieces};
 
 const STANDBY: CopyId = CopyId(2);
 const EPOCH: Epoch = Epoch(1);
@@ -142,6 +142,27 @@ fn restart(disk: &Disk, fault: Fault) -> Arc<Volume> {
     disk.crash(fault);
     disk.restart();
     Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap())
+}
+
+#[test]
+fn an_owner_takes_over_no_sector_that_was_not_written() {
+    let mut pair = Pair::new(Limits::default(), Version::CURRENT);
+    let mut write = |offset, fua| {
+        let data = vec![1; 512].into();
+        pair.execute(Request::Write { offset, data, fua })
+    };
+    write(512, true);
+    write(8704, false);
+
+    let standby = restart(&pair.disks[1], Fault::Kill);
+    // Only the first recovery has the log.
+    for _ in 0..2 {
+        let owner = restart(&pair.disks[0], Fault::PowerCut);
+        let opened = standby.replica().open_tail(owner.durable_position());
+        let tail = Vec::from_iter(opened.unwrap().unwrap().1.bytes.iter());
+        let taken = Vec::from_iter(owner.adopt_tail(&tail).unwrap().iter());
+        assert_eq!(taken, [512..1024, 8704..9216]);
+    }
 }
 
 #[test]
@@ -272,11 +293,11 @@ fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_f
                 .open_tail(owner.durable_position())
                 .unwrap()
             {
-                let blocks = owner
-                    .adopt_tail(&Runs::from_iter(tail.blocks.iter()))
+                let lacking = owner
+                    .adopt_tail(&Vec::from_iter(tail.bytes.iter()))
                     .unwrap();
-                for block in blocks.iter().flat_map(|run| run.numbers()).take(blocks_max) {
-                    let bytes = block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES;
+                let blocks = lacking.iter().flat_map(|bytes| pieces(bytes, BLOCK_BYTES));
+                for bytes in blocks.take(blocks_max) {
                     owner
                         .put_back(bytes.start, &reader.read(bytes).unwrap().into())
                         .unwrap();

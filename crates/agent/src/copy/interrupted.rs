@@ -20,7 +20,7 @@ use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, Runs, SnapshotReader, Tail, Volume, pieces};
+use tidewater_volume::{ByteRange, SnapshotReader, Tail, Volume, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -50,7 +50,6 @@ const SLOW_AFTER: Duration = Duration::from_secs(5);
 pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
     const WORK: &str =
         "read its last writes back from the standby, which it needs before it serves";
-    // Blocks are read whole, and a write may have covered only part of one.
     let is_sound = |at: &CopyLocation| {
         !record.differs(at.copy) && !copy.volume.differences().get().contains(&at.copy)
     };
@@ -173,18 +172,18 @@ async fn read_back(
         Err(error) => return Err(error.into()),
     };
     let volume = &copy.volume;
-    let blocks = match wanted {
-        Wanted::Interrupted => volume.interrupted_blocks_in(point.position),
+    let lacking = match wanted {
+        Wanted::Interrupted => volume.interrupted_bytes_in(point.position),
         Wanted::Tail => {
             let mut frames = FrameReader::new(&mut connection, FRAME_BYTES_MAX);
-            let (tail, _) = timeout(REPLY_TIMEOUT, frames.read::<Runs>()).await??;
+            let (tail, _) = timeout(REPLY_TIMEOUT, frames.read::<Vec<ByteRange>>()).await??;
             tracing::info!(from = %standby.host, "taking over the tail of a standby that has restarted");
             on_blocking_thread(volume, move |volume| volume.adopt_tail(&tail)).await?
         }
     };
     let client = Client::over(connection);
     let size_bytes = size_bytes.min(volume.size_bytes());
-    let runs = blocks.iter().map(|run| run.to_bytes(size_bytes));
+    let runs = lacking.overlapping(0..size_bytes);
     let mut left = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, EXTENTS_SPAN_BYTES)));
     while !left.is_empty() {
         let spans = left.split_off(left.len().saturating_sub(SPANS_AT_ONCE));
@@ -298,7 +297,7 @@ async fn lend(
         if let Some(tail) = tail {
             let (mut frames, runs) = (
                 FrameWriter::new(&mut connection),
-                Runs::from_iter(tail.blocks.iter()),
+                Vec::from_iter(tail.bytes.iter()),
             );
             timeout(REPLY_TIMEOUT, frames.write(&runs, &[])).await??;
         }

@@ -124,7 +124,7 @@ impl LocalCopy {
             provisioning: notes.provisioning,
             state,
             epochs,
-            durable: volume.durable_position(),
+            durable: volume.vouched_position(),
             open_id: self.open_id(),
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,

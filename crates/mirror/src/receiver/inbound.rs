@@ -105,7 +105,7 @@ impl Inbound {
         let replica = volume.replica();
         replica.begin_stream()?;
         // This may forget the checkpoint.
-        let early_blocks = replica.tail()?.blocks.iter().collect();
+        let early_blocks = replica.tail()?.blocks().iter().collect();
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),

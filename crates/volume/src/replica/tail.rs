@@ -12,12 +12,13 @@ use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::{Position, Sequence};
 
 use crate::error::{Corruption, VolumeError};
 use crate::state::{JournalOffset, RecoveryPoint};
 use crate::storage::{Directory, Reader, Writer};
-use crate::units::{BlockSet, Runs};
+use crate::units::{BlockSet, ByteRange, Runs};
 
 pub(super) const TAIL_FILE: &str = "early";
 const DRAFT_FILE: &str = "early.new";
@@ -73,33 +74,43 @@ impl TailStarts {
 pub struct Tail {
     /// The newest batch of which it may hold writes.
     pub position: Position,
-    /// The blocks of those writes, and perhaps others.
-    pub blocks: BlockSet,
+    /// The bytes of those writes, and perhaps others.
+    pub bytes: RangeSet,
 }
 
 impl Tail {
+    /// Returns the blocks that hold those bytes.
+    pub fn blocks(&self) -> BlockSet {
+        BlockSet::covering(&self.bytes)
+    }
+
     /// Adds the tail that is in the file, if there is one.
     pub(super) fn add_stored(&mut self, directory: &dyn Directory) -> io::Result<()> {
         let Some(file) = directory.open(Path::new(TAIL_FILE))? else {
             return Ok(());
         };
         let record = Reader::new(file, SALT).read::<Runs>()?;
-        let (runs, position) = record.ok_or(Corruption::DamagedLog { offset: 0 })?;
-        runs.into_iter().for_each(|run| self.blocks.insert(run));
-        // Before format 5 no position was stored, and no flush rested on a tail.
-        self.position = (self.position).max(postcard::from_bytes(&position).unwrap_or_default());
+        let (runs, payload) = record.ok_or(Corruption::DamagedLog { offset: 0 })?;
+        // Before format 5 there was no payload, and no flush rested on a tail.
+        let (position, bytes) = postcard::take_from_bytes(&payload).unwrap_or_default();
+        self.position = self.position.max(position);
+        match postcard::from_bytes::<Vec<ByteRange>>(bytes) {
+            Ok(bytes) => self.bytes.extend(bytes),
+            Err(_) => (self.bytes).extend(runs.iter().map(|run| run.to_bytes(u64::MAX))),
+        }
         Ok(())
     }
 
     /// Replaces the file, atomically and durably.
     pub(super) fn store(&self, directory: &dyn Directory) -> io::Result<()> {
-        let runs = Runs::from_iter(self.blocks.iter());
-        let position = postcard::to_stdvec(&self.position).map_err(VolumeError::Encoding)?;
+        let runs = Runs::from_iter(self.blocks().iter());
+        let payload = postcard::to_stdvec(&(self.position, Vec::from_iter(self.bytes.iter())))
+            .map_err(VolumeError::Encoding)?;
         directory
             .reserve()
-            .spend(size_of_val(&runs[..]) as u64, || {
+            .spend((size_of_val(&runs[..]) + payload.len()) as u64, || {
                 let mut writer = Writer::new(directory.create(Path::new(DRAFT_FILE))?, SALT);
-                writer.append(&runs, &position)?;
+                writer.append(&runs, &payload)?;
                 writer.sync()?;
                 directory.rename(Path::new(DRAFT_FILE), Path::new(TAIL_FILE))
             })?;

@@ -27,7 +27,7 @@ use crate::crash;
 use crate::error::VolumeError;
 use crate::state::{State, StateFile};
 use crate::storage::{Directory, File, Writer, reuse_or_create, set_log_aside_if_bad};
-use crate::units::{BlockRange, PackedBlocks, Runs};
+use crate::units::{BlockRange, ByteRange, PackedBlocks, Runs};
 use crate::write_op::WriteOp;
 
 /// The tail may grow to this fraction of the snapshot, if that is more than
@@ -68,6 +68,8 @@ pub(crate) enum Entry {
     Samples(Vec<Sample>),
     /// Consecutive batches, from number `first` on. Each has one run for each write.
     Batches { first: Sequence, runs: Vec<Runs> },
+    /// The bytes of each write, for those batches that a crash has interrupted and that cover part of a block.
+    Bytes(Vec<(Sequence, Vec<ByteRange>)>),
 }
 
 impl Entry {

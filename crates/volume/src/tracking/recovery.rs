@@ -20,7 +20,7 @@ use crate::image::Image;
 use crate::log::{self, Record};
 use crate::state::{COUNT_MAX, Cache, State, StateFile};
 use crate::storage::{Directory, Reader, Writer, is_corrupt, is_media_error, sync_and_evict};
-use crate::units::{BLOCK_BYTES, BlockBitmap, PackedBlocks, Runs, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
 /// The state of tracking after recovery. The image is durable, and holds every batch up to
@@ -30,13 +30,15 @@ pub(crate) struct Recovered {
     pub sequence: Sequence,
     pub peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
     /// The last batches before the copy stopped, which it is not known to have synced by then.
-    pub interrupted: Batches,
+    pub interrupted: Interrupted,
     /// `None` if tracking starts afresh.
     pub index: Option<RecoveredIndex>,
 }
 
 /// The numbers and blocks of consecutive batches, oldest first.
-pub(crate) type Batches = VecDeque<(Sequence, Runs)>;
+type Batches = VecDeque<(Sequence, Runs)>;
+/// The numbers of batches and the bytes of their writes, oldest first.
+pub(crate) type Interrupted = Vec<(Sequence, Vec<ByteRange>)>;
 
 /// What the change index says about one peer.
 #[derive(Debug)]
@@ -60,6 +62,8 @@ struct Replay {
     unsynced: Batches,
     /// What `unsynced` held at the last crash, unless the copy has taken a batch since.
     interrupted: Batches,
+    /// What [`Entry::Bytes`] says.
+    bytes: BTreeMap<Sequence, Vec<ByteRange>>,
     ever_synced: bool,
 }
 
@@ -114,11 +118,8 @@ fn replay_log(
     });
     let is_lost = match &replayed {
         Ok(Some(_)) => false,
-        Ok(None) => index.is_some() && directory.open(Path::new(LOG_FILE))?.is_none(),
-        Err(error) => matches!(
-            error.get_ref().and_then(|it| it.downcast_ref()),
-            Some(VolumeError::LogDamaged)
-        ),
+        Ok(None) => index.is_some(),
+        Err(error) => is_log_damaged(error),
     };
     match replayed {
         Ok(Some(records)) => Ok(records),
@@ -127,11 +128,18 @@ fn replay_log(
             state_file.update(State::quarantine)?;
             Err(Corruption::LogOutOfStep.into())
         }
-        // Files that were copied while in use are of different ages, and a roll call judges them.
+        // Tracking may have ended while the files were being copied, and a roll call judges them.
         Ok(None) if files == FileEvidence::Replaced => Err(Corruption::LogOutOfStep.into()),
         Err(error) if !is_corrupt(&error) => Err(error),
         Ok(None) | Err(_) => Err(VolumeError::LogDamaged.into()),
     }
+}
+
+pub(super) fn is_log_damaged(error: &io::Error) -> bool {
+    matches!(
+        error.get_ref().and_then(|it| it.downcast_ref()),
+        Some(VolumeError::LogDamaged)
+    )
 }
 
 fn check_within(image: &Image, writes: &[WriteOp]) -> io::Result<()> {
@@ -201,6 +209,10 @@ pub(crate) fn recover(
     let replay = index.as_ref().ok().map(|(replay, _)| replay);
     let mut records = replay_log(directory, image, state, replay, files)?;
     let (mut replay, mut index) = index?;
+    let headers = records.iter().map(|record| &record.header);
+    let logged_bytes = headers
+        .map(|it| (it.sequence, it.ranges().collect()))
+        .collect();
     records.retain(|record| record.header.sequence > replay.sequence);
     if let Some(first) = records.first().map(|record| record.header.sequence) {
         replay.expect_to_reach(Sequence(first.0 - 1))?;
@@ -214,6 +226,7 @@ pub(crate) fn recover(
             Entry::Batches { first, runs },
         )?;
     }
+    note_bytes(&mut index.writer, &mut replay, logged_bytes)?;
     // The log must be closed before any batch that it lacks reaches the image.
     state.update(|state| state.commits = None)?;
     replay.expect_to_reach(state.get().sequence)?;
@@ -263,6 +276,8 @@ pub(crate) fn recover(
                 &mut replay,
                 Entry::Batches { first, runs },
             )?;
+            let bytes = writes.iter().map(WriteOp::bytes).collect();
+            note_bytes(&mut index.writer, &mut replay, vec![(sequence, bytes)])?;
             apply_unflushed(image, state, &writes)?;
         }
     }
@@ -280,6 +295,17 @@ fn extend(index: &mut Writer, replay: &mut Replay, entry: Entry) -> io::Result<(
     {
         Err(error) if is_media_error(&error) => Err(Corruption::BadSector { offset }.into()),
         result => result.map(|()| replay.step(entry)),
+    }
+}
+
+/// Adds the bytes of `batches` to the recovered `index`, where their blocks do not tell those.
+fn note_bytes(index: &mut Writer, replay: &mut Replay, mut batches: Interrupted) -> io::Result<()> {
+    let is_partial = |bytes: &ByteRange| !(bytes.start | bytes.end).is_multiple_of(BLOCK_BYTES);
+    batches
+        .retain(|(batch, bytes)| !replay.bytes.contains_key(batch) && bytes.iter().any(is_partial));
+    match batches.is_empty() {
+        true => Ok(()),
+        false => extend(index, replay, Entry::Bytes(batches)),
     }
 }
 
@@ -318,6 +344,7 @@ impl Replay {
             peer_trackers: BTreeMap::new(),
             unsynced: VecDeque::new(),
             interrupted: VecDeque::new(),
+            bytes: BTreeMap::new(),
             ever_synced: false,
         }
     }
@@ -357,7 +384,7 @@ impl Replay {
     fn step(&mut self, entry: Entry) {
         match entry {
             Entry::Begin { .. } | Entry::Samples(_) => {}
-
+            Entry::Bytes(batches) => self.bytes.extend(batches),
             Entry::Batch { .. } | Entry::Batches { .. } => {
                 entry
                     .into_batches()
@@ -439,10 +466,21 @@ impl Replay {
             };
             (peer, recovered)
         });
+        let interrupted = self.interrupted.into_iter().map(|(batch, runs)| {
+            let whole_blocks = || {
+                runs.iter()
+                    .map(|run| run.to_bytes(self.blocks * BLOCK_BYTES))
+                    .collect()
+            };
+            (
+                batch,
+                self.bytes.remove(&batch).unwrap_or_else(whole_blocks),
+            )
+        });
         Recovered {
             sequence: self.sequence,
             peer_trackers: peer_trackers.collect(),
-            interrupted: self.interrupted,
+            interrupted: interrupted.collect(),
             index: Some(index),
         }
     }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::Sequence;
 
 use super::change_index::{Entry, file_name};
-use super::recovery::read_log;
+use super::recovery::{is_log_damaged, read_log};
 use crate::error::VolumeError;
+use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::State;
 use crate::storage::{Directory, Reader};
@@ -87,6 +88,7 @@ pub(crate) fn lacks_durable_write(
     directory: &dyn Directory,
     state: &State,
     image: &Image,
+    files: FileEvidence,
 ) -> io::Result<bool> {
     let (mut samples, indexed) = read(directory, state).unwrap_or_default();
     samples.retain(|sample| {
@@ -96,9 +98,12 @@ pub(crate) fn lacks_durable_write(
     });
     if !samples.is_empty() {
         // Reading the log syncs it, and a failed sync must not be passed over.
-        for record in
-            read_log(directory, state, indexed, indexed)?.ok_or(VolumeError::LogDamaged)?
-        {
+        let records = read_log(directory, state, indexed, indexed)
+            .and_then(|records| Ok(records.ok_or(VolumeError::LogDamaged)?));
+        if files == FileEvidence::Replaced && records.as_ref().is_err_and(is_log_damaged) {
+            return Ok(true);
+        }
+        for record in records? {
             samples.retain(|sample| !sample.touches(&record.header.blocks()));
         }
     }

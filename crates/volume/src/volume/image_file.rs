@@ -74,9 +74,9 @@ pub(super) fn open(
     let may_edit = is_in_place && stored.epochs.validity == Validity::Live;
     let is_overwritten = stored.epochs.won > Epoch::UNINITIALIZED
         && edit.is_some_and(|edit| edit == Edit::Older || !may_edit);
-    // Logs that were put back themselves say nothing about the image.
-    let are_logs_current =
-        !is_counter_ahead && (files != FileEvidence::Replaced || doubt.was_only_image_replaced());
+    // Logs that were put back say nothing about an image that lies elsewhere, and may have stayed current.
+    let are_logs_current = !is_counter_ahead
+        && (!may_be_out_of_step(identity, files) || doubt.was_only_image_replaced());
     let is_live_owner =
         stored.epochs.won > Epoch::UNINITIALIZED && stored.epochs.validity == Validity::Live;
     let lacks_write = is_live_owner && are_logs_current && {
@@ -84,7 +84,7 @@ pub(super) fn open(
         // An operator may overwrite the last write of an imported file, but that changes the file's time.
         let is_refused = sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
         let must_hold_last_write = !is_in_place || (is_refused && is_as_closed);
-        lacks_durable_write(directory, &state.get(), &image)?
+        lacks_durable_write(directory, &state.get(), &image, files)?
             || (must_hold_last_write && last_write::is_lacking(directory, &image)?)
     };
     let is_rolled_back = is_overwritten || lacks_write || (needs_counter && sync_counter.is_none());

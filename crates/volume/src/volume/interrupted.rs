@@ -6,10 +6,11 @@
 
 use std::io;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Position;
 
 use super::Volume;
-use crate::units::{BlockSet, ByteRange};
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 impl Volume {
@@ -21,26 +22,27 @@ impl Volume {
         })
     }
 
-    /// Returns the blocks of those writes whose last version is in a recovery point at `point`. A block that was
+    /// Returns the bytes of those writes whose last version is in a recovery point at `point`. A sector that was
     /// written again after that point is left out, because the image may hold a newer version that was flushed.
-    pub fn interrupted_blocks_in(&self, point: Position) -> BlockSet {
-        let mut blocks = BlockSet::default();
+    /// So is the rest of a block that was written in part, because the standby's version of that may be damaged.
+    pub fn interrupted_bytes_in(&self, point: Position) -> RangeSet {
+        let mut bytes = RangeSet::new();
         let own = self.durable_position();
         let is_in_history = point.epoch == own.epoch && point <= own;
         if let Some(tracker) = self.tracker().filter(|_| is_in_history) {
-            for (sequence, runs) in &*tracker.interrupted.lock() {
-                for run in runs {
+            for (sequence, writes) in &*tracker.interrupted.lock() {
+                for written in writes {
                     match *sequence <= point.sequence {
-                        true => blocks.insert(*run),
-                        false => blocks.remove(*run),
+                        true => bytes.insert(written.clone()),
+                        false => bytes.remove(written.clone()),
                     }
                 }
             }
         }
-        blocks
+        bytes
     }
 
-    /// Puts `data` back at `offset`, unless the image has it. It must lie in [`Volume::interrupted_blocks_in`],
+    /// Puts `data` back at `offset`, unless the image has it. It must lie in [`Volume::interrupted_bytes_in`],
     /// and the gate must not have opened yet. Recovery has marked those blocks for every peer already.
     pub fn put_back(&self, offset: u64, data: &bytes::Bytes) -> io::Result<()> {
         let bytes = offset..offset + data.len() as u64;

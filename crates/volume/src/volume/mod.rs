@@ -102,6 +102,8 @@ pub struct Volume {
     has_won: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
+    /// The copy's epoch when it was opened, if its image had been copied without an orderly close.
+    copied_during: Option<Epoch>,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -227,7 +229,10 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
+        let was_copied_open = doubt.has_other_image && state.get().cache != Cache::Empty;
         Ok(Some(Self {
+            copied_during: (was_copied_open && !identity.is_in_place())
+                .then(|| state.get().epochs.won),
             open_id: directory.salt()?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,

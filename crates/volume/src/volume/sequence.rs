@@ -8,13 +8,25 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_ownership::Sequence;
+use tidewater_ownership::{Epoch, Position, Sequence};
 
 use super::Volume;
 use crate::storage::block_on;
 use crate::tracking::Tracker;
 
 impl Volume {
+    /// Returns the position that a roll call may rely on.
+    ///
+    /// Files that were copied while in use may have a newer position than their image. Nothing in them need show
+    /// that. So such an owner claims no write of its epoch, and is rebuilt or waits for an operator.
+    pub fn vouched_position(&self) -> Position {
+        let mut position = self.durable_position();
+        if self.copied_during == Some(position.epoch) && position.epoch > Epoch::UNINITIALIZED {
+            position.sequence = Sequence::ZERO;
+        }
+        position
+    }
+
     /// Whether [`Volume::bump_durable_sequence`] has anything to do.
     pub fn needs_sequence_bump(&self) -> bool {
         self.written_since_bump.load(Ordering::Relaxed)

@@ -2,11 +2,12 @@
 
 use std::io;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Position, Sequence};
 
 use super::Volume;
 use crate::state::Cache;
-use crate::units::{BlockRange, BlockSet, block_count};
+use crate::units::{BlockSet, ByteRange};
 
 impl Volume {
     /// Lets later flushes rest on the standbys' tails. The owner must have noted a standby as in sync in `epoch`.
@@ -40,19 +41,16 @@ impl Volume {
         self.state.get().cache == Cache::Empty
     }
 
-    /// Gets ready to take over a standby's tail, and returns the blocks for [`Volume::put_back`]. The position stays
+    /// Gets ready to take over a standby's tail, and returns the bytes for [`Volume::put_back`]. The position stays
     /// as it is, so an owner that crashes meanwhile starts over. It blocks.
-    pub fn adopt_tail(&self, tail: &[BlockRange]) -> io::Result<BlockSet> {
-        let mut blocks = self.interrupted_blocks_in(self.durable_position());
-        let is_within =
-            |run: &&BlockRange| run.start < run.end && run.end <= block_count(self.size_bytes());
-        tail.iter()
-            .filter(is_within)
-            .for_each(|run| blocks.insert(*run));
+    pub fn adopt_tail(&self, tail: &[ByteRange]) -> io::Result<RangeSet> {
+        let mut bytes = self.interrupted_bytes_in(self.durable_position());
+        bytes.extend(tail.iter().filter(|it| !it.is_empty()).cloned());
+        bytes.remove(self.size_bytes()..u64::MAX);
         if let Some(tracker) = self.tracker() {
             tracker.withdraw_samples()?;
-            tracker.record_changes(&blocks.iter().collect())?;
+            tracker.record_changes(&BlockSet::covering(&bytes).iter().collect())?;
         }
-        Ok(blocks)
+        Ok(bytes)
     }
 }

@@ -274,7 +274,7 @@ fn an_owner_in_doubt_waits_for_a_standby_whose_drive_is_missing() -> Result<()> 
         drive.make_standby()?;
         drive.restart_unmounted()?;
         let birch = cluster.node("birch");
-        birch.kill();
+        birch.stop()?;
         birch.roll_back(&birch.snapshot()?)?;
         birch.start()?;
         await_alert(cluster, "disk_waiting", "the copy on ash cannot be opened")?;

@@ -459,10 +459,17 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         let id = evacuate(cluster, &guest)?;
         change(cluster, &guest)?;
         let away = cluster.node(&owner(cluster)?);
+        let epoch = cluster.cli().disk("db")?.epoch;
         away.pause()?;
         let copied = away.snapshot()?;
         away.roll_back(&copied)?;
         away.start()?;
+        // The disk waits if the controller had heard of any write in its epoch.
+        wait_for("the disk to be started", TIMEOUT, || {
+            let forced = cluster.operate("disk force-start db");
+            ensure!(cluster.cli().disk("db")?.epoch > epoch, "{forced:?}");
+            Ok(())
+        })?;
         return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })

@@ -347,23 +347,23 @@ impl StandbyLog {
         };
         for segment in self.segments().filter(|it| it.number >= start.segment) {
             let records = start.max(segment.place(0)).bytes..segment.unfolded().end;
-            self.visit_blocks(segment, records, |run| tail.blocks.insert(run))?;
+            self.visit_bytes(segment, records, |bytes| tail.bytes.insert(bytes))?;
         }
         (self.tail, self.durable_tail) = Default::default();
         Ok(Some(tail))
     }
 
-    /// Reads from the drive which blocks `records` change.
-    fn visit_blocks(
+    /// Reads from the drive which bytes `records` change.
+    fn visit_bytes(
         &self,
         segment: &Segment<LogFile>,
         mut records: ByteRange,
-        mut visit: impl FnMut(BlockRange),
+        mut visit: impl FnMut(ByteRange),
     ) -> io::Result<()> {
         let stored = new_segment(&self.files, self.salt, segment.number, Marks::default());
         while !records.is_empty() {
             let writes = stored.read(&mut records, self.limits.fold_bytes, self.size_bytes)?;
-            writes.iter().for_each(|write| visit(write.blocks()));
+            writes.iter().for_each(|write| visit(write.bytes()));
         }
         Ok(())
     }
@@ -614,8 +614,8 @@ impl StandbyLog {
         self.truncate(bytes)?;
         if self.catch_up.is_none() {
             let touched = BlockBitmap::new(block_count(self.size_bytes));
-            self.visit_blocks(&self.current, self.sealed_bytes..bytes, |run| {
-                touched.set(run)
+            self.visit_bytes(&self.current, self.sealed_bytes..bytes, |written| {
+                touched.set(BlockRange::covering(written))
             })?;
             self.catch_up = Some(touched);
         }

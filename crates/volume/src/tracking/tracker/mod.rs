@@ -67,7 +67,7 @@ pub struct Tracker {
     pipeline: Mutex<Pipeline>,
     peer_trackers: Mutex<Vec<Arc<PeerTracker>>>,
     /// The batches that recovery has found not to have been synced, until they have been dealt with.
-    pub(crate) interrupted: Mutex<super::recovery::Batches>,
+    pub(crate) interrupted: Mutex<super::recovery::Interrupted>,
     admission: Admission,
     write_depth: WriteDepth,
     buffer: WriteBuffer,

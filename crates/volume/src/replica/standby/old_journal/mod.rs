@@ -65,7 +65,7 @@ impl Replica {
             early
                 .into_iter()
                 .flat_map(|it| it.blocks)
-                .for_each(|run| tail.blocks.insert(run));
+                .for_each(|run| tail.bytes.insert(run.to_bytes(u64::MAX)));
             self.store_tail(tail)?;
         }
         self.fold_up_to(folder, ends)?;
