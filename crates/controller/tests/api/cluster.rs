@@ -123,7 +123,8 @@ impl Cluster {
         let addresses: Vec<_> = ports
             .map(|port| SocketAddr::from((ip, port + 20_000)))
             .collect();
-        let directory = TempDir::new().unwrap();
+        // As with the tests' etcd, a busy drive must not leave the outcome of a request unknown.
+        let directory = TempDir::new_in("/dev/shm").unwrap();
         let (etcd, location) = new_store(kind, &directory).await;
         let mut cluster = Self {
             client: Client::new(
