@@ -239,7 +239,13 @@ fn interval(report: &Report, wants_fewer_reports: bool) -> Duration {
         .moves
         .iter()
         .any(|moving| moving.phase != Phase::HandedOver);
-    if is_moving || !report.standbys.iter().all(is_quiet) {
+    // Receipts tell a host that the copies which it receives are making one of its standbys late.
+    let has_replica = |has_point| {
+        let mut replicas = (report.copies.iter()).filter(|it| it.state == CopyState::Replica);
+        replicas.any(|it| it.point_taken_at.is_some() == has_point)
+    };
+    let may_starve_standby = has_replica(true) && has_replica(false) && !wants_fewer_reports;
+    if is_moving || may_starve_standby || !report.standbys.iter().all(is_quiet) {
         BUSY_INTERVAL
     } else if report.standbys.is_empty() || wants_fewer_reports {
         INTERVAL

@@ -22,7 +22,7 @@ const COPIES_SHARE_MIN: f64 = 0.3;
 const SENDERS_MIN: usize = 3;
 /// A standby with more lag than this is late. A current one that is written to shows about a third of it.
 const LATE_SECONDS: f64 = 1.0;
-/// How long a standby still counts as late, or a host as sending. Lag is learnt once a second.
+/// How long a standby still counts as late, or a host as sending. Lag is learnt at least once a second.
 const RECENT: Duration = Duration::from_secs(2);
 /// How long the share is kept after a standby was last late.
 const RESERVATION_TIME: Duration = Duration::from_secs(30);
@@ -41,8 +41,9 @@ pub struct Downlink {
 #[derive(Debug)]
 struct Reservation {
     late_at: Instant,
-    /// When a standby last received data. No share is kept for those whose owners are down.
-    standby_heard_at: Option<Instant>,
+    /// When a standby last received data. No share is kept for those whose owners are down. One that is starved
+    /// receives nothing either, so the start of the reservation counts too.
+    standby_heard_at: Instant,
     /// The hosts that have sent data recently, and when.
     senders: HashMap<HostName, Instant>,
     /// What standbys have received that the other streams have yet to make room for.
@@ -65,7 +66,7 @@ impl Downlink {
         if seconds > LATE_SECONDS && self.bytes_per_second.is_some() {
             let new = || Reservation {
                 late_at: now,
-                standby_heard_at: None,
+                standby_heard_at: now,
                 senders: HashMap::new(),
                 standby_bytes: 0.0,
                 busy_until: now,
@@ -93,14 +94,12 @@ impl Downlink {
         reservation.senders.insert(from.clone(), now);
         reservation.senders.retain(|_, at| is_recent(*at));
         if is_standby {
-            reservation.standby_heard_at = Some(now);
+            reservation.standby_heard_at = now;
             let most = rate * PAUSE_MAX.as_secs_f64();
             reservation.standby_bytes = (reservation.standby_bytes + bytes).min(most);
             return Duration::ZERO;
         }
-        if reservation.senders.len() < SENDERS_MIN
-            || !reservation.standby_heard_at.is_some_and(is_recent)
-        {
+        if reservation.senders.len() < SENDERS_MIN || !is_recent(reservation.standby_heard_at) {
             return Duration::ZERO;
         }
         let mut room = bytes * (USABLE_SHARE / COPIES_SHARE_MIN - 1.0);

@@ -17,6 +17,10 @@ const PIPELINE_TIME: Duration = Duration::from_millis(40);
 const BYTES_MIN: u64 = 4 << 20;
 /// Bounds the memory of one stream's frames.
 const BYTES_MAX: u64 = 48 << 20;
+/// At a limited rate, copy batches for at most this long are in flight, on top of the round trip. A receiver can slow a
+/// copy only once those fill its socket, and [`BYTES_MIN`] is seconds of a slow link (`journal/races-in-tests.md`).
+const LIMITED_COPY_TIME: Duration = Duration::from_millis(130);
+const LIMITED_COPY_BYTES_MIN: u64 = 128 << 10;
 /// Bounds the number of frames that have little or no payload.
 const FRAMES_MAX: usize = 1024;
 /// The rate is the best of this many periods, so that one slow moment does not shrink the bound.
@@ -79,6 +83,10 @@ pub(crate) struct InFlight {
     bytes: u64,
     /// A further bound on `bytes`, for a peer that is very slow.
     pub width_bytes: u64,
+    /// The part of `bytes` that is in copy batches.
+    copy_bytes: u64,
+    /// The rate limit of a move, if it has one.
+    pub limit_bytes_per_second: Option<u64>,
     planned: u64,
     acknowledged_at: Instant,
     /// The peer's silence up to this time was the sender's own fault.
@@ -96,6 +104,8 @@ impl InFlight {
             sent: 0,
             bytes: 0,
             width_bytes: u64::MAX,
+            copy_bytes: 0,
+            limit_bytes_per_second: None,
             planned: 0,
             acknowledged_at: now,
             excused_at: now,
@@ -127,6 +137,14 @@ impl InFlight {
     /// Returns whether another planning round may start. That round may exceed the bound.
     pub(crate) fn has_room(&self) -> bool {
         self.bytes < self.bytes_max().min(self.width_bytes) && self.entries.len() < FRAMES_MAX
+    }
+
+    /// Returns whether another copy batch may be planned.
+    pub(crate) fn has_room_to_copy(&self) -> bool {
+        let bound =
+            |rate| bytes_in(LIMITED_COPY_TIME + self.round_trip, rate).max(LIMITED_COPY_BYTES_MIN);
+        self.has_room()
+            && (self.limit_bytes_per_second).is_none_or(|rate| self.copy_bytes < bound(rate))
     }
 
     pub(crate) fn bytes_max(&self) -> u64 {
@@ -171,6 +189,9 @@ impl InFlight {
             sent_at: None,
         });
         self.bytes += bytes;
+        if matches!(action, AckAction::CopyBatch) {
+            self.copy_bytes += bytes;
+        }
         self.planned += 1;
     }
 
@@ -194,6 +215,9 @@ impl InFlight {
         };
         self.sent -= 1;
         self.bytes -= entry.bytes;
+        if matches!(entry.action, AckAction::CopyBatch) {
+            self.copy_bytes -= entry.bytes;
+        }
         self.acknowledged_at = now;
         self.round_trip = self.round_trip.min(now.saturating_duration_since(sent_at));
         if now >= self.period_started + PERIOD {

@@ -452,7 +452,7 @@ impl Outbound {
 
     /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
     pub fn wants_to_copy(&self) -> bool {
-        let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
+        let has_room = self.in_flight.has_room_to_copy() && self.checkpoints.may_copy();
         has_room && self.may_take_blocks(&self.peer_tracker.backlog())
     }
 

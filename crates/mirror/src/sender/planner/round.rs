@@ -38,6 +38,9 @@ impl Outbound {
         allowance: &SendAllowance,
     ) -> io::Result<()> {
         self.checkpoints.advance_to(now);
+        self.in_flight.limit_bytes_per_second = allowance
+            .bytes_per_second
+            .filter(|_| self.standby.is_none());
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
         let allowance = &SendAllowance {
