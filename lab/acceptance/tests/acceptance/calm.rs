@@ -10,6 +10,11 @@ use tidewater_rig::{
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
 
+/// A drive that stalls makes a standby really lag, which is not what these tests are about.
+fn hosts_in_memory() -> Result<tidewater_rig::Builder> {
+    Ok(three_hosts()?.under("/dev/shm"))
+}
+
 fn protect(cluster: &Cluster, disk: &str, host: &str) -> Result<()> {
     cluster.cli().standby_add(disk, &["--to", host])?;
     (cluster.cli().wait_for_standby(disk, StandbyState::Current)).map(drop)
@@ -32,7 +37,7 @@ fn ensure_no_lag_alert(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn restarting_every_controller_and_agent_in_turn_raises_no_lag_alert() -> Result<()> {
-    let builder = three_hosts()?.controllers(3);
+    let builder = hosts_in_memory()?.controllers(3);
     run_scenario(builder.store(Store::Etcd { members: 1 }), |cluster| {
         cluster.small_disk("db", "ash")?;
         protect(cluster, "db", "cedar")?;
@@ -51,7 +56,7 @@ fn restarting_every_controller_and_agent_in_turn_raises_no_lag_alert() -> Result
 
 #[test]
 fn a_standby_advances_while_the_mirrored_writes_of_moves_fill_its_owners_link() -> Result<()> {
-    let builder = three_hosts()?.args("ash", &["--uplink", "2MB"]);
+    let builder = hosts_in_memory()?.args("ash", &["--uplink", "2MB"]);
     run_scenario(builder, |cluster| {
         cluster.small_disk("db", "ash")?;
         protect(cluster, "db", "cedar")?;
@@ -86,7 +91,7 @@ fn a_standby_keeps_up_while_moves_from_many_hosts_fill_its_own_hosts_link() -> R
     if !have_root() {
         return Ok(());
     }
-    let builder = three_hosts()?.hosts(SOURCES).namespaces();
+    let builder = hosts_in_memory()?.hosts(SOURCES).namespaces();
     run_scenario(
         builder.args(Role::Agent, &["--uplink", "16Mbit"]),
         |cluster| {

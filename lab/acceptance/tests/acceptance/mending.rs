@@ -13,7 +13,10 @@ use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts};
 use crate::kept_copies::{await_alert, read_mark, write_mark};
 
 fn mending_after(hosts: Builder, delay: &str) -> Builder {
-    hosts.args(Role::Controller, &["--replace-standby-after", delay])
+    // A drive that stalled for `delay` would have a sound standby replaced.
+    hosts
+        .under("/dev/shm")
+        .args(Role::Controller, &["--replace-standby-after", delay])
 }
 
 /// Hosts that take about 10 s to send [`large_disk`].
