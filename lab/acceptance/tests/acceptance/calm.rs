@@ -8,12 +8,7 @@ use tidewater_rig::{
     Cluster, MoveState, Role, StandbyState, Store, TIMEOUT, have_root, wait_until,
 };
 
-use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
-
-/// A drive that stalls makes a standby really lag, which is not what these tests are about.
-fn hosts_in_memory() -> Result<tidewater_rig::Builder> {
-    Ok(three_hosts()?.under("/dev/shm"))
-}
+use crate::harness::{ClusterExt, GIB, MIB, hosts_in_memory, run_scenario};
 
 fn protect(cluster: &Cluster, disk: &str, host: &str) -> Result<()> {
     cluster.cli().standby_add(disk, &["--to", host])?;

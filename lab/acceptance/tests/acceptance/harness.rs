@@ -22,6 +22,11 @@ pub(crate) fn three_hosts() -> Result<Builder> {
         .host("cedar", "south"))
 }
 
+/// Like [`three_hosts`], for a test that allows no alert of lag. A drive that stalls makes a standby really lag.
+pub(crate) fn hosts_in_memory() -> Result<Builder> {
+    Ok(three_hosts()?.under("/dev/shm"))
+}
+
 /// Starts a cluster and runs `scenario` on it. It also fails if any process has crashed, and prints
 /// the logs after a failure.
 pub(crate) fn run_scenario(

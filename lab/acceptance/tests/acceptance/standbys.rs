@@ -50,7 +50,7 @@ fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
 
 #[test]
 fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<()> {
-    with_cluster(|cluster| {
+    crate::harness::run_scenario(crate::harness::hosts_in_memory()?, |cluster| {
         let guest = protected_disk(cluster, &["--to", "cedar"])?;
         let mut writing = guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Random)?;
         for _ in 0..5 {
