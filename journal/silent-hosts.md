@@ -34,3 +34,27 @@ pre-sync of over 50 ms, so the window is little more than the pause itself. A sh
 ## Measured
 
 `frozen_destination_holds_a_handoff.py` aims at the two waits, one run each. A destination that freezes at the cutover cost the guest 2.23 s at 14f354d1, and now costs 0.69 s. A frozen standby cost 1.60 s, and now 0.66 s.
+
+`tidewater-bench faults` strikes at a random moment of an evacuation of 16 disks, which takes 60 s. "Before" is 14f354d1. Each figure is from one run. Both versions ran side by side, 26 clusters at
+once on an otherwise idle machine of 32 cores, which they kept busy. So the links were of only 100 Mb/s, the drives were in memory, and there was no TLS. Every byte was right.
+
+| fault | worst stall before, ms | now | p99.9 before, ms | now | time over that with no fault, before | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 138 | 139 | 36 | 36 | 1.00 | 1.00 |
+| a destination dies | 194 | 140 | 46 | 33 | 1.05 | 1.02 |
+| a destination freezes | 143 | 123 | 38 | 38 | 1.06 | 1.02 |
+| a destination slows | 974 | 655 | 316 | 223 | 1.88 | 1.06 |
+| a standby's host dies | 1,670 | 786 | 38 | 42 | 1.00 | 1.00 |
+| a standby's host freezes | 1,657 | 766 | 51 | 50 | 1.00 | 1.00 |
+| a standby's host slows | 311 | 248 | 118 | 120 | 1.00 | 1.00 |
+| the leading controller dies | 184 | 147 | 41 | 44 | 1.04 | 1.00 |
+| the leading controller freezes | 250 | 135 | 38 | 40 | 1.05 | 1.00 |
+| the leading controller slows | 495 | 170 | 37 | 40 | 1.00 | 1.00 |
+| etcd's leader dies | 158 | 329 | 39 | 37 | 1.00 | 1.00 |
+| etcd's leader freezes | 153 | 153 | 44 | 34 | 1.00 | 1.00 |
+| etcd's leader slows | 359 | 302 | 43 | 37 | 1.02 | 1.02 |
+
+The shorter stall for a standby's host is this entry's gain. The shorter time with a slow destination is not: it comes from the controller, which [sends those moves elsewhere](slow-machines.md). Without that, the changes here took 1.6 times as long.
+
+No fault of these runs fell into a handoff's pause. The 16 pauses took 40 ms each, which is 1% of the evacuation. That is about the chance that a failure of etcd's leader makes one of this host's guests wait for the election, of 1 to 2 s.
+Disks of life size take minutes each, and the chance falls in proportion.

@@ -2,6 +2,7 @@
 """Four guests each want 50 scattered writes a second, and flush after every 16. Their drive slows to 100 reads or writes a second, and its host is evacuated.
 Right: their longest stall is then at most twice what it was before the order, plus a second."""
 from slow import *
+
 drive = agent_on_drive('ash'); agent('birch', size='900M'); start(); disks = [f'db{number}' for number in range(4)]
 for disk in disks: create(disk, 'ash', 64)
 writers = [Writer(disk, 50, 16) for disk in disks]

@@ -2,6 +2,7 @@
 """A move's destination freezes just after the cutover has reached it. With `standby`, the disk's sync standby freezes instead, and there is no move.
 Right: the guest stalls for less than a second. With `control` nothing freezes. It needs a build with crash points."""
 from slow import *
+
 os.mkdir(f'{ROOT}/stalls'); ENV['TIDEWATER_STALL_DIR'] = f'{ROOT}/stalls'
 agent('ash', size='200M'); birch = agent('birch', size='200M'); start(); create('db', 'ash', 4); writer = Writer('db', 100, 4)
 if 'standby' in sys.argv: protect('db', 'birch'); began = time.monotonic()

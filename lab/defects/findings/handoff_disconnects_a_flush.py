@@ -2,6 +2,7 @@
 """A guest of a host's own copy flushes, and its sync standby is slow to answer. Meanwhile the disk is handed over.
 Right: the flush succeeds or is refused, and the connection stays open. With `control` the standby answers at once."""
 from cluster import *
+
 agent('ash', size='200M'); agent('birch', size='200M'); cedar = agent('cedar', size='200M'); start(); create('db', 'ash', 4); protect('db', 'cedar')
 id = tw('move start db --to birch --hold')['id']; await_('the move', lambda: tw(f'move show {id}')['state'] == 'ready')
 guest = nbd.NBD(); guest.connect_uri('nbd://127.0.0.1:7601/db'); guest.pwrite(os.urandom(4096), 0)

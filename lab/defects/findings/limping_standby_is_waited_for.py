@@ -3,6 +3,7 @@
 Right: within 30 s guests stop waiting for the standby, which says why, stays out for as long as it limps, and is back within 60 s of its repair.
 With `both` the owner's drive is as slow, and with `capped` the guest writes flat out through a link of 2 Mb/s. Right: the standby stays in sync."""
 from slow import *
+
 drives = [agent_on_drive('birch')]
 if 'both' in sys.argv: drives.append(agent_on_drive('ash'))
 else: agent('ash', '--uplink 2Mbit' if 'capped' in sys.argv else '', size='500M')

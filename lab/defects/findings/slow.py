@@ -1,8 +1,13 @@
 """What the stories of slow drives share. They need gcc and /dev/fuse, for the drive of lab/defects/durability."""
 from cluster import *
+
 os.environ['DRIVE_INSIDE'] = '1'; sys.path.insert(0, 'lab/defects/durability')
+import itertools
+import random
+import threading
+
 from drive import Drive
-import random, threading
+
 
 def agent_on_drive(name):
     drive = Drive(name, '1G'); atexit.register(stop_all); atexit.register(drive.__setitem__, 'delay_micros', 0); os.symlink(drive.dir, f'{ROOT}/{name}')
@@ -25,7 +30,7 @@ class Writer(threading.Thread):
         "Its writes a second and its longest stall."
         if not self.is_alive(): cannot("the guest's write failed")
         times = [began, *(at for at in self.times if at > began), time.monotonic()]
-        return (len(times) - 2) / (times[-1] - began), max(after - before for before, after in zip(times, times[1:], strict=False))
+        return (len(times) - 2) / (times[-1] - began), max(after - before for before, after in itertools.pairwise(times))
     def stop(self): self.is_over.set(); self.join(60)
     def check(self):
         self.stop()

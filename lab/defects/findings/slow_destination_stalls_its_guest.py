@@ -3,6 +3,7 @@
 Right: once it is released, the move completes within 200 s, and the guest never stalls for over a second. With `hopeless` the drive does 5 writes a second, and the move may
 say that it cannot end instead. With `control` the drive stays healthy."""
 from slow import *
+
 agent('ash', size='500M'); drive = agent_on_drive('birch'); start(); create('db', 'ash', 16)
 writer, id = Writer('db', 2000 if 'busy' in sys.argv else 200, 16), tw('move start db --to birch --hold')['id']
 await_('the move', lambda: tw(f'move show {id}')['state'] == 'ready')
