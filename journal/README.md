@@ -44,6 +44,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [durable-bitmap](durable-bitmap.md) | the intent log is a packed bitmap and a short tail, and is compacted beside the batches |
 | [device](device.md) | copies may queue as much on a drive as its guests do; the first-ranked copy goes first; the rivals are cadbb3a and c8852cc |
 | [lanes](lanes.md) | one ordered stream over several connections; aws-lc-rs; checkpoints that scale with the link |
+| [rests](rests.md) | where a guest's time goes during a move; copies rest for the guests that they measurably slow |
+| [slow-source](slow-source.md) | evacuating a failing drive without stalling its guests |
 | [lanes-that-write](lanes-that-write.md) | lanes that read and write by themselves; what a copy costs, and what keeps it from its limit |
 | [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |

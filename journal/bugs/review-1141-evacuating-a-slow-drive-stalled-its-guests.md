@@ -1,0 +1,8 @@
+# Evacuating a very slow drive stalled its guests for seconds
+
+Date: 2027-01-08. Finding: review 1141. Status: fixed.
+
+Every queue of a move and of its log was bounded in bytes, at sizes that suit a sound drive. At 100 requests a second, those were up to 20 s of work.
+[Evacuating a failing drive](../slow-source.md) has the causes, each step of the fix, and what is left.
+
+The tests in `volume/drive_queue/rule.rs` and `volume/image/write_depth.rs`, and `while_staged_writes_are_late_one_is_admitted_for_every_two_that_land`, check the rules.
