@@ -15,6 +15,8 @@ use crate::pacing::harm::{Harm, Interval};
 
 /// A shorter run would end before the lanes had reached their speed.
 const RUN_MIN: Duration = Duration::from_millis(8);
+/// A source plans many frames at once after a rest, so most of its run may be draining. This much of it never is.
+const PLANNING_MIN: Duration = Duration::from_millis(2);
 /// A guest that begins to suffer is noticed within this time.
 const RUN_MAX: Duration = Duration::from_millis(400);
 /// Runs grow by at most this factor, so that one lucky comparison does not cost a guest much.
@@ -22,7 +24,7 @@ const RUN_GROWTH: u32 = 3;
 /// This is a few dozen requests of a busy guest, and about 1% of the longest run.
 const REST_MIN: Duration = Duration::from_millis(3);
 /// A destination is silent while it rests, so this is far below any time after which a peer counts as slow.
-const REST_MAX: Duration = Duration::from_millis(80);
+const REST_MAX: Duration = Duration::from_millis(120);
 /// A run is over once the copies have had nothing on the drive for this long, which is two frames of a fast link.
 const DRAINED_AFTER: Duration = Duration::from_micros(400);
 const DRAIN_MAX: Duration = Duration::from_millis(30);
@@ -101,9 +103,9 @@ impl Rests {
         let interval = Interval::between(self.since.as_ref().unwrap_or(&look), &look);
         let time;
         (self.phase, time) = match self.phase {
-            Phase::Running if interval.loss_max() <= self.allowed_loss => {
+            Phase::Running if interval.loss_max() <= self.allowed_loss && self.owed().is_zero() => {
                 self.last_run = Interval::default();
-                (Phase::Running, self.run_time)
+                (Phase::Running, self.run_time.max(RUN_MIN))
             }
             Phase::Running => (Phase::Draining, DRAIN_MAX),
             Phase::Draining if !is_drained => return,
@@ -142,7 +144,8 @@ impl Rests {
     fn next_run_time(&self) -> Duration {
         let wanted_rest = 2 * REST_MIN;
         let factor = wanted_rest.div_duration_f64(self.owed().max(wanted_rest / RUN_GROWTH));
-        self.run_time.mul_f64(factor).clamp(RUN_MIN, RUN_MAX)
+        let factor = factor.max(RUN_MIN.div_duration_f64(self.last_run.time));
+        self.run_time.mul_f64(factor).clamp(PLANNING_MIN, RUN_MAX)
     }
 }
 
