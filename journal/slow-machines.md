@@ -16,11 +16,12 @@ The hard part is not to notice slowness. It is to leave alone what is only busy 
 | busy time over work, counted in the agent | It costs every request two shared counters, and a drive that another process keeps busy looks slow. |
 | **busy time over work, from the kernel's counters** | Chosen. It is one `pread` a second, includes everyone's work, and does not rise with the queue: the two drives above give 0.01 and 10 ms. |
 
-Only the chosen one was built. Work is the requests plus one unit for each 256 KiB, because flash needs about as long for either. Four details matter:
+Only the chosen one was built. Work is the requests plus one unit for each 256 KiB, because flash needs about as long for either. Five details matter:
 
 - Kernels before 6.10 charge a whole tick for each isolated request, so 200 rare requests can look like 800 ms. Busy time is therefore capped by the sum of the requests' durations.
 - A cgroup's limit acts above those counters. So the time in which the agent has any sync under way counts as busy too. That costs two reads of the clock for each run of syncs.
 - A stall of 20 s is one sample, and a verdict needs five of six. Hung drives have an alert of their own.
+- The floor was 2 ms at first. A sound FUSE drive on a starved machine, beside peers in memory, was then judged at 2.4 ms. It is now 4 ms, and 100 writes a second measure 8 to 12.
 - Virtual drives claim to rotate. Only those on SATA or SAS are believed, or a VM's drive at 100 requests a second would pass for a hard disk.
 
 ## What to measure of a path
@@ -35,7 +36,7 @@ A hard refusal would have blocked the evacuation of the very host whose card is 
 
 ## Wrong guesses
 
-`overload_raises_an_alert_of_slowness.py` runs six hosts with twelve guests at full speed and two evacuations, and then slows every drive or every link. Drives raised no false alert from the first try. Paths took five:
+`overload_raises_an_alert_of_slowness.py` runs six hosts with twelve guests at full speed and two evacuations, and then slows every drive or every link. Drives raised no false alert from the first try. Paths took six:
 
 | the peers of a path were | all links at a tenth | all links lose 3% | cause |
 | --- | --- | --- | --- |
@@ -43,7 +44,8 @@ A hard refusal would have blocked the evacuation of the very host whose card is 
 | one census for losses and one for rates; common at a third | 2 of 2 | 1 of 2 | A lossy path carries few packets, and kept its old clean samples for long. |
 | the same, with the latest losses counted at once | 2 of 2 | 1 of 2 | 15 paths that carried little outvoted 6 that lost packets. And losses made one path narrow. |
 | ailing paths against sound *hosts*; common losses excuse low rates | 1 of 1 | 0 of 1 | The one host that got the most traffic lost packets, while the others only had backlogs. |
-| the same, and a backlog on a host that sends little counts among the losses | 0 of 4 | 0 of 2 | |
+| the same, and a backlog on a host that sends little counts among the losses | 1 of 4 | 0 of 2 | It was not traced. Congestion probably rested on one host for a while. |
+| the same, and common losses are remembered for a minute | 0 of 5 | 0 of 1 | |
 
 The lesson is that a peer is evidence only if it has been pushed as hard. With nothing slowed but every link full, no run of three raised an alert, and neither did two with all processes on two cores.
 
@@ -51,18 +53,18 @@ The lesson is that a peer is evidence only if it has been pushed as hard. With n
 
 A destination may be short of processors, or sit behind something that reads slowly. TCP then only says that the peer has no room, as it does for a sound host that is busy with its guests. An alert would often be false.
 So such a move is treated as a batch system treats a straggler: if beginning again would halve its time, it does so, once, with no alert. A sync standby that its owner has stopped waiting for does count as a slow
-path, unless a link is full or the owner lacks processors.
+path, unless a link is full or the owner lacks processors. When every drive was slowed, that blamed a host's network in one run. Now a slow drive explains lateness even if it has no verdict, and three runs raised nothing.
 
 `evacuation_waits_for_a_slow_destination.py` empties three hosts onto four in a minute, and slows one of those after 10 s. These are its times over what the links need. Without a fault that is 1.06.
 
 | the destination | nothing avoided | verdicts, and a second chance | and suspects are a worse choice for everyone |
 | --- | --- | --- | --- |
-| has a tenth of its link | over 4.97 | 1.14, 1.32 | LINKS |
+| has a tenth of its link | over 4.97 | 1.14, 1.32 | 1.17, 1.32, 1.32 |
 | does 10 writes a second | 1.32 | 1.14 | |
 | is behind a proxy that passes a tenth | not measured | 1.20, 1.54 | 1.12, 1.12, 1.16 |
 | runs for 2 ms in each 500 | not measured | 1.61, 1.05 | |
 
-At first each source had to find the same bad host for itself, which the last column mends. The paused agent is not caught at all. In the run that was traced, it took data at nearly the full rate,
+At first each source had to find the same bad host for itself, which the last column mends for the proxy. For the narrow link it gained nothing that these runs show. The paused agent is not caught at all. In the run that was traced, it took data at nearly the full rate,
 and only each handoff took some 10 s. The slower run was not traced.
 
 ## Verdicts are not stored

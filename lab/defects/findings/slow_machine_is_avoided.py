@@ -32,7 +32,7 @@ else:
     order = {'move': 'move start db', 'vm': 'vm move web', 'evacuation': 'evacuate --host ash', 'rollout': 'rollout start --host ash --max-out 1'}[purpose]
     spawn(f'{BIN} {order}'); await_('the move', lambda: any(it['bytes_sent'] for it in tw('move list')))
 tw('host uncordon cedar'); set_fault(True); began = time.monotonic()
-named = until(lambda: [it for it in alerts() if it['host'] == 'birch'], 60); noticed = time.monotonic() - began
+named = until(lambda: [it for it in alerts() if it['host'] == 'birch' and (it['kind'] == 'drive_slow') == (fault == 'drive')], 60); noticed = time.monotonic() - began
 if not named: verdict(True, f'no alert names birch after 60 s: {tw("alerts")}')
 if 'leader' in sys.argv:
     controller = next(it for it in started if '--store' in it.args); controller.kill(); controller.wait(); start()

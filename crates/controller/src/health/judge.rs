@@ -35,6 +35,8 @@ pub(crate) struct Judge {
     swept: Option<HostName>,
     drives: DrivePeers,
     paths: PathPeers,
+    /// Until when losses count as common.
+    congested_until: Seconds,
     cases: BTreeMap<HostName, BTreeMap<HostPart, Case>>,
     pub(super) verdicts: Verdicts,
     /// As the hosts have last reported them. Most have no entry.
@@ -112,10 +114,13 @@ impl Judge {
             fills_link,
         };
         self.count(&share, Sign::Plus);
+        if paths.iter().zip(&share.flows).any(|((path, _), flow)| {
+            rule::keeps_losing(path) && self.paths.losses.is_widespread_beside(flow)
+        }) {
+            self.congested_until = now + rule::CONGESTION_SECONDS;
+        }
         let mut findings = self.weigh_paths(&paths, &share);
-        // A drive that would be sound beside the fastest peers needs no look at the real ones.
-        let is_doubtful = |it: &&DriveHealth| rule::weigh_drive(it, Some(0)) != Evidence::Sound;
-        for drive in share.drives.iter().filter(is_doubtful) {
+        for drive in share.drives.iter().filter(|it| rule::is_doubtful(it)) {
             let evidence = rule::weigh_drive(drive, self.drives.median_beside(drive));
             findings.insert(HostPart::Drive(drive.drive), evidence);
         }
@@ -142,6 +147,12 @@ impl Judge {
         std::mem::take(&mut self.changed)
     }
 
+    /// Whether some drive of `host` is slow enough to explain late answers, even if its peers are no better.
+    pub(super) fn has_doubtful_drive(&self, host: &HostName) -> bool {
+        self.verdicts.drives.contains_key(host)
+            || (self.shares.get(host)).is_some_and(|it| it.drives.iter().any(rule::is_doubtful))
+    }
+
     /// For how long `host` had been reporting without a break, as of its last report.
     pub(super) fn seconds_heard(&self, host: &HostName) -> Seconds {
         (self.shares.get(host)).map_or(0.0, |it| it.heard_at - it.heard_since)
@@ -153,7 +164,8 @@ impl Judge {
         let weigh = |(&(path, link), flow): (&PathOnLink, &Flow)| {
             let mut company = self.paths.company(flow);
             company.narrow = company.narrow.max(own_narrow);
-            let losses = self.paths.losses.is_common_beside(flow);
+            let losses =
+                share.heard_at < self.congested_until || self.paths.losses.is_common_beside(flow);
             // Losses slow each path by a different amount, and a narrow or full link delays every answer.
             let low_rates = losses || self.paths.rates.is_common_beside(flow);
             let is_full = |end: &HostName| self.shares.get(end).is_some_and(|it| it.fills_link);

@@ -125,8 +125,17 @@ impl Census {
 
     /// Whether the trouble is common among the paths that avoid the worse end of `flow`.
     pub(super) fn is_common_beside(&self, flow: &Flow) -> bool {
+        rule::is_common(self.ailing_beside(flow), self.sound)
+    }
+
+    /// Whether it would be so even without one of those, which may ail by chance.
+    pub(super) fn is_widespread_beside(&self, flow: &Flow) -> bool {
+        rule::is_common(self.ailing_beside(flow).saturating_sub(1), self.sound)
+    }
+
+    fn ailing_beside(&self, flow: &Flow) -> u128 {
         let [from, to] = flow.ends.each_ref().map(|host| self.ailing_at.get(host));
-        rule::is_common(self.ailing.saturating_sub(from.max(to)), self.sound)
+        self.ailing.saturating_sub(from.max(to))
     }
 }
 

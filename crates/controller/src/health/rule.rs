@@ -10,8 +10,9 @@ use crate::fleet::Seconds;
 /// A drive is slow if it takes this many times as long as the median of its peers. That is half of the tenfold
 /// slowdown which must be noticed.
 const DRIVE_FACTOR: u32 = 5;
-/// No drive is slow that is faster than this, which is 500 requests or 125 MiB a second.
-const FLASH_FLOOR_MICROS: u32 = 2000;
+/// No drive is slow that is faster than this, which is 250 requests or 62 MiB a second. A sound drive in
+/// software has needed 2.4 ms on a machine that was short of processors.
+const FLASH_FLOOR_MICROS: u32 = 4000;
 /// The same for a hard disk, which may need 12 ms for a seek.
 const SPINNING_FLOOR_MICROS: u32 = 25_000;
 /// A drive without peers is slow at this many times its floor, which no sound drive of its kind reaches.
@@ -22,6 +23,8 @@ const LOST_PER_MILLE_MAX: u32 = 10;
 const HELD_PERCENT: u32 = 75;
 /// A link that carries this fraction of its rate is busy, and not slow.
 const BUSY_DIVISOR: u64 = 4;
+/// Losses count as common for this long after they last were. Congestion wanders, and may rest on one host for a while.
+pub(super) const CONGESTION_SECONDS: Seconds = 60.0;
 
 /// A drive must be well for this long before its verdict ends. Its agent keeps probing it.
 const DRIVE_PROBATION_SECONDS: Seconds = 10.0;
@@ -62,6 +65,11 @@ pub(super) fn weigh_drive(drive: &DriveHealth, peers_micros: Option<u32>) -> Evi
         micros if micros.high > limit / 4 * 3 => Evidence::Mixed,
         _ => Evidence::Sound,
     }
+}
+
+/// Whether a drive would be less than sound beside the fastest peers.
+pub(super) fn is_doubtful(drive: &DriveHealth) -> bool {
+    weigh_drive(drive, Some(0)) != Evidence::Sound
 }
 
 /// What the paths that may share a bottleneck with one path deliver together, in bytes a second.
@@ -115,6 +123,11 @@ pub(super) fn weigh_path(
     } else {
         Evidence::Sound
     }
+}
+
+/// Whether a path has lost too much for some time, whatever the cause.
+pub(super) fn keeps_losing(path: &PathHealth) -> bool {
+    path.lost_per_mille.low > LOST_PER_MILLE_MAX
 }
 
 /// Whether a path loses enough to make another's losses unremarkable, whatever the cause.

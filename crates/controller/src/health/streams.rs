@@ -50,6 +50,6 @@ impl Fleet {
             .and_then(|it| it.activities.newest(now));
         activity.is_none_or(|it| it.lacks_processors != Some(true))
             && self.hosts.get(peer).is_some_and(|it| it.is_fresh(now))
-            && !self.health.verdicts.drives.contains_key(peer)
+            && !self.health.has_doubtful_drive(peer)
     }
 }

@@ -177,7 +177,7 @@ fn a_verdict_ends_after_a_probation_that_grows_with_each_relapse() {
     let probations = [(); 3].map(|()| {
         play.set_drive(0, 10_000, 10_000);
         assert_eq!(play.run(3).slow_drives(), [0]);
-        play.set_drive(0, 1800, 1800);
+        play.set_drive(0, 3600, 3600);
         assert_eq!(play.run(300).slow_drives(), [0], "it is near the limit");
         play.set_drive(0, 100, 100);
         (1..1000).find(|_| play.run(1).is_well())
@@ -275,6 +275,7 @@ fn losses_on_most_paths_accuse_nobody_and_on_many_accuse_few() {
     for (lossy, culprits) in [(100, 0), (12, 4)] {
         let mut play = Play::new(100, 100);
         (0..100).for_each(|it| play.host(it).has_sound_path = true);
+        play.run(1);
         for (host, step) in (0..lossy).flat_map(|host| [(host, 13), (host, 37)]) {
             play.add_path(host, (host + step) % 100, 50, 0, 1000);
         }
