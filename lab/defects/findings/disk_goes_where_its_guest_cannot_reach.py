@@ -2,6 +2,7 @@
 """A guest on ash uses a disk on birch, which is evacuated to cedar. Large packets between ash and cedar are dropped, or with `firewall` all are.
 Right: the disk stays until dogwood can take it, and the guest goes on. With `named` an operator insists on cedar, and `move_stuck` must say why that does not end."""
 from cluster import *
+
 enter = network(['ash', 'birch', 'cedar', 'dogwood'])
 for number, name in enumerate(enter, 1): agent(name, f'--nbd-socket {ROOT}/{name}.sock', '200M', ip=f'10.9.0.{number}', prefix=enter[name])
 start(); tw('disk create db --host birch --size 16M'); tw('host cordon ash'); tw('host cordon dogwood')

@@ -4,9 +4,13 @@ a proxy before it passes on a tenth, which no counter of TCP shows. With `drive`
 With `control` nothing happens, and with `never` the controller is told not to avoid anything.
 Right: the evacuation takes at most 1.25 times as long as without a fault, when it takes 1.06 times what its sources' links need."""
 from cluster import *
+
 os.environ['DRIVE_INSIDE'] = '1'; sys.path.insert(0, 'lab/defects/durability')
+import contextlib
+import threading
+
 from drive import Drive
-import contextlib, threading
+
 if 'never' in sys.argv: ENV['TIDEWATER_AVOID_SLOW_AFTER'] = 'never'
 sources, others, DISKS, DISK_MIB, LINK = ['a1', 'a2', 'a3'], ['b1', 'b2', 'b3', 'b4'], 4, 36, 2.5e6
 drives = {name: Drive(name, '600M') for name in others if 'drive' in sys.argv}; atexit.register(stop_all)

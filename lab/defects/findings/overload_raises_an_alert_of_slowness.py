@@ -4,8 +4,10 @@ The drives are this machine's own, and each link is full at its --uplink. With `
 packets, and with `drives` every drive falls to 100 writes a second. With `starved` the links have no limit, and everything shares two processors.
 Right: no host is called slow or out of reach within 100 s, and unless something was slowed, no move is called stuck. It needs fio, gcc and /dev/fuse."""
 from cluster import *
+
 os.environ['DRIVE_INSIDE'] = '1'; sys.path.insert(0, 'lab/defects/durability')
 from drive import Drive
+
 is_starved = 'starved' in sys.argv
 if is_starved: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
 names = ['ash', 'birch', 'cedar', 'dogwood', 'elm', 'fir']

@@ -4,9 +4,13 @@ The first argument is the fault: `drive` (100 writes a second, or 6 with `crawli
 The second is the copy's purpose: `move` or `vm` (neither names a host), `evacuation`, `rollout` or `standby`. With `leader` the controller is restarted too.
 Right: an alert names birch, the copy ends up on cedar, and the alert ends once birch is well. It needs gcc and /dev/fuse."""
 from cluster import *
+
 os.environ['DRIVE_INSIDE'] = '1'; sys.path.insert(0, 'lab/defects/durability')
+import random
+import threading
+
 from drive import Drive
-import random, threading
+
 fault, purpose = sys.argv[1:3]
 drive = Drive('birch', '1G'); atexit.register(stop_all); atexit.register(drive.__setitem__, 'delay_micros', 0); os.symlink(drive.dir, f'{ROOT}/birch')
 enter = network(['ash', 'birch', 'cedar'])
