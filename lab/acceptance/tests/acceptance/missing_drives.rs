@@ -101,8 +101,9 @@ impl Drive<'_> {
         self.cluster.move_to("db", "birch")?;
         self.cluster.operate("standby add db --to ash")?;
         (self.cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        ensure!(is_on(self.cluster, "db", "ash", &self.path)?);
-        Ok(())
+        tidewater_rig::wait_until("ash to report the standby's drive", TIMEOUT, || {
+            is_on(self.cluster, "db", "ash", &self.path)
+        })
     }
 }
 
