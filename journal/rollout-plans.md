@@ -49,6 +49,8 @@ These are means in the model, with one search of 2,000 sketches on one thread. T
 
 I had expected the two rules for large VMs to help most. Both take away choices with which the search does better.
 
+The search that goes on gains more than any of these. With four searches after every 2 s of the model, eight fleets with huge VMs took 1.11 to 1.24, and 1.17 on average. Their first plans had said 1.21.
+
 ## Room that was not there
 
 The scheduler took a copy that leaves to free all that a new copy is charged. But of a stale copy only the image counts as room. So an emptied host of 80 MiB came back with about 1.1 MiB less than its berths needed,
@@ -68,4 +70,4 @@ With the second, four fleets that are 90% full with no slack for their files, an
 ## The time left
 
 Every host was expected to be down for the mean time of those that were back. `fleet-mixed` has one old host, and if that is the canary, its reboot is assumed for all.
-That would explain the one estimate that was off by 72%, of which no log was kept. A host is now judged by those with a like link.
+That would explain about half of the one estimate that was off by 72%, of which no log was kept. A host is now judged by those with a like link.
