@@ -14,8 +14,8 @@ use crate::schema::{KEYS, Schema, Shape};
 const SENT: [&str; 2] = ["agent::", "mirror::"];
 /// Likewise for the types that only a host's files hold.
 const STORED: [&str; 2] = ["volume::", "agent::Label"];
-/// A type of the protocol that is also the whole value of a file.
-const ALSO_STORED: &str = "ownership::Attachments";
+/// The types of the protocol that are also the whole value of a file.
+const ALSO_STORED: [&str; 2] = ["ownership::Attachments", "ownership::Provisioning"];
 /// The command line's own types are only printed.
 const UNSHARED_CRATE: &str = "tidewater";
 
@@ -38,7 +38,7 @@ impl Schemas {
         let is_local = |name: &str| STORED.iter().any(|it| name.starts_with(it));
         let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name);
         let sent = all.with_contents(is_sent);
-        let stored = all.with_contents(|name| is_local(name) || name == ALSO_STORED);
+        let stored = all.with_contents(|name| is_local(name) || ALSO_STORED.contains(&name));
 
         let (mut protocol, mut files) = (Schema::default(), Schema::default());
         for (name, shape) in all.0 {
@@ -133,7 +133,8 @@ fn describe_fields(fields: &Fields) -> Vec<String> {
         let name = field.ident.as_ref().map(|name| format!("{name}: "));
         annotate(name.unwrap_or_default() + &tidy(&field.ty), &field.attrs)
     };
-    fields.iter().map(describe).collect()
+    let is_encoded = |field: &&Field| arguments_of("serde", &field.attrs) != "skip";
+    fields.iter().filter(is_encoded).map(describe).collect()
 }
 
 /// Appends the `serde` attributes, if there are any, to `text`.
