@@ -24,7 +24,7 @@ pub(crate) async fn establish(
 ) -> Result<()> {
     let started = Instant::now();
     let client = population.client.clone();
-    set_cordons(&client).await?;
+    set_cordons(&client, sources).await?;
     let disks = client.disks(&DiskFilter::default()).await?.into_iter();
     let mut found = BTreeMap::from_iter(disks.map(|disk| (disk.name.clone(), disk)));
     let (light, real): (Vec<_>, Vec<_>) = hosts.iter().cloned().partition(is_light);
@@ -75,10 +75,12 @@ pub(crate) async fn establish(
     Ok(())
 }
 
-/// Cordons the light hosts, which cannot take a move, and uncordons all others.
-async fn set_cordons(client: &Client) -> Result<()> {
+/// Cordons the light hosts, which cannot take a move, and the `sources`, which are empty and would get nearly every
+/// standby. Uncordons all others.
+async fn set_cordons(client: &Client, sources: &[HostName]) -> Result<()> {
     let hosts = client.hosts(&HostFilter::default()).await?.into_iter();
-    let wrong = hosts.filter(|host| host.cordoned != is_light(&host.name));
+    let wrong = hosts
+        .filter(|host| host.cordoned != (is_light(&host.name) || sources.contains(&host.name)));
     let set = for_each(wrong, async |host| match host.cordoned {
         true => Ok(client.uncordon_host(&host.name).await?),
         false => Ok(client.cordon_host(&host.name).await?),

@@ -8,7 +8,7 @@
 //! The thresholds here are judgements. The model in journal/admission.md, which has no devices and
 //! no latency, cannot test them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewater_ownership::{DriveId, HostName};
 
@@ -79,16 +79,16 @@ pub(super) struct AllLinks {
 /// every move into this, and then checks each queued move against it.
 #[derive(Debug, Default)]
 pub(super) struct Links {
-    sources: BTreeMap<HostName, Load>,
+    sources: HashMap<HostName, Load>,
     /// The same for each drive of the sources that have several.
     drives: BTreeMap<(HostName, DriveId), Load>,
     racks: BTreeMap<String, Load>,
     /// For each capped rack, the hosts that copy out of it.
     rack_senders: BTreeMap<String, BTreeSet<HostName>>,
     /// For each destination, the hosts that send to it.
-    senders: BTreeMap<HostName, BTreeSet<HostName>>,
+    senders: HashMap<HostName, BTreeSet<HostName>>,
     /// For each host, the owners that seed replacements for their standbys there.
-    seeders: BTreeMap<HostName, BTreeSet<HostName>>,
+    seeders: HashMap<HostName, BTreeSet<HostName>>,
     /// The destinations that a source which is up cannot reach.
     silent: BTreeSet<HostName>,
     /// The destinations at which a move is waiting for space.

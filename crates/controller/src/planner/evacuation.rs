@@ -64,9 +64,13 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
         }
     }
     let steps = vec![Vec::new(); disks.len()];
-    let unplaced = disks
-        .iter()
-        .filter(|it| it.job.is_none() && it.replacement.is_none());
+    let unplaced = disks.iter().filter(|it| {
+        it.replacement.is_none()
+            && it
+                .job
+                .as_ref()
+                .is_none_or(|job| job.stage == MoveStage::Queued)
+    });
     let mut round = Round {
         sample_size: sample_size(unplaced.count()),
         sites,

@@ -14,6 +14,9 @@ use crate::placement::{Candidate, Seat, Unfit};
 /// The search ends once this many faultless hosts have been compared, so that its cost does not
 /// grow with the fleet. The number is a judgement.
 const CANDIDATES_MAX: usize = 64;
+/// The search also ends after this many times as many hosts whose only fault is that others send to them. In a large
+/// evacuation that is true of all, and each placement would compare the whole fleet (`journal/controller-cost.md`).
+const BUSY_PER_FAULTLESS: usize = 4;
 /// How often a search draws its starting point, until that is an open host. The number is only a bound.
 const STARTING_POINTS_MAX: usize = 8;
 
@@ -61,13 +64,13 @@ struct Cost {
 }
 
 impl Cost {
-    /// Whether the host has no serious drawback. A later candidate can then be better only by being
-    /// emptier.
-    fn is_faultless(self) -> bool {
+    /// Whether the host has no serious drawback. A later candidate can then be better only by having fewer senders, or
+    /// by being emptier. A sound host with no other sender is *faultless*.
+    fn is_sound(self) -> bool {
         let is_risky =
             self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
         let is_costly = self.is_slow || self.is_to_be_emptied || self.is_beside_its_group;
-        !is_risky && !is_costly && self.other_senders == 0
+        !is_risky && !is_costly
     }
 }
 
@@ -183,7 +186,7 @@ pub(super) fn place_together(
         .iter()
         .map(|disk| Constraints::new(sites, disk, purpose))
         .collect();
-    let mut faultless = 0;
+    let (mut sound, mut faultless) = (0, 0);
     let home = disks.first().and_then(|disk| match purpose {
         Purpose::Move => disk.home.as_ref(),
         Purpose::Standby => disk.standby_home.as_ref(),
@@ -209,7 +212,7 @@ pub(super) fn place_together(
     let anywhere =
         (home.is_none() && listed.is_none()).then(|| candidates(sites, disks, capped_rack));
     for (number, (host, site)) in (0..).zip(fixed.chain(anywhere.into_iter().flatten())) {
-        if faultless == sample_size {
+        if faultless == sample_size || sound == BUSY_PER_FAULTLESS * sample_size {
             break;
         }
         if disks.iter().any(|disk| disk.owner == *host) {
@@ -245,7 +248,10 @@ pub(super) fn place_together(
                     ..it.cost(number, host, site, traffic)
                 };
                 let cost = constraints.iter().map(cost).max();
-                faultless += usize::from(cost.is_some_and(Cost::is_faultless));
+                if let Some(cost) = cost.filter(|it| it.is_sound()) {
+                    sound += 1;
+                    faultless += usize::from(cost.other_senders == 0);
+                }
                 best = best.into_iter().chain(cost.map(|it| (it, host))).min();
             }
         }
