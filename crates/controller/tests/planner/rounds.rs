@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_controller::planner::{
-    Disk, Job, MoveStage, NoPlace, Purpose, Sites, Wait, place, plan,
+    Disk, Job, MoveStage, NoPlace, Purpose, Sites, Step, Wait, place, plan,
 };
 
 use crate::{LINK, TERABYTE, disks, host, sites};
@@ -271,6 +271,27 @@ fn thousands_of_disks_spread_evenly_although_their_hosts_have_adjacent_names() {
         *counts.entry(disk.job.unwrap().to).or_default() += 1;
     }
     assert!(counts.values().all(|count| *count <= 8), "{counts:?}");
+}
+
+#[test]
+fn thousands_of_standbys_spread_evenly_although_every_host_is_soon_being_sent_to() {
+    let named = |rack: char, count| (0..count).map(move |number| format!("{rack}{number:03}"));
+    let sites = sites(named('a', 200).chain(named('s', 1)).chain(named('t', 500)));
+    let disks = (0..).zip(named('a', 200));
+    let disks = disks.flat_map(|(index, owner)| crate::disks(&owner, index * 20..(index + 1) * 20));
+    let disks = disks.map(|mut disk| {
+        (disk.order, disk.standby, disk.standby_must_leave) = (None, Some(host("s000")), true);
+        disk
+    });
+    let mut counts = std::collections::BTreeMap::<_, usize>::new();
+    for decision in plan(sites, disks.collect()).decisions.concat() {
+        let [Step::RehomeStandby(to)] = &decision.steps[..] else {
+            panic!("{decision:?}");
+        };
+        *counts.entry(to.clone()).or_default() += 1;
+    }
+    assert_eq!(counts.values().sum::<usize>(), 4000);
+    assert!(counts.values().all(|count| *count <= 16), "{counts:?}");
 }
 
 #[test]
