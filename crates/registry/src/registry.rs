@@ -164,6 +164,9 @@ pub type Changes = Vec<Change>;
 #[error("the registry no longer has the history to follow; list again and watch from there")]
 pub struct Relist;
 
+/// How many of a store's batches of changes a [`Watch`] delivers together, if they have arrived. It is only a bound.
+const BATCHES_JOINED_MAX: usize = 256;
+
 /// A stream of changes in order, with none missed and none repeated. While the store is
 /// unavailable, the watch waits and does not fail.
 pub struct Watch(BoxStream<'static, Changes>);
@@ -171,7 +174,13 @@ pub struct Watch(BoxStream<'static, Changes>);
 impl Watch {
     /// Wraps a store's stream of changes. The end of that stream is reported as [`Relist`].
     pub(crate) fn new(changes: impl Stream<Item = Changes> + Send + 'static) -> Self {
-        Self(changes.fuse().boxed())
+        // A caller that waits for a lock before each batch would otherwise fall behind a busy store.
+        let batches = changes.ready_chunks(BATCHES_JOINED_MAX);
+        Self(
+            batches
+                .map(|all| all.into_iter().flatten().collect())
+                .boxed(),
+        )
     }
 
     /// Waits for the next changes. It is safe to cancel. After [`Relist`], every call returns that.
