@@ -57,14 +57,21 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
 async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
     controller.catch_up().await?;
     controller.await_move_stats().await;
-    controller
-        .read_moves(None, |cluster| {
-            Ok(Json(intents::evacuation(
-                cluster,
-                cluster.evacuation_entry(&id)?,
-            )))
-        })
-        .await
+    show(&controller, &id).await
+}
+
+async fn show(controller: &Controller, id: &str) -> Reply<Evacuation> {
+    let counted = intents::Tally::in_slices(controller, id);
+    let show = |cluster: &Cluster| {
+        let entry = cluster.evacuation_entry(id)?;
+        Ok(Json(match &counted {
+            Some((then, tally)) if then.version == entry.version => {
+                intents::evacuation_from(cluster, entry, tally)
+            }
+            _ => intents::evacuation(cluster, entry),
+        }))
+    };
+    controller.read_moves(None, show).await
 }
 
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
@@ -200,13 +207,7 @@ fn join(existing: &Intent, hold: bool) -> ApiResult<String> {
 /// Plans at once, so that the response already shows the effect of the request.
 pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
     act_now(controller).await?;
-    let show = |cluster: &Cluster| {
-        Ok(Json(intents::evacuation(
-            cluster,
-            cluster.evacuation_entry(id)?,
-        )))
-    };
-    controller.read_moves(None, show).await
+    show(controller, id).await
 }
 
 /// Builds the entry for a new evacuation, with the request's racks expanded into hosts.

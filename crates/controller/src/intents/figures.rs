@@ -87,8 +87,18 @@ pub(super) fn seconds_left(
     sites: &Sites,
     disks: &[Disk],
 ) -> Option<Seconds> {
-    let is_started = entry.state == EvacuationState::Running;
-    (is_started || (entry.is_preparing && !entry.state.is_final())).then_some(())?;
+    let has_machines = !remaining.machines.is_empty();
+    estimate(
+        entry,
+        seconds_comparing(cluster, disks)?,
+        has_machines,
+        sites,
+        disks,
+    )
+}
+
+/// How long the slowest comparison of a standby among `disks` has left, unless any of them is out of reach.
+pub(super) fn seconds_comparing(cluster: &Cluster, disks: &[Disk]) -> Option<Seconds> {
     let mut comparing: Seconds = 0.0;
     for disk in disks {
         let record = cluster.catalog.disks.get(&disk.id)?;
@@ -110,7 +120,20 @@ pub(super) fn seconds_left(
             comparing = comparing.max((rest >= 0.0).then_some(rest)?);
         }
     }
+    Some(comparing)
+}
+
+/// The part of [`seconds_left`] that needs no look at the cluster.
+pub(super) fn estimate(
+    entry: &Intent,
+    comparing: Seconds,
+    has_machines: bool,
+    sites: &Sites,
+    disks: &[Disk],
+) -> Option<Seconds> {
+    let is_started = entry.state == EvacuationState::Running;
+    (is_started || (entry.is_preparing && !entry.state.is_final())).then_some(())?;
     let seconds = comparing + planner::seconds_left(sites, disks)?;
     // Nothing but machines may be left, and their migrations are not estimated.
-    (seconds > 0.0 || remaining.machines.is_empty()).then_some(seconds)
+    (seconds > 0.0 || !has_machines).then_some(seconds)
 }

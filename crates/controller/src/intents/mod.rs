@@ -28,6 +28,7 @@ mod preparation;
 mod progress;
 mod returns;
 mod storing;
+mod tally;
 mod view;
 
 pub(crate) use claims::move_in_the_way;
@@ -43,4 +44,5 @@ pub(crate) use returns::{
     existing_return, order_return, reserve_return, reserved_return, uncordons,
 };
 pub(crate) use storing::{expect, migration, store, withdraw};
-pub(crate) use view::{dry_run, evacuation, unplaced};
+pub(crate) use tally::Tally;
+pub(crate) use view::{dry_run, evacuation, evacuation_from, unplaced};

@@ -2,36 +2,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_api::{Blocked, EvacuationState};
-use tidewater_ownership::{DiskId, DiskRecord, HostName, Move};
+use tidewater_api::Blocked;
+use tidewater_ownership::{DiskId, DiskRecord, HostName, Move, MoveId};
 
 use super::claims::move_in_the_way;
 use super::demand::{demand, groups, must_stay, scope};
 use super::figures;
 use super::goal::{goal, own_move};
 use super::homes::home;
+use super::tally::Tally;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::moves::is_copied;
 use crate::standbys::{bytes_lacking, is_seeded, standby_report};
 use crate::store::{Group, Intent, Versioned, Wish};
-use crate::{health, hosts, planner};
+use crate::{health, hosts};
 
 /// An intent does not end while a guest has been cut off for this long from a disk that it has moved.
 const OUTAGE_SECONDS: Seconds = 1.0;
 
 /// An intent's figures. [`tidewater_api::Evacuation`] describes them.
 #[derive(Debug)]
-pub(crate) struct Progress<'a> {
-    pub remaining: RemainingWork<'a>,
+pub(crate) struct Progress {
     pub bytes_sent: u64,
     pub bytes_seeded: Option<u64>,
     pub bytes_remaining: u64,
     pub is_unheard: bool,
     pub seconds_left: Option<Seconds>,
     pub blocked: Vec<Blocked>,
-    /// The moves of other orders that the intent waits for.
-    pub other_moves: Vec<&'a Move>,
 }
 
 /// What is not yet where an intent wants it.
@@ -59,39 +57,44 @@ impl<'a> RemainingWork<'a> {
 }
 
 /// How far `intent` has got.
-pub(crate) fn progress<'a>(cluster: &'a Cluster, intent: &Intent) -> Progress<'a> {
-    // An evacuation that was cancelled or has failed must not appear to have emptied its hosts.
-    let remaining = match intent.state {
-        EvacuationState::Completed => RemainingWork::default(),
-        _ => remaining_work(cluster, intent),
-    };
+pub(crate) fn progress(cluster: &Cluster, intent: &Intent) -> Progress {
+    progress_from(cluster, intent, &Tally::whole(cluster, intent))
+}
+
+/// The same, from the `tally` of all its groups.
+pub(super) fn progress_from(cluster: &Cluster, intent: &Intent, tally: &Tally) -> Progress {
+    let mut blocked = tally.blocked.clone();
+    blocked.extend(stranded_guests(cluster, intent).filter(|_| intent.is_active()));
+    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, intent);
+    Progress {
+        bytes_sent,
+        bytes_seeded: tally.bytes_seeded,
+        bytes_remaining: tally.bytes_remaining,
+        is_unheard: is_unheard || tally.is_unreported,
+        seconds_left: tally.seconds_left.filter(|_| blocked.is_empty()),
+        blocked,
+    }
+}
+
+/// What holds up the `remaining` work, and the moves of other orders that it waits for.
+pub(super) fn hindrances(
+    cluster: &Cluster,
+    intent: &Intent,
+    remaining: &RemainingWork,
+) -> (Vec<Blocked>, Vec<MoveId>) {
     let (mut blocked, mut other_moves) = (Vec::new(), Vec::new());
     for record in remaining.records().filter(|_| intent.is_active()) {
         let must_move = remaining.disks.contains_key(&record.id);
         let rival = must_move.then(|| rival(cluster, intent, record)).flatten();
         if let Some(Rival::Move(job)) = rival {
-            other_moves.push(job);
+            other_moves.push(job.id);
         }
         blocked.extend(why_blocked(cluster, intent, record, rival).map(|reason| {
             let disk = record.name.clone();
             Blocked { disk, reason }
         }));
     }
-    blocked.extend(stranded_guests(cluster, intent).filter(|_| intent.is_active()));
-    let (sites, disks) = figures::work_left(cluster, intent, &remaining);
-    let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, intent);
-    let is_unreported = (remaining.records()).any(|it| cluster.copy_report(&it.owner).is_none());
-    Progress {
-        bytes_sent,
-        bytes_seeded: bytes_seeded(cluster, intent),
-        bytes_remaining: planner::bytes_left(&sites, &disks),
-        is_unheard: is_unheard || is_unreported,
-        seconds_left: figures::seconds_left(cluster, intent, &remaining, &sites, &disks)
-            .filter(|_| blocked.is_empty()),
-        blocked,
-        other_moves,
-        remaining,
-    }
+    (blocked, other_moves)
 }
 
 /// What holds up one disk of a put. It costs far less than [`progress`], for a producer that has thousands.
@@ -145,10 +148,19 @@ fn stranded_guests<'a>(cluster: &'a Cluster, intent: &'a Intent) -> impl Iterato
 
 /// The sum of the intent's demands.
 pub(super) fn remaining_work<'a>(cluster: &'a Cluster, intent: &Intent) -> RemainingWork<'a> {
+    remaining_in(cluster, intent, &Vec::from_iter(groups(cluster, intent)))
+}
+
+/// The sum of its demands on `groups`.
+pub(super) fn remaining_in<'a>(
+    cluster: &'a Cluster,
+    intent: &Intent,
+    groups: &[Group],
+) -> RemainingWork<'a> {
     let mut remaining = RemainingWork::default();
     let record = |disk: &DiskId| (*disk, &cluster.catalog.disks[disk]);
-    for group in groups(cluster, intent) {
-        let demand = demand(cluster, intent, &group);
+    for group in groups {
+        let demand = demand(cluster, intent, group);
         remaining.disks.extend(demand.owners.keys().map(record));
         let fixed =
             (demand.owners.iter()).filter_map(|(disk, to)| Some((*disk, to.host()?.clone())));
@@ -254,14 +266,19 @@ pub(crate) fn bytes_seeded(cluster: &Cluster, intent: &Intent) -> Option<u64> {
     if !intent.is_active() {
         return intent.bytes_seeded;
     }
+    bytes_seeded_in(cluster, intent, &Vec::from_iter(groups(cluster, intent)))
+}
+
+/// The share of `groups` in the [`bytes_seeded`] of an active intent.
+pub(super) fn bytes_seeded_in(cluster: &Cluster, intent: &Intent, groups: &[Group]) -> Option<u64> {
     let mut sum = 0_u64;
-    let is_protected = |group: &Group| {
+    let is_protected = |group: &&Group| {
         group
             .records(cluster.catalog)
             .any(|it| it.standby.is_some())
     };
-    for group in BTreeSet::from_iter(scope(cluster, intent).filter(is_protected)) {
-        let leaving = demand(cluster, intent, &group).standbys;
+    for group in groups.iter().filter(is_protected) {
+        let leaving = demand(cluster, intent, group).standbys;
         for record in group.records(cluster.catalog) {
             let Some(standby) = &record.standby else {
                 continue;

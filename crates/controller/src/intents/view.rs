@@ -7,8 +7,8 @@ use tidewater_ownership::{self as ownership, DiskRecord};
 
 use super::claims::{claim, gives_way};
 use super::forecast::Forecast;
-use super::progress::{awaits_operator, is_prepared, remaining_work, wait_for_move};
-use super::{figures, progress};
+use super::progress::{awaits_operator, progress_from, remaining_work, wait_for_move};
+use super::{Tally, figures};
 use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::hosts::unsafe_reasons;
@@ -35,26 +35,24 @@ fn latest_moves<'a>(
 
 /// An operator's intent as the API shows it.
 pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
-    let progress = progress(cluster, entry);
-    let remaining = &progress.remaining;
-    let machines = remaining.machines.iter().filter(|_| entry.is_active());
-    let other_moves =
-        (progress.other_moves.iter()).filter_map(|job| cluster.catalog.moves.get(&job.id));
+    evacuation_from(cluster, entry, &Tally::whole(cluster, entry))
+}
+
+/// The same, from the `tally` of all its groups.
+pub(crate) fn evacuation_from(cluster: &Cluster, entry: &Intent, tally: &Tally) -> Evacuation {
+    let progress = progress_from(cluster, entry, tally);
+    let machines = tally.machines.iter().filter(|_| entry.is_active());
+    let other_moves = (tally.other_moves.iter()).filter_map(|id| cluster.catalog.moves.get(id));
     let state = match entry.announced_state() {
-        EvacuationState::Preparing if is_prepared(cluster, entry, remaining) => {
-            EvacuationState::Prepared
-        }
+        EvacuationState::Preparing if !tally.is_unprepared => EvacuationState::Prepared,
         state => state,
     };
     let original = (entry.returns()).and_then(|id| cluster.catalog.intents.get(id));
     let avoid = original.map_or(entry, |it| &it.value).avoid();
     let (vm, to) = entry.moved_vm().unzip();
     let hosts = avoid.into_iter().flat_map(|it| &it.hosts).chain(to);
-    let moving = (remaining.disks.values()).filter_map(|it| bottleneck::of_move(cluster, it));
-    let seeding =
-        (remaining.standbys.values()).filter_map(|it| bottleneck::of_new_standby(cluster, it));
     let mut shown = Evacuation {
-        limited_by: bottleneck::shared(moving.chain(seeding).take_while(|_| entry.is_active())),
+        limited_by: bottleneck::shared(tally.limits.iter().cloned()),
         drive: avoid.and_then(|it| drive_path(cluster, it)),
         id: entry.id.clone(),
         state,
@@ -64,15 +62,15 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
         vm: vm.cloned(),
         vms_left: machines.map(|vm| vm_left(cluster, &entry.id, vm)).collect(),
         hosts: hosts.cloned().collect(),
-        disks_left: remaining.disks.len() as u64,
-        standbys_left: remaining.standbys.len() as u64,
+        disks_left: tally.disks_left,
+        standbys_left: tally.standbys_left,
         bytes_sent: progress.bytes_sent,
         bytes_seeded: progress.bytes_seeded,
         bytes_remaining: progress.bytes_remaining,
         is_unheard: progress.is_unheard,
         seconds_left: progress.seconds_left,
         blocked: progress.blocked,
-        moves: moves_of(cluster, entry),
+        moves: moves_of(cluster, entry, tally),
         other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),
         started_at: entry.started_at,
@@ -353,11 +351,14 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
 }
 
 /// The evacuation's own moves, in the order of their rank.
-fn moves_of(cluster: &Cluster, entry: &Intent) -> Vec<Move> {
+fn moves_of(cluster: &Cluster, entry: &Intent, tally: &Tally) -> Vec<Move> {
     let mut moves = Vec::from_iter(latest_moves(cluster, &entry.id));
     moves.sort_by_cached_key(|entry| (entry.job.rank, entry.started_at));
     moves
         .into_iter()
-        .map(|entry| show_move(cluster, entry))
+        .map(|entry| match tally.under_way.get(&entry.job.id) {
+            Some(shown) if entry.ending.is_none() => shown.clone(),
+            _ => show_move(cluster, entry),
+        })
         .collect()
 }

@@ -1,9 +1,10 @@
 //! Tests of evacuations, from the operator's order to the empty host.
 
+use futures_util::future::join_all;
 use tidewater_api::*;
 
 use crate::agent::ALLOCATED_BYTES;
-use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
 
 on_both_registries! {
     an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys,
@@ -41,6 +42,33 @@ fn count(evacuation: &Evacuation, state: MoveState) -> usize {
         .iter()
         .filter(|job| job.state == state)
         .count()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_evacuation_that_is_counted_in_slices_shows_each_disk_once() {
+    patiently(async {
+        let cluster = &Cluster::start(Kind::Embedded).await;
+        for vm in 0..9 {
+            let create = async |index| {
+                let disk = format!("disk-{vm}-{index}");
+                let vm = (index < 2).then(|| format!("vm-{vm}"));
+                cluster.create_for(vm.as_deref(), &disk, "ash").await
+            };
+            join_all((0..30).map(create)).await;
+        }
+        cluster.decline_handoffs(true);
+        let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+        let shown = evacuation_until(cluster, &id, |it| {
+            let bytes = it.moves.iter().map(|job| job.bytes_remaining);
+            it.moves.len() == 270
+                && it.blocked.is_empty()
+                && it.bytes_remaining == bytes.sum::<u64>()
+        });
+        let shown = shown.await;
+        assert_eq!((shown.disks_left, shown.standbys_left), (270, 0));
+        assert!(shown.bytes_remaining >= 250 * ALLOCATED_BYTES);
+    })
+    .await;
 }
 
 async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys(
