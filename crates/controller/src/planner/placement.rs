@@ -17,8 +17,10 @@ const CANDIDATES_MAX: usize = 64;
 /// The search also ends after this many times as many hosts whose only fault is that others send to them. In a large
 /// evacuation that is true of all, and each placement would compare the whole fleet (`journal/controller-cost.md`).
 const BUSY_PER_FAULTLESS: usize = 4;
-/// How often a search draws its starting point, until that is an open host. The number is only a bound.
-const STARTING_POINTS_MAX: usize = 8;
+/// A search walks the hosts in strides of one of these. Each is a prime above any fleet's size, so it meets every host.
+const STRIDES: [usize; 8] = [
+    1_000_003, 1_299_709, 2_750_159, 4_256_233, 5_800_079, 7_368_787, 8_960_453, 15_485_863,
+];
 
 /// How many faultless hosts each of this many `placements` in one round compares. Thousands of choices spread about
 /// as evenly with the best of eight (`journal/reconciler.md`).
@@ -271,7 +273,7 @@ pub(super) fn is_allowed(only_to: &BTreeSet<HostName>, host: &HostName) -> bool 
 }
 
 /// Yields every host once. First come those that the disks prefer, and those in `capped_rack`. The rest follow
-/// from a starting point that depends on the disk's id.
+/// in an order that depends on the disk's id.
 fn candidates<'a>(
     sites: &'a Sites,
     disks: &[&'a Disk],
@@ -282,22 +284,12 @@ fn candidates<'a>(
         .collect();
     let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
     let mut random = fastrand::Rng::with_seed(seed);
-    // Hosts that are emptied together have adjacent names. Every search that began among them would choose among
-    // the same few that follow.
-    let mut draws = 0;
-    let (start, rest) = loop {
-        draws += 1;
-        let start = random.usize(..=sites.hosts.len());
-        let mut rest = sites.hosts.iter().skip(start).peekable();
-        if rest
-            .peek()
-            .is_some_and(|(_, site)| site.is_open() && site.preparation.is_none())
-            || draws == STARTING_POINTS_MAX
-        {
-            break (start, rest);
-        }
-    };
-    let all = rest.chain(sites.hosts.iter().take(start));
+    // Hosts that are emptied together, or share a rack, have adjacent names. Every search that began among them and went
+    // by name would choose among the same few that follow.
+    let (count, stride) = (sites.hosts.len(), STRIDES[random.usize(..STRIDES.len())]);
+    let start = random.usize(..=count);
+    let all =
+        (0..count).filter_map(move |step| sites.hosts.get_index((start + step * stride) % count));
     let is_near = move |(_, site): &(_, &Site)| capped_rack == Some(&site.rack);
     let near = capped_rack.map(|_| all.clone().filter(is_near));
     let all = (near.into_iter().flatten()).chain(all.filter(move |it| !is_near(it)));
