@@ -17,7 +17,7 @@ Only the last was built, and the others' costs are estimates.
 | shorter runs, as distances | 45 million runs still take 90 MB, and about a second to decode. |
 | **plain bits or distances, whichever suits each 128 MiB of the disk, in the log that exists** | Two full bitmaps are rewritten for each 8 MiB of tail. That is 13 MB/s under a guest that writes 300. |
 
-[docs/formats.md](../docs/formats.md) has the layout. Checkpoints and the cutover use the same encoding.
+[lab/formats/files.md](../lab/formats/files.md) has the layout. Checkpoints and the cutover use the same encoding.
 
 ## What keeps guests from waiting
 

@@ -42,4 +42,4 @@ read for the same mistake. The preparation already named its epoch, and the rest
 
 With the comparison taken out (`lab/mutants/late-go.patch`), the random simulation failed at seeds
 9, 42 and 152 in three runs, the model finds a lost write, and a story with a real stalled thread
-reads back wrong data. Any crash point can now stall one thread: see `docs/crash-points.md`.
+reads back wrong data. Any crash point can now stall one thread: see `lab/crash-points.md`.

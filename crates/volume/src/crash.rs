@@ -1,7 +1,7 @@
 //! Named points at which a test can end the process or stall one thread.
 //!
 //! The points exist only in debug builds and in builds with the feature `crash-points`.
-//! `docs/crash-points.md` lists them all.
+//! `lab/crash-points.md` lists them all.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;

@@ -7,7 +7,7 @@ use tidewater_rig::{Cluster, Node};
 
 use crate::trial::{pick, sleep_ms};
 
-const CRASH_POINTS: &str = include_str!("../../../docs/crash-points.md");
+const CRASH_POINTS: &str = include_str!("../../crash-points.md");
 /// Threads pass the points of these copies all the time. The others belong to one step of an operation.
 const BUSY_COPIES: [&str; 3] = ["owner", "replica", "standby"];
 

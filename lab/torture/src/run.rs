@@ -70,7 +70,7 @@ pub struct Plan {
     /// The kinds of fault to make, out of those of the mix. Rollbacks and restores bring along the kills,
     /// pauses, partitions and power cuts that they need.
     pub faults: BTreeSet<FaultKind>,
-    /// The points of `docs/crash-points.md` at which agents may be made to crash or stall.
+    /// The points of `lab/crash-points.md` at which agents may be made to crash or stall.
     pub crash_points: Vec<String>,
     /// Whether evacuations, returns and replacements must end after every round, and not only after the last.
     pub endings_every_round: bool,

@@ -265,7 +265,7 @@ impl Node {
         Ok(())
     }
 
-    /// Makes the next thread that reaches `point` sleep for `duration`. `docs/crash-points.md`
+    /// Makes the next thread that reaches `point` sleep for `duration`. `lab/crash-points.md`
     /// lists the points. Only a binary that has crash points obeys this.
     pub fn stall_at(&self, point: &str, duration: Duration) -> Result<()> {
         let directory = self.stall_dir();
