@@ -10,15 +10,15 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 ## The ten decisions that matter most
 
 1. **[handoff](handoff.md).** A disk changes hands by one compare-and-swap on one record. No lease and no clock is involved.
-2. **[tracking](tracking.md).** A write is acknowledged from a staging log, and reaches the image only once its block numbers are durable. So a move resumes after a power cut, and the guest waits for no extra sync.
+2. **[one-log](one-log.md).** A write reaches the image only once a log durably lists its blocks, which is how [tracking](tracking.md) lets a move resume after a power cut. A flush is one write to that log.
 3. **[convergence](convergence.md).** A move mirrors writes from memory while that is cheap, and otherwise makes passes. A guest waits only when it is a whole window ahead, and not for each write.
 4. **[standby](standby.md).** A standby stages each recovery point and applies it atomically, so it is consistent even while it catches up.
 5. **[rollback](rollback.md).** Whatever has rebooted is in doubt until a roll call has settled it. Nothing looks for evidence of a rollback, because evidence can come too late.
-6. **[fencing](fencing.md).** A disk has one writing guest at a time, and its owner enforces that.
+6. **[handover](handover.md).** A disk has [one writing guest](fencing.md) at a time, and passes to the next only by an explicit handover. A service on each host gives that as it [migrates the machines](machines.md).
 7. **[admission](admission.md).** The planner runs only as many moves at once as it takes to fill each link, because every further move adds bytes to send.
 8. **[direct-io](direct-io.md).** Images bypass the page cache, through an io_uring on each thread.
 9. **[copy-task](copy-task.md).** One task owns each copy. Its decisions are a pure state machine, which the model checker and the simulation run too.
-10. **[machines](machines.md).** A service on each host migrates VMs for the controller. Both hosts are asked where a VM runs, and libvirt's reply is not trusted.
+10. **[reconciler](reconciler.md).** Every order is a stored intent, and one function says where each VM's copies should be. So evacuations, returns and [rollouts](rollout.md) need no rules for each other.
 
 [limits](limits.md) has the argument for each defect that cannot be fixed.
 

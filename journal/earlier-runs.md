@@ -1,6 +1,23 @@
 # The long runs of older code
 
-Date: 2027-01-04, extended on 2027-01-05. Status: a record, and not a decision. [docs/reliability.md](../docs/reliability.md) has the current runs.
+Date: 2027-01-04, extended on 2027-01-05 and 2027-01-08. Status: a record, and not a decision. [docs/reliability.md](../docs/reliability.md) says how today's code is checked.
+
+## Before handovers
+
+The last long runs were of 19f49f1, as 102 small clusters at a time on 17 machines. The latest short runs that were counted are of 07b775ec, on one overloaded machine of 32 cores.
+Both are from before handovers replaced the old rules for guests. A third or more of the faults are jumps of a clock.
+
+| mix | faults at 19f49f1 | result | faults at 07b775ec | result |
+| --- | --- | --- | --- | --- |
+| usual | 5,294 | passed | 481 | passed |
+| rollbacks | 5,168 | one report, in which [the checker was wrong](campaigns.md#the-runs-with-vms-backups-and-failovers) | 453 | passed |
+| failovers | 2,283 | passed | 442 | passed |
+| VMs | 1,759 | passed | 562 | passed |
+
+- **On 36 separate hosts with TLS,** the last run of `torture outside` passed, and every surviving disk recovered within 18 s of the last fault. It was recorded at 3032726b. [Three runs before it failed](earlier-scale.md#on-separate-machines),
+  with no lost write and no second writer. The one in which the guests' own link was overloaded has not been repeated.
+- **The simulation** has run 100,000 seeds. One found [a flaw](common-points.md), and all passed once that was fixed.
+- **The fuzzers'** last reported run is [from before roll calls and direct I/O](#before-roll-calls-and-direct-io). `scripts/test` replays their corpora.
 
 ## Before roll calls and direct I/O
 
