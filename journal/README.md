@@ -85,6 +85,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
+| [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
+| [commit-timeline](commit-timeline.md) | where a commit's time goes on both hosts, its limit, and what each change gained |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
 | [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |

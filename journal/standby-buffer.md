@@ -36,6 +36,11 @@ These are single runs of 1 s on the machine of [commit-timeline](commit-timeline
 **The guess that it would speed commits up was wrong.** The write is answered sooner, but the standby's sync then ends no sooner, and that is what the flush waits for.
 Making that sync one durable write gains 4 to 5%: 2,167 against 2,081, and 2,017 against 1,916. A drive with FUA should gain more, because its cache is then not flushed. None was measured.
 
+## What went wrong
+
+A copy whose close had failed could be closed again after it had been opened anew. It then put an empty buffer in the place of its successor's, and a kill lost acknowledged writes in silence.
+A closed copy now leaves the buffer alone, and `a_closed_standby_leaves_the_buffer_of_its_next_opening_alone` fails without that.
+
 ## What it costs
 
 - A sync standby takes up to 1 MiB of `/dev/shm`, and keeps that for as long as its log lasts.
