@@ -59,9 +59,12 @@ pub struct Config {
     /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub lanes_above: Option<u64>,
-    /// How much of its speed a guest may lose to the copies on its drive, in percent. With 100 they never
-    /// pause for guests, which empties a host soonest
-    #[arg(long, value_name = "PERCENT", default_value = "15", value_parser = parse_slowdown, env = "TIDEWATER_GUEST_SLOWDOWN")]
+    // Off by default. With 15, a guest that waits for each read keeps about 0.7 of its rate beside a copy at 25 Gb/s, and
+    // not 0.3. It is off because the evacuation of such a guest's host then takes six times as long. Turn it on for hosts
+    // whose guests' latency matters more than that. See journal/rests.md.
+    /// Pause the copies on a drive, so that its guests lose only about this percentage of their speed. With 15, a
+    /// move can take six times as long. With 100, copies never pause
+    #[arg(long, value_name = "PERCENT", default_value = "100", value_parser = parse_slowdown, env = "TIDEWATER_GUEST_SLOWDOWN")]
     pub guest_slowdown: u8,
     /// What may compress the blocks that it copies to other hosts, while a link is the limit
     #[arg(long, value_enum, default_value = "auto")]

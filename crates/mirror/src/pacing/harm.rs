@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use tidewater_volume::DriveUsage;
 
-/// The weight of the latest comparison. The value is a judgement.
+/// The weight of the latest comparison, once there have been several. The value is a judgement.
 const WEIGHT: f64 = 0.2;
 /// A guest's own thread wakes later during a copy too, which its agent cannot see. So it may lose this much more than
 /// its longer waits explain.
-const UNSEEN_FACTOR: f64 = 1.5;
+const UNSEEN_FACTOR: f64 = 5.0;
 
 /// What happened on a drive during some time.
 #[derive(Debug, Default)]
@@ -34,6 +34,7 @@ struct Pace {
 /// The running averages of one drive's comparisons.
 #[derive(Debug, Default)]
 pub(super) struct Harm {
+    comparisons: u32,
     occupancy: Option<f64>,
     /// Each guest's pace beside the copies, and without them.
     guests: BTreeMap<u64, [Pace; 2]>,
@@ -61,7 +62,7 @@ impl Interval {
     /// Returns the most of its rate that any guest can have lost to the copies.
     pub(super) fn loss_max(&self) -> f64 {
         let depths = self.guests.values().map(|pace| pace.depth);
-        depths.fold(0.0, f64::max).min(self.occupancy)
+        (UNSEEN_FACTOR * depths.fold(0.0, f64::max)).min(self.occupancy)
     }
 }
 
@@ -72,6 +73,9 @@ impl Harm {
         if rest.occupancy > run.occupancy / 2.0 {
             return;
         }
+        self.comparisons = self.comparisons.saturating_add(1);
+        let weight = WEIGHT.max(1.0 / f64::from(self.comparisons));
+        let blend = |average: &mut f64, latest: f64| *average += weight * (latest - *average);
         blend(self.occupancy.get_or_insert(run.occupancy), run.occupancy);
         self.guests
             .retain(|number, _| rest.guests.contains_key(number));
@@ -102,8 +106,4 @@ fn loss([beside, alone]: &[Pace; 2]) -> f64 {
     let kept = beside.requests_per_second / alone.requests_per_second;
     let added_waiting = beside.depth - kept * alone.depth;
     (1.0 - kept).min(UNSEEN_FACTOR * added_waiting)
-}
-
-fn blend(average: &mut f64, latest: f64) {
-    *average += WEIGHT * (latest - *average);
 }
