@@ -71,3 +71,6 @@ With the second, four fleets that are 90% full with no slack for their files, an
 
 Every host was expected to be down for the mean time of those that were back. `fleet-mixed` has one old host, and if that is the canary, its reboot is assumed for all.
 That would explain about half of the one estimate that was off by 72%, of which no log was kept. A host is now judged by those with a like link.
+
+After 10 s the model also slows every link to the most that a host has been seen to send. That sum left out the moves that were too young to have a pace, which in a small fleet is most of them.
+One logged forecast rose by 16% at that moment. Young moves now count with what they send.

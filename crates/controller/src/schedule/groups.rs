@@ -38,6 +38,8 @@ pub(crate) struct GroupFacts {
     /// Whether the intent for that move has given up.
     pub(super) has_failed: bool,
     pub(super) measured_bytes_per_second: f64,
+    /// What its moves send now, even if they are too young to have been measured.
+    pub(super) wire_bytes_per_second: f64,
 }
 
 /// The host of the record's owner, or of its standby.
@@ -145,6 +147,10 @@ impl Context<'_> {
                     .intents
                     .putting(key)
                     .any(|it| it.error.is_some() && matches!(it.producer, Producer::Rollout(_))),
+            wire_bytes_per_second: (records.iter())
+                .filter_map(|it| cluster.move_report(it, it.moving.as_ref()?))
+                .map(|it| it.copy_bytes_per_second as f64)
+                .sum(),
             measured_bytes_per_second: records
                 .iter()
                 .map(|it| moves::measured_bytes_per_second(cluster, it))

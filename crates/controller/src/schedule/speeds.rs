@@ -19,8 +19,10 @@ const WATCHING: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Speeds {
-    /// The most that any host has been seen to send, and when one was first seen to.
-    fastest: Option<(f64, Instant)>,
+    /// The most that any host has been seen to send.
+    fastest: f64,
+    /// When a move had first run for long enough to be measured.
+    measured_since: Option<Instant>,
 }
 
 impl Speeds {
@@ -29,20 +31,18 @@ impl Speeds {
         let Fleet { hosts, groups, .. } = &mut survey.fleet;
         let (mut rates, mut seconds) = (vec![0.0; hosts.len()], 0.0);
         for (owner, facts) in groups.iter().map(|it| &it.places[0]).zip(&survey.groups) {
-            rates[owner.host] += facts.measured_bytes_per_second;
+            rates[owner.host] += facts
+                .measured_bytes_per_second
+                .max(facts.wire_bytes_per_second);
+            if facts.measured_bytes_per_second > 0.0 {
+                self.measured_since.get_or_insert_with(Instant::now);
+            }
             seconds += owner.data_bytes / hosts[owner.host].bytes_per_second;
         }
-        if let Some(rate) = rates
-            .into_iter()
-            .reduce(f64::max)
-            .filter(|rate| *rate > 0.0)
-        {
-            let (fastest, _) = self.fastest.get_or_insert_with(|| (rate, Instant::now()));
-            *fastest = fastest.max(rate);
-        }
-        let fastest = self
-            .fastest
-            .filter(|(_, since)| since.elapsed() >= WATCHING);
+        self.fastest = rates.into_iter().fold(self.fastest, f64::max);
+        let has_watched = self
+            .measured_since
+            .is_some_and(|it| it.elapsed() >= WATCHING);
         let guess = (REBOOT_SHARE * seconds / hosts.len() as f64)
             .clamp(REBOOT_SECONDS_MIN, REBOOT_SECONDS_MAX);
         let measured = hosts
@@ -56,8 +56,8 @@ impl Speeds {
         for ((host, facts), seconds) in hosts.iter_mut().zip(&survey.hosts).zip(reboots) {
             // The longer a host has been held up, the longer that is likely to last.
             host.reboot_seconds = seconds + roll.seconds_held_up.get(&facts.name).unwrap_or(&0.0);
-            let seen = fastest
-                .map(|(rate, _)| 1.1 * rate)
+            let seen = has_watched
+                .then_some(1.1 * self.fastest)
                 .filter(|it| *it < host.bytes_per_second || !facts.has_uplink);
             host.bytes_per_second = seen.unwrap_or(host.bytes_per_second);
         }
