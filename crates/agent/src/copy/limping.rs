@@ -16,9 +16,10 @@ const HELD_MAX: Duration = Duration::from_secs(3);
 const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
 /// A standby stops limping once it has earned this much credit, at a second for each second in which it was sound.
 const PROBATION: Duration = Duration::from_secs(15);
-/// A verdict within this time of the last one's end doubles that, up to [`RELAPSES_MAX`] times over.
+/// A verdict within this time of the last one's end is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
-const RELAPSES_MAX: u32 = 6;
+/// The credit that is needed after one. A repaired standby must be back within 30 s, however often it has limped.
+const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(24);
 /// What a look costs that finds the standby's drive still slow, or its path still losing packets.
 const DEBIT: Duration = Duration::from_secs(10);
 /// A saturated standby can show nothing either way, and earns its credit this many times more slowly.
@@ -58,7 +59,7 @@ pub(super) struct Judge {
     credit: Option<Duration>,
     /// When the last verdict ended.
     cleared_at: Option<Instant>,
-    relapses: u32,
+    has_relapsed: bool,
     /// The slowest that the owner's drive has lately been.
     own_drive: Duration,
     /// The fastest answer since the trouble began.
@@ -78,7 +79,10 @@ impl Judge {
     pub(super) fn observe(&mut self, look: &Look, now: Instant) {
         let allowed = self.allowed_time(look);
         if let Some(credit) = self.credit {
-            let needed = PROBATION * (1 << self.relapses);
+            let needed = match self.has_relapsed {
+                true => PROBATION_AFTER_RELAPSE,
+                false => PROBATION,
+            };
             self.credit = Some(next_credit(credit, look, allowed)).filter(|it| *it < needed);
             self.cleared_at = Some(now);
         } else {
@@ -89,8 +93,7 @@ impl Judge {
             self.held = self.held.saturating_sub(look.length / 2);
             if self.held >= HELD_MAX {
                 (self.held, self.credit) = (Duration::ZERO, Some(Duration::ZERO));
-                let recent = self.cleared_at.filter(|at| now < *at + RELAPSE_WITHIN);
-                self.relapses = recent.map_or(0, |_| RELAPSES_MAX.min(self.relapses + 1));
+                self.has_relapsed = self.cleared_at.is_some_and(|at| now < at + RELAPSE_WITHIN);
             }
         }
         if self.is_at_rest() {
@@ -181,7 +184,7 @@ mod tests {
     }
 
     #[test]
-    fn a_standby_stays_out_while_it_limps_and_for_longer_after_each_quick_relapse() {
+    fn a_standby_stays_out_while_it_limps_and_is_back_within_30_s_even_after_relapses() {
         let judge = &mut judge();
         let lossy = Look {
             answers: Some((ms(1), ms(205))),
@@ -189,7 +192,7 @@ mod tests {
         };
         let mut jittery = LIMPING;
         jittery.lateness.slow = 1;
-        for seconds in [15, 30, 60] {
+        for seconds in [15, 24, 24] {
             assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
             assert_eq!(looks_until_change(judge, &[LIMPING]), None);
             assert_eq!(
