@@ -15,6 +15,8 @@ use tidewater_device::Error;
 use tidewater_ownership::{CopyId, Sequence, TailTrust};
 use tokio::sync::Notify;
 
+use crate::io_wait::IoWaits;
+
 /// How far a standby has got, or must get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StandbyProgress {
@@ -74,6 +76,7 @@ pub struct SyncAckWaiter {
     state: Mutex<State>,
     confirmed: Notify,
     wanted: Notify,
+    guests: IoWaits,
 }
 
 #[derive(Debug, Default)]
@@ -181,6 +184,11 @@ impl SyncAckWaiter {
         state.awaits(standby).then_some(state.wanted)
     }
 
+    /// Returns whether a guest's request is waiting for a standby now. The agent's own waits do not count.
+    pub fn is_guest_waiting(&self) -> bool {
+        self.guests.is_waiting()
+    }
+
     /// Ends once guests want more than they did when this was called.
     pub fn more_wanted(&self) -> impl Future<Output = ()> {
         self.wanted.notified()
@@ -270,6 +278,7 @@ impl SyncAckWaiter {
             return Ok(());
         };
         needed.ticket = ticket.number;
+        let _waiting = (asker == Asker::Guest).then(|| self.guests.begin());
         loop {
             let confirmed = self.confirmed.notified();
             {
@@ -288,6 +297,26 @@ impl SyncAckWaiter {
                 self.want(state, needed, asker);
             }
             confirmed.await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_request_that_is_still_there_counts_as_a_waiting_guest() {
+        let acks = SyncAckWaiter::default();
+        acks.engage(CopyId(1));
+        for asker in [Asker::Agent, Asker::Guest] {
+            let mut wait = Box::pin(acks.wait(StandbyProgress::default(), None, asker));
+            assert!(wait.as_mut().now_or_never().is_none());
+            assert_eq!(acks.is_guest_waiting(), asker == Asker::Guest);
+            drop(wait);
+            assert!(!acks.is_guest_waiting());
         }
     }
 }

@@ -32,7 +32,8 @@ impl Outbound {
     /// Returns whether a guest is waiting for this standby to confirm something that it could have confirmed.
     pub(crate) fn keeps_guest_waiting(&self) -> bool {
         (self.standby.as_ref()).is_some_and(|it| it.sync_wait.is_waiting())
-            && self.wanted().is_some()
+            && self.is_awaited()
+            && self.volume.sync_acks().is_guest_waiting()
     }
 
     /// Returns the shortest time in which the peer has acknowledged a frame.
