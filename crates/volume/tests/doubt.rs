@@ -108,3 +108,20 @@ fn an_owner_whose_files_were_overwritten_in_place_admits_that_it_may_have_lost_w
 
     assert!(open(folder.path()).lost_writes());
 }
+
+#[test]
+fn no_stream_resumes_from_the_checkpoint_of_a_replica_whose_files_were_copied() {
+    let [original, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let replica = create(original.path());
+    replica.admit_owner(at(0)).unwrap();
+    advance(&replica, 5);
+    drop(replica);
+
+    let restored = open_backup(original.path(), backup.path());
+    let restarted = open(original.path());
+
+    for (volume, number) in [(restored, 0), (restarted, 5)] {
+        let checkpoint = volume.replica().checkpoint().unwrap();
+        assert_eq!((checkpoint.number, checkpoint.position), (number, at(5)));
+    }
+}

@@ -138,18 +138,21 @@ pub(super) fn open(
         part(directory, state)?;
         Fit::Parted
     } else if may_be_edited || (may_be_ahead && is_live_owner) {
-        // A replica keeps its recovery point and its position, but no stream resumes from this checkpoint.
-        if !is_live_owner {
-            state.update(|state| {
-                if let Some(checkpoint) = &mut state.checkpoint {
-                    (checkpoint.lineage, checkpoint.number) = (0, 0);
-                }
-            })?;
-        }
         Fit::Unproven
     } else {
         Fit::Matches
     };
+    // A backup may have copied a replica's image long before its state.
+    let is_copied_replica =
+        files == FileEvidence::Replaced && stored.epochs.won == Epoch::UNINITIALIZED;
+    if is_copied_replica || (fit == Fit::Unproven && !is_live_owner) {
+        // A replica keeps its recovery point and its position, but no stream resumes from this checkpoint.
+        state.update(|state| {
+            if let Some(checkpoint) = &mut state.checkpoint {
+                (checkpoint.lineage, checkpoint.number) = (0, 0);
+            }
+        })?;
+    }
     let may_not_fit = fit == Fit::RolledBack || files == FileEvidence::Replaced;
     if may_not_fit && stored.epochs.won > Epoch::UNINITIALIZED {
         remove_pins(directory)?;
