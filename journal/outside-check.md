@@ -24,7 +24,17 @@ The first drills passed at once, which showed little. Builds with flaws from `la
 - A guest's next flush on a new owner hides a missing sync, so guests now stop flushing during half of the faults. That did not expose `no-destination-sync`.
 - Backups and copies were drills of their own at first, and gave 31 images in four minutes. They now run beside the other drills, and meet all their faults.
 
-[The results](../docs/outside-check.md#the-check-can-fail) list the flaws that still pass.
+Each build had several flaws, and each drill ran for two to four minutes.
+
+| flaws | claims that were reported broken |
+| --- | --- |
+| `no-commit-replay`, `no-intent-record` and `one-batch-replayed`, together | flushed writes, stale copies, standbys' points, lag, backups, bitmaps and templates |
+| a build with `unsaved-owner-snapshot` | backups, bitmaps and templates |
+| a build with `no-guest-fence` | the fence, in all eight rounds |
+| a build with `own-point-exported` and `write-merged-across-cut` | the common point, in two runs of six, and a backup of a VM in one |
+| `no-destination-sync`, `no-wait-for-replicas`, `half-a-point`, `failover-hides-loss`, `point-committed-alone` | none that could be put down to them |
+
+A few dozen rounds are therefore not enough for a flaw that needs a narrow window, or that a second defence hides. Each of those mutants names another test that is meant to catch it.
 
 ## Where the check itself was wrong
 
@@ -117,3 +127,20 @@ To see that it can fail, it was run on 23378d75 with a wrapper that changed the 
 | ignored `vm set` | P169 |
 
 Its other judgements have not been seen to fail. Four clusters now run at once instead of three, so that the whole check takes no longer than before.
+
+## The limits that the documents stated at 7da652d4
+
+The list of promises used to end with these. They excuse nothing that can be fixed, and the documents themselves say which of them remain.
+
+- **Rollbacks (P1, P7, P82; rollbacks.md).** Not covered: a rollback of writes that no other device holds; two machines rolled back before the first is settled; a machine restored with its memory; an image edited behind its agent; a host that the registry has forgotten, that no other host remembers and that is silent for 5 s; a flush in the last second; a ZFS rollback of unflushed writes; a file in place without extended attributes; an etcd member that returns old, votes and vanishes. `host waive`, `--waive-after` and `force-start` may lose flushed writes.
+- **Storage (P1, P3, P53, P54; reliability.md).** A kill between a failed fsync and its record hides the failure. The staging log and the last commit record can be damaged. Images have no checksums. `verify` skips blocks in flight. A crash forgets blocks awaiting repair, and a restore forgets a difference. ext4 can keep failing reads after failed writes.
+- **A restore (P8, P14, P19, P38, P68, P95; backup.md)** loses later standbys, moves, deletions, labels, caps, cordons, evacuations, revocations and positions. A lost record has no limits. A move may be forgotten, and one whose end no host had heard of can end differently. Epochs may look old until the roll call. A lost registry believes every host.
+- **Waiting (P44, P46, P78, P79).** Handoffs, failovers, dropping a sync standby, a restarted agent and a migrated guest's first requests need a controller. A host that stays down is a fault that has not ended. A standby that has rebooted, or a cold start, blocks promotion. An operator is needed if a host stays down after a power failure, an owner reboots while its replica is dead, a successor loses its storage at a cold start, or the registry is lost. A hung device stalls its guest until a promotion. On ZFS and before Linux 6.8 an agent's restart counts as a reboot.
+- **Standbys (P37 to P42, P47).** An async standby may never finish seeding if its guest outruns the link. A seeding standby has no point or lag. A frozen reader that pins too much is disconnected. One missing lag alert is unexplained. A common point lapses during the promotion of sync standbys, stands still while the disks are apart, and is given up on a full host.
+- **Failover (P48 to P50).** A VM with over 40 disks is refused. Unattached clients cannot be fenced. A new leader counts silence from zero. A cut-off host's running guests are fenced.
+- **Guests (P9, P56 to P62; guests.md).** Late writes can land through a TCP proxy, through plain exports on two hosts, or after a broken connection to another host's agent. Plain `follow/` hides a loss from a client that reconnects. QEMU 7.2 may never reconnect. `disk delete` cannot see some unattached guests. One report of plain writes to an attached disk is open.
+- **Moves (P22 to P25, P30).** Moves may be delayed, throttled or refused. Figures may trail, fall back or be unknown. Copying does not limit its rate on a drive. Nothing checks that etcd's majority survives an evacuation.
+- **Disks and backups (P63 to P72).** A fill fails after five instants, a minute without its template, or 5 s without its host. An import's locks end with its agent, and on a network file system a writer without locks may spoil its copy. A guest may get 0.1 s and one request ahead of a limit. NBD guests see growth only on reconnecting. A backup is given up past `--max-space`, on a full host, at a restart, promotion, evacuation or deletion; its bitmap may mark everything.
+- **Full hosts (P73 to P75).** Evacuation needs the reserve, and a file system that does not copy on write. vhost-user guests get I/O errors. Only `--data` and `--drive` are watched.
+- **Alerts (P40, P87, P88).** None fires without a leader. The event log starts again with each leader. Only hosts' and the leader's certificates are watched for expiry.
+- **Security (P91 to P99).** `--insecure` turns it off. Unix sockets need no certificate. Proofs can be reused, and a guest's outlives its expiry. Expiry cuts no connection. etcd, guests and the command line learn of no revocation, and revoking by name compares clocks. A captured host or libvirt service has the powers listed in security.md. Out of scope: root on a host, encryption at rest, floods, fairness, reused names, side channels and tampered logs.

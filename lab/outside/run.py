@@ -5,8 +5,14 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
-PROMISES = {int(number): (text, re.findall(r'`(\w+)`', claims))
-            for number, text, claims in re.findall(r'^\| P(\d+) \| (.*?) \|.*\|(.*)\|$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
+PROMISES = {int(number): text for number, text in re.findall(r'^- \*+P(\d+)\*+ (.*)$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
+assert list(PROMISES) == list(range(1, max(PROMISES) + 1)), 'a promise is missing from docs/promises.md'
+# The promises that each claim of the drills tests.
+CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 'OnlyWrittenDataIsRead': [5, 12], 'OnlyTheOwnerWrites': [11], 'EpochsOnlyRise': [14],
+          'StaleCopyIsAPoint': [16], 'MovesAreHonest': [17, 20], 'GuestsOnlyPause': [26], 'SafeHostCanBePoweredOff': [30], 'PreparationMovesNothing': [31],
+          'ReturnBringsDisksBack': [32], 'StandbyIsAPoint': [36], 'StandbyKeepsItsPoint': [38], 'LagIsAnUpperBound': [39], 'LagRaisesAnAlert': [40],
+          'ClusterRecovers': [42, 78], 'SyncStandbyCanBePromoted': [46], 'VmPointIsCommon': [47], 'FailoverTakesWholeVms': [48], 'CopiesAreEqual': [53],
+          'FencedGuestCannotWrite': [58], 'TemplateCopyIsAnInstant': [63], 'BackupIsAnInstant': [70, 104], 'BitmapMarksEveryChange': [71], 'ProgramsBehave': [86]}
 DRILLS = 'moves promotions failovers fences evacuations vm-evacuations standbys vm-standbys old-devices'.split()
 LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory failover', adoptions='adoption refused_adoption stranger')
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
@@ -18,12 +24,13 @@ def jobs():
     "The part, the name, the seconds and the command of each cluster. The longest come first."
     def scaled(seconds): return round(seconds * OPTIONS.scale)
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
+    yield 'trials', 'trial-limping', scaled(420), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(420))
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():
         yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
-        if trial.stem not in ('common', 'fleet'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+        if trial.stem not in ('common', 'fleet', 'limping'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)
     for drill in DRILLS:
@@ -36,7 +43,7 @@ def from_table(text):
 
 def from_drill(text):
     for tests, claim, result, evidence in re.findall(r'^ *(\d+) tests of (\w+): (held|BROKEN.*)\n( +- .*)?', text, re.M):
-        for number in (number for number, (_, claims) in PROMISES.items() if claim in claims):
+        for number in CLAIMS[claim]:
             yield number, int(tests), None if result == 'held' else f'{claim} {result}, first {evidence.strip(" -")}'
 
 def from_strict(text):
@@ -123,7 +130,7 @@ for name, _, results in outcomes:
         if evidence: breaches[number].append((name, evidence))
 unfinished = [name for name, is_whole, _ in outcomes if not is_whole]
 print(f'{"promise":7} {"tests":>9}  result')
-for number, (text, _) in PROMISES.items():
+for number, text in PROMISES.items():
     print(f'P{number:<6} {tests[number]:>9}  {"BROKEN" if breaches[number] else "held" if tests[number] else "not checked":11}  {text[:100]}')
     for name, evidence in breaches[number]: print(f'{"":19}{name}: {evidence[:400]}')
 broken = sum(bool(breaches[number]) for number in PROMISES)

@@ -2,6 +2,7 @@
 import itertools
 import os
 import random
+import shutil
 import signal
 import threading
 import time
@@ -154,6 +155,72 @@ def patch_fails(_):
     time.sleep(2); judge(156, shown()['state'] == 'halted' and not count(shown(), DOWN), shown)
     tw(f'rollout retry {rollout.id} --host {name}'); command(f'rollout resume {rollout.id}'); rollout.run(); rollout.judge()
 
+def window_is_kept(_):
+    "One window is closed for hours, and the controller restarts. The next opens within a minute."
+    def window(start): return '--window ' + '-'.join(time.strftime('%H:%M', time.localtime(start + offset)) for offset in (0, 3600))
+    busy('one', 'ash', options='--vm one'); opens = (time.time() + 75) // 60 * 60
+    for start, until in (opens + 7200, time.time() + 4), (opens, opens - 0.5):
+        rollout = tw(f'rollout start --host ash --max-out 1 {window(start)}')['id']; ctl.kill(); ctl.start()
+        while (shown := tw(f'rollout show {rollout}')) and time.time() < until: judge(158, not count(shown, OUT), shown); time.sleep(0.5)
+        if start == opens: judge(158, eventually(lambda rollout=rollout: count(tw(f'rollout show {rollout}'), DOWN)), 'no host went out in an open window'); tw(f'rollout skip {rollout} --host ash')
+        else: tw(f'rollout cancel {rollout}')
+
+def fleet_ends_level(_):
+    "Each host has four VMs of a fourteenth of its room, and there are no rules or faults, so nothing excuses a third handover or an uneven fill."
+    for name in RACKS: agents[name].fill(leave=90 * MIB)
+    assert eventually(lambda: all(listed(name)['free_bytes'] < 100 * MIB for name in RACKS)); room = {name: listed(name)['space']['room_bytes'] for name in RACKS}
+    for name, n in itertools.product(RACKS, range(4)):
+        guest = busy(f'{name}{n}', name, options=f'--vm {name}{n}', ballast=0)
+        if n: guests.remove(guest); guest.end()
+    earlier = {move['id'] for move in tw('move list')}
+    judge(155, command(f'rollout start --label pool=main --max-out {draw.choice((1, 2))} --exec true', ROLLOUT_SECONDS).code == 0, 'a rollout without faults did not complete')
+    moved, disks = [move['disk'] for move in tw('move list') if move['id'] not in earlier and move['state'] == 'completed'], tw('disk list')
+    for disk in disks: judge(160, moved.count(disk['name']) in (1, 2), f'{disk["name"]} was handed over {moved.count(disk["name"])} times')
+    taken = {name: sum(disk['size_bytes'] for disk in disks if disk['owner'] == name) for name in RACKS}; say(taken, room)
+    for name in RACKS: judge(160, abs(taken[name] / room[name] - sum(taken.values()) / sum(room.values())) <= 0.15, f'the hosts hold {taken} of {room}')
+
+def closed_host_stays_closed(disk):
+    "A rollout is cancelled when oak is ready. In the next one its patch fails, and in the third it succeeds."
+    def takes_a_disk(): return command(f'disk create {disk} --size 4M --host oak').code == 0
+    def hand_out():
+        rollout = tw('rollout start --host oak --max-out 1')['id']; assert eventually(lambda: count(tw(f'rollout show {rollout}'), DOWN))
+        return rollout
+    tw(f'rollout cancel {hand_out()}'); ctl.kill(); ctl.start(); hosts_up(agents['oak']); judge(191, not takes_a_disk(), 'a host that may be being patched took a disk')
+    rollout = hand_out(); tw(f'rollout done {rollout} --host oak --failed'); command(f'rollout cancel {rollout}'); ctl.power_off(); ctl.power_on()
+    judge(156, eventually(lambda: listed('oak')['cordoned']), 'a failed host is not cordoned after its rollout was cancelled')
+    command('rollout start --host oak --max-out 1 --exec true')
+    judge((156, 191), eventually(lambda: not listed('oak')['cordoned']) and takes_a_disk(), 'a host is closed although a later rollout has patched it')
+    tw('host cordon oak'); command('rollout start --host oak --max-out 1 --exec true'); judge(191, listed('oak')['cordoned'], "a rollout undid an operator's cordon"); tw('host uncordon oak')
+
+def registry_forgets_a_cancel(_):
+    "A rollout waits for a guest on oak, and is cancelled. The registry then goes back to before that, from a copy of its files and from a backup."
+    busy('one', 'ash'); store = f'{ctl.dir}/store'
+    for is_backup in False, True:
+        link = Nbd(f'nbd://{agents["oak"].ip}:7600/follow/one'); link.request('flush'); assert eventually(lambda: listed('oak')['guests'])
+        rollout = tw('rollout start --host oak --max-out 1')['id']; tw(f'registry backup {store}.json'); ctl.kill(); shutil.copytree(store, f'{store}.old'); ctl.start()
+        hosts_up(*agents.values()); tw(f'rollout cancel {rollout}'); link.close(); time.sleep(3); ctl.kill(); shutil.rmtree(store)
+        if is_backup: tw(f'registry restore {store}.json --store {store}'); shutil.rmtree(f'{store}.old')
+        else: os.rename(f'{store}.old', store)
+        os.remove(f'{store}.json'); ctl.start(); hosts_up(*agents.values()); time.sleep(6); shown = tw(f'rollout show {rollout}')
+        judge(193, shown['state'] != 'running' and not count(shown, DOWN), shown); command(f'rollout cancel {rollout}')
+
+def rollout_has_no_room(disk):
+    busy(disk, 'ash', ballast=40)
+    for name in RACKS: agents[name].fill(leave=36 * MIB)
+    assert eventually(lambda: all(listed(name)['free_bytes'] < 44 * MIB for name in RACKS)); answer = command('rollout start --host ash --max-out 1')
+    if answer.code: return judge(194, answer.code == 1 and 'room' in answer.errors, answer)
+    def ash(): return tw(f'rollout show {answer.value["id"]}')['hosts'][0]
+    judge(194, eventually(lambda: 'room' in str(ash()['blocked_by'])) and ash()['state'] == 'waiting', ash); agents['oak'].make_room()
+    judge(194, eventually(lambda: ash()['state'] == 'ready'), ash); tw(f'rollout skip {answer.value["id"]} --host ash')
+
+def prepared_disk_has_nowhere_to_go(disk):
+    busy(disk, 'ash'); others = [name for name in RACKS if name != 'ash']; evacuation = tw('evacuate --host ash --prepare')['id']
+    for name in others: tw(f'host cordon {name}')
+    busy(f'{disk}-late', 'ash')
+    judge(192, command(f'evacuation start {evacuation}').code == 1 and not listed('ash')['cordoned'], 'an evacuation was started although a disk has nowhere to go')
+    tw(f'evacuation cancel {evacuation}')
+    for name in RACKS: tw(f'host uncordon {name}')
+
 def rules_are_mended(_):
     for vm in 'one', 'two', 'three': busy(vm, 'fir', options=f'--vm {vm}')
     tw('vm set one --apart twins'); tw('vm set two --apart twins'); tw('vm set three --require tier=fast')
@@ -235,4 +302,5 @@ def settle():
     assert eventually(lambda: all(host['free_bytes'] > 180 * MIB for host in tw('host list') if host['name'] in RACKS))
 
 common.play([standbys_leave_under_faults, standbys_stay_under_faults, patch_fails, rules_are_mended, drive_is_emptied, stale_copy_gives_way, room_is_promised_once,
-             thick_disk_meets_a_full_drive, orders_outlive_their_leader, owner_crashes, log_is_lost], hosts.clean, settle)
+             thick_disk_meets_a_full_drive, orders_outlive_their_leader, owner_crashes, log_is_lost, window_is_kept, fleet_ends_level, closed_host_stays_closed,
+             registry_forgets_a_cancel, rollout_has_no_room, prepared_disk_has_nowhere_to_go], hosts.clean, settle)

@@ -64,6 +64,21 @@ def upgrade(image):
         if judge(82, image := eventually(lambda: read_whole(follow(guest.name))), f'{guest.name} is not served after a restore'): guest.ledger.check((1, 82, 83), image, guest.name)
     for name in daemons: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
 
+def file_in_place_is_reverted(disk):
+    "The upgrade is not finished, so the imported file is still the disk."
+    def sh(line): sp.run(line, shell=True, check=True)
+    volume = f'{IMPORTS}/{disk}'; rig.mounts.append(volume)
+    sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
+    for name in 'ctl', *HOSTS: start(name, OLD)
+    assert eventually(are_all_up) and command(f'disk import {disk} --path {volume}/image --host ash', binary=OLD).code == 0
+    for name in 'ctl', *HOSTS: stop(name); start(name, BIN)
+    guest = Guest(disk, eventually(lambda: follow(disk))); assert guest.goes_on()
+    sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); assert guest.goes_on(); guest.end(); stop('ash', draw.random() < 0.5)
+    assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); sh(f'mount -o loop {volume}.old {volume}'); start('ash', BIN)
+    judge(114, eventually(lambda: any(alert['kind'] == 'copy_quarantined' for alert in tw('alerts'))), lambda: f'the alerts about a reverted file are {tw("alerts")}')
+    judge((7, 114), not eventually(lambda: Nbd(uri('ash', disk), 1).request('read', count=1, seconds=1), 3), 'a reverted file is served')
+    for name in 'ctl', *HOSTS: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
+
 def etcd_is_full(disk):
     url = f'http://{IP}:2379'
     etcd = rig.spawn(['etcd', '--data-dir', f'{ROOT}/{disk}-etcd', '--quota-backend-bytes', str(4 << 20), '--listen-peer-urls', f'http://{IP}:2380',
@@ -81,4 +96,4 @@ def keep_logs_and_clean():
     if os.environ.get('RIG_LOGS'): sp.run(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS', shell=True)
     rig.clean()
 
-play([upgrade, etcd_is_full], keep_logs_and_clean)
+play([upgrade, file_in_place_is_reverted, etcd_is_full], keep_logs_and_clean)
