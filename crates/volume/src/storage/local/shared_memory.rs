@@ -10,11 +10,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use memmap2::{Advice, MmapRaw};
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::LocalDirectory;
 use crate::storage::queue::read_all;
@@ -27,8 +28,9 @@ const PATH_BYTES: u64 = 4096;
 /// Write buffers leave this much for the record of flushes, without which a kill during a sync counts as a power
 /// cut. It is enough for 128 syncs at once.
 const SPARE_BYTES: u64 = 1 << 20;
-/// The mode of a file whose directory was not found at the time of its last change.
-const ORPHAN_MODE: u32 = 0o700;
+/// The mode of a file whose directory was not found at the time of its last change. That time counts from the boot,
+/// because the wall clock may jump.
+const ORPHAN_MODE: u32 = 0o1600;
 /// Such a file is kept this long, because its agent may see other mounts, and be about to start again.
 const ORPHAN_TIME: Duration = Duration::from_secs(300);
 
@@ -88,13 +90,15 @@ fn prefix_of(piece: Piece) -> &'static str {
 
 /// Frees the memory of the copies that were removed while no agent was running. It blocks.
 pub fn remove_orphaned_memory() {
+    let uptime = (clock_gettime(ClockId::Monotonic).try_into()).expect("it is never negative");
     for piece in [Piece::Writes, Piece::Frames] {
-        remove_orphans(prefix_of(piece));
+        remove_orphans(Path::new(DIRECTORY), prefix_of(piece), uptime);
     }
 }
 
-fn remove_orphans(prefix: &str) {
-    remove_unused(Path::new(DIRECTORY), prefix, |name, file| {
+fn remove_orphans(directory: &Path, prefix: &str, uptime: Duration) {
+    let now = UNIX_EPOCH + uptime;
+    remove_unused(directory, prefix, |name, file| {
         let mut path = vec![0; in_memory(PATH_BYTES)];
         read_all(file, &mut path, 0)?;
         path.retain(|byte| *byte != 0);
@@ -103,13 +107,10 @@ fn remove_orphans(prefix: &str) {
         let metadata = file.metadata()?;
         if is_found {
             return Ok(false);
-        } else if metadata.mode() & 0o777 == ORPHAN_MODE {
-            return Ok(metadata
-                .modified()?
-                .elapsed()
-                .is_ok_and(|age| age > ORPHAN_TIME));
+        } else if metadata.mode() & 0o7777 == ORPHAN_MODE {
+            return Ok(now > metadata.modified()? + ORPHAN_TIME);
         }
-        file.set_modified(SystemTime::now())?;
+        file.set_modified(now)?;
         file.set_permissions(fs::Permissions::from_mode(ORPHAN_MODE))?;
         Ok(false)
     });
@@ -263,5 +264,21 @@ impl Mapping for MappedFile {
 
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         read_all(&self.file, buffer, PATH_BYTES + offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_orphan_ages_by_the_uptime_alone() {
+        let memory = tempfile::tempdir().unwrap();
+        let orphan = memory.path().join("piece-1");
+        fs::write(&orphan, vec![0; in_memory(PATH_BYTES)]).unwrap();
+        for (seconds, is_kept) in [(1000, true), (1290, true), (1310, false)] {
+            remove_orphans(memory.path(), "piece-", Duration::from_secs(seconds));
+            assert_eq!(orphan.exists(), is_kept, "after {seconds} s");
+        }
     }
 }
