@@ -1,4 +1,4 @@
-"""An agent is killed while it has an unflushed write. Another agent, which shares its /dev/shm but cannot see its drive, starts before and after
+"""An agent is killed while it has unflushed writes. Another agent, which shares its /dev/shm but cannot see its drive, starts before and after
 the wall clock jumps by an hour. The guest must only pause. In `control` the clock does not jump. It needs libfaketime."""
 
 import glob
@@ -13,8 +13,9 @@ rig.start()
 directory = buffers.create_disk()
 guest = rig.conn("birch", "follow/db")
 buffers.commit_until_logged(guest, directory, 2)
-assert drive.write(guest, 3, 1)
+assert all(drive.write(guest, 3, block) for block in range(20, 0, -1))
 buffers.kill_agent()
+drive.sh(f"flock {buffers.write_buffers()[0]} true")  # The kernel releases the lock a moment after the kill.
 drive.sh(f"mount -t tmpfs none {rig.ROOT}/ash")
 rig.ENV.update(LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], NO_FAKE_STAT="1", FAKETIME_DONT_FAKE_MONOTONIC="1")
 for name, offset in ("cedar", "+0"), ("elm", "+0" if "control" in sys.argv else "+3600"):

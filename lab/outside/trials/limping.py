@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import common
-from common import SECTORS, Guest, Nbd, draw, eventually, judge, now, read_whole, say
+from common import SECTORS, Guest, Nbd, draw, eventually, judge, read_whole, say
 
 common.use('promises'); common.use('durability')
 import hosts
@@ -167,6 +167,14 @@ def guest_cannot_reach_the_destination(disk):
     deaf.reconnect(); judge(78, eventually(lambda: is_completed(move)), 'the move does not end after the repair')
     drop(deaf, f'ip saddr {unheard.ip}'); judge(182, eventually(lambda: 'owner_unreachable' in alerts()), 'a guest that is cut off from its disk raises no alert')
 
+def source_cannot_hear_the_destination(disk):
+    "The guest is on the source, whose stream gets through. Only the large packets that come back are dropped."
+    guest = busy(disk, ash)
+    with guest.idle(): guest.link = follow(disk, ash)
+    drop(ash, f'ip saddr {cedar.ip} meta length gt 1200'); move = tw(f'move start {disk} --to cedar')['id']
+    judge(182, not eventually(lambda: is_completed(move), 8) and guest.goes_on(), 'the disk was handed to a host whose answers its guest does not get')
+    ash.reconnect(); judge(78, eventually(lambda: is_completed(move)), 'the move does not end after the repair')
+
 def first_address_is_silent(disk):
     assert ash.inside('getent ahosts fir-peer').startswith('10.9.0.15 ')
     busy(disk, ash); judge(185, command(f'move start {disk} --to fir --wait', 30).code == 0, 'a move to the second address of a name did not end')
@@ -256,5 +264,5 @@ def clean(): hosts.clean(); drive.clean(); drive.rig.clean()
 
 background(watch)
 common.play([standby_limps, owner_dies_beside_limping_standbys, drive_is_slow, path_loses_packets, operator_insists_on_a_slow_drive, slow_drive_is_evacuated, sound_fleet_is_busy,
-             machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, first_address_is_silent, slowness_has_a_cause, standby_crashes_with_its_buffer,
-             files_come_from_a_live_backup, registry_is_patched], clean, settle)
+             machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, source_cannot_hear_the_destination, first_address_is_silent, slowness_has_a_cause,
+             standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
