@@ -128,6 +128,22 @@ To see that it can fail, it was run on 23378d75 with a wrapper that changed the 
 
 Its other judgements have not been seen to fail. Four clusters now run at once instead of three, so that the whole check takes no longer than before.
 
+## Slow machines
+
+The trial `limping` has eight hosts, three of which run etcd and the controllers. One has a drive that can be slowed, and one a name whose first address is silent.
+On a shared machine a stall of a second proves little. So a witness, a guest that no fault concerns, runs beside the others, and a stall is judged only if the witness waited under 0.15 s.
+In the first run, the death of a standby's host stalled guests for 0.76 s, and the witness for 0.02 s. That evacuation is held, so no handoff meets a fault. `tidewater-bench faults` measures those.
+
+| on the build of | it reported as broken |
+| --- | --- |
+| 14f354d1, which lacks these features | P174, P180, P182, P185 and P186 |
+| 30f2db3c | P1, P7 and P190, when a standby's files came from a live backup (review 1210) |
+| 3094f2b4 | P182, for a guest on a move's source (review 1200) |
+
+Its first run also found [review 1220](bugs/review-1220-clock-removes-a-write-buffer.md), by chance. P114, P157, P158 and P160 got their first stories, which have not been seen to fail.
+
+The list of promises was a table with a column for the drills' claims. That mapping is now in `lab/outside/run.py`, because no user needs it.
+
 ## The limits that the documents stated at 7da652d4
 
 The list of promises used to end with these. They excuse nothing that can be fixed, and the documents themselves say which of them remain.
