@@ -67,6 +67,8 @@ pub struct Account {
     pub promised_bytes: u64,
     /// The drive's [`Margins`].
     pub reserved_bytes: u64,
+    /// What is free but kept from further copies, because the drive is cordoned or slow.
+    pub withheld_bytes: u64,
 }
 
 impl Account {
@@ -79,10 +81,28 @@ impl Account {
         }
     }
 
+    /// This drive with no room for further copies.
+    #[must_use]
+    pub fn closed(self) -> Self {
+        Self {
+            withheld_bytes: self.opened().room_bytes(FillMax::FULL),
+            ..self
+        }
+    }
+
+    /// This drive as it is for the copies that it has already.
+    #[must_use]
+    pub fn opened(self) -> Self {
+        Self {
+            withheld_bytes: 0,
+            ..self
+        }
+    }
+
     /// How much may be used once every copy has arrived.
     pub fn limit_bytes(&self, fill_max: FillMax) -> u64 {
         let unreserved_bytes = self.capacity_bytes.saturating_sub(self.reserved_bytes);
-        unreserved_bytes.min(fill_max.of(self.capacity_bytes))
+        (unreserved_bytes.saturating_sub(self.withheld_bytes)).min(fill_max.of(self.capacity_bytes))
     }
 
     /// How much will be used once every copy has arrived, if every stale copy gives way.
@@ -100,7 +120,7 @@ impl Account {
         let needed_bytes = self.used_bytes.saturating_add(self.promised_bytes);
         match self.promised_bytes {
             0 => 0,
-            _ => needed_bytes.saturating_sub(self.limit_bytes(fill_max)),
+            _ => needed_bytes.saturating_sub(self.opened().limit_bytes(fill_max)),
         }
     }
 }
@@ -113,6 +133,7 @@ impl Sum for Account {
             reclaimable_bytes: sum.reclaimable_bytes.saturating_add(next.reclaimable_bytes),
             promised_bytes: sum.promised_bytes.saturating_add(next.promised_bytes),
             reserved_bytes: sum.reserved_bytes.saturating_add(next.reserved_bytes),
+            withheld_bytes: sum.withheld_bytes.saturating_add(next.withheld_bytes),
         })
     }
 }
@@ -127,6 +148,7 @@ mod tests {
         reclaimable_bytes: 400,
         promised_bytes: 100,
         reserved_bytes: 50,
+        withheld_bytes: 0,
     };
 
     #[test]
@@ -144,6 +166,16 @@ mod tests {
             ..DRIVE
         };
         assert_eq!(at_rest.shortfall_bytes(FillMax(50)), 0);
+    }
+
+    #[test]
+    fn a_closed_drive_takes_no_further_copy_and_is_no_fuller_for_that() {
+        let closed = DRIVE.closed();
+        assert_eq!(closed.room_bytes(FillMax::FULL), 0);
+        assert_eq!(closed.shortfall_bytes(FillMax::FULL), 50);
+        assert_eq!(closed.opened(), DRIVE);
+        let both: Account = [closed, DRIVE].into_iter().sum();
+        assert_eq!(both.room_bytes(FillMax::FULL), 350);
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub(super) fn ledger_without_relocations(cluster: &Cluster, host: &HostName) -> 
         if drive.is_some_and(|id| hosts::is_drive_cordoned(cluster, host, id))
             || health::is_drive_avoided(cluster, host, *drive)
         {
-            account.reserved_bytes = account.capacity_bytes.saturating_sub(account.load_bytes());
+            *account = account.closed();
         }
     }
     ledger

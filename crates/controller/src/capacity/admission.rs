@@ -146,7 +146,7 @@ pub(crate) fn expect_room_to_become(
             (cluster.copy_report(location)).and_then(|copy| ledger.accounts().remove(&copy.drive));
         let room_bytes = own.map_or_else(
             || ledger.largest_room_bytes(),
-            |it| it.room_bytes(ledger.fill_max),
+            |it| it.opened().room_bytes(ledger.fill_max),
         );
         if more_bytes > room_bytes {
             return Err(ApiError::conflict(format!(
