@@ -346,12 +346,17 @@ impl Outcome {
         }
         let changing: HashSet<_> = decisions.iter().flatten().map(|it| it.disk).collect();
         let mut placer = StandbyPlacer::new(plan.sites);
+        // Any number of groups are tried that found no host last time, and all may find one now.
+        let mut turns = mending::Turns::default();
         for group in unprotected {
             if !group.iter().any(|disk| changing.contains(disk)) {
                 let mended = controller.read(|cluster| mending::mend(cluster, &mut placer, group));
                 let obstacle = mended.as_ref().err();
                 (self.mended).extend(group.iter().map(|disk| (*disk, obstacle.cloned())));
-                self.updates.extend(mended.unwrap_or_default());
+                let updates = mended.unwrap_or_default();
+                if !updates.is_empty() && controller.read(|it| turns.take(it, group, group.len())) {
+                    self.updates.extend(updates);
+                }
             }
         }
     }

@@ -127,8 +127,7 @@ pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     });
     let mut groups = BTreeMap::<_, Group>::new();
     for record in cluster.catalog.records(due.map(|(disk, _)| disk)) {
-        let first = unit(cluster, record).min_by_key(|member| member.id);
-        let owner = &first.unwrap_or(record).owner.host;
+        let owner = owner_of_unit(cluster, record);
         let key = (owner, record.vm.as_ref().ok_or(record.id));
         groups.entry(key).or_default().push(record.id);
     }
@@ -136,29 +135,49 @@ pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     let was_placeless = |disk: &DiskId| {
         (cluster.fleet.unprotected.get(disk)).is_some_and(|known| known.obstacle.is_some())
     };
-    let (mut seedings, mut leavings) = (BTreeMap::new(), BTreeMap::new());
-    let mut admitted = Vec::new();
-    for ((owner, _), group) in groups {
-        let count = (seedings.entry(owner)).or_insert_with(|| count_seedings(cluster, owner));
-        let leaving = (group.iter().find_map(slow_host)).map(|host| {
-            leavings
-                .entry(host)
-                .or_insert_with(|| count_leaving(cluster, host))
-        });
-        if *count < SEEDINGS_PER_OWNER_MAX
-            && leaving
-                .as_deref()
-                .is_none_or(|it| *it < REPLACEMENTS_PER_SLOW_HOST_MAX)
-        {
-            let more = group.iter().filter(|disk| !was_placeless(disk)).count();
-            leaving
-                .into_iter()
-                .chain([count])
-                .for_each(|it| *it += more);
-            admitted.push(group);
-        }
-    }
+    let mut turns = Turns::default();
+    let mut admitted = Vec::from_iter(groups.into_values());
+    admitted.retain(|group| {
+        let count = group.iter().filter(|disk| !was_placeless(disk)).count();
+        turns.take(cluster, group, count)
+    });
     admitted
+}
+
+/// Keeps one round within the limits on seedings, for each owner and for each slow host.
+#[derive(Debug, Default)]
+pub(crate) struct Turns {
+    seedings: BTreeMap<HostName, usize>,
+    leavings: BTreeMap<HostName, usize>,
+}
+
+impl Turns {
+    /// Whether `group` may start. If so, `count` more seedings are held against the groups after it.
+    pub(crate) fn take(&mut self, cluster: &Cluster, group: &Group, count: usize) -> bool {
+        let records = || cluster.catalog.records(group);
+        let Some(owner) = records().next().map(|it| owner_of_unit(cluster, it)) else {
+            return false;
+        };
+        let seeding =
+            (self.seedings.entry(owner.clone())).or_insert_with(|| count_seedings(cluster, owner));
+        let leaving = records()
+            .find_map(|it| slow_standby(cluster, it))
+            .map(|at| {
+                (self.leavings.entry(at.host.clone()))
+                    .or_insert_with(|| count_leaving(cluster, &at.host))
+            });
+        let has_turn = *seeding < SEEDINGS_PER_OWNER_MAX
+            && (leaving.as_deref()).is_none_or(|it| *it < REPLACEMENTS_PER_SLOW_HOST_MAX);
+        if has_turn {
+            (leaving.into_iter().chain([seeding])).for_each(|it| *it += count);
+        }
+        has_turn
+    }
+}
+
+fn owner_of_unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> &'a HostName {
+    let first = unit(cluster, record).min_by_key(|member| member.id);
+    &first.unwrap_or(record).owner.host
 }
 
 /// The updates that start to seed new standbys for those disks of `group` that still need them, and for
