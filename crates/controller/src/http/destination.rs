@@ -49,7 +49,7 @@ pub(super) fn choose(
     let disk = reconciler::planner_disk(cluster, record);
     let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
-        let place = placement::among_sample(cluster, &disk.wants, &[&disk], |mut sites| {
+        let place = placement::for_operator(cluster, purpose, &[&disk], |mut sites| {
             let mut disk = disk.clone();
             if is_replaced {
                 sites.release(&disk);

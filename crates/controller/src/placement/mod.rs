@@ -20,5 +20,5 @@ pub use rule::{
     Ailment, Candidate, Compute, MachineNeeds, Member, Needs, Presence, Seat, Share, Traits, Unfit,
     keeps_rules, may_take,
 };
-pub(crate) use sample::{among_sample, sample_for_round};
+pub(crate) use sample::{among_sample, for_operator, sample_for_round};
 pub(crate) use settings::{forget_rules, set_labels, set_rules};

@@ -6,13 +6,33 @@ use tidewater_ownership::HostName;
 
 use super::rule::{Seat, keeps_rules};
 use crate::cluster::Cluster;
-use crate::planner::{Disk, NoPlace, Sites, Wants};
+use crate::planner::{Disk, NoPlace, Purpose, Sites, Wants};
 use crate::reconciler::sites;
 
 /// A fleet of up to this many hosts is looked at whole. The best of so many is nearly always among the best 5%.
 const SAMPLE_HOSTS: usize = 64;
 /// A sample in which no host fits is followed by one this many times as large.
 const GROWTH: usize = 8;
+
+/// Like [`among_sample`], for the new copies of `disks` that an operator has asked for. A standby on a slow host is
+/// better than none.
+pub(crate) fn for_operator(
+    cluster: &Cluster,
+    purpose: Purpose,
+    disks: &[&Disk],
+    place: impl Fn(Sites) -> Result<HostName, NoPlace>,
+) -> Result<HostName, NoPlace> {
+    let even_if_slow = |mut sites: Sites| {
+        (sites.hosts.values_mut()).for_each(|site| site.traits.ailment = None);
+        place(sites)
+    };
+    match among_sample(cluster, &disks[0].wants, disks, &place) {
+        Err(why) if purpose == Purpose::Standby && why.barred > 0 => {
+            among_sample(cluster, &disks[0].wants, disks, even_if_slow)
+        }
+        placed => placed,
+    }
+}
 
 /// Has `place` choose among a sample of the hosts. Only a refusal needs all of them. `disks` are those that are
 /// being placed, and a new disk has only its `wants`.

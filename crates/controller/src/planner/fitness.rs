@@ -95,10 +95,14 @@ impl fmt::Display for NoPlace {
                 "Add a host, free some space, or `tidewater host uncordon` one",
             ),
         };
+        let or_insist = match self.example.as_deref() {
+            Some((host, Unfit::Slow(_))) => format!(". To use {host} all the same, name it alone"),
+            _ => String::new(),
+        };
         write!(
             formatter,
             "of the {which}, {} are down, {} cordoned, {} without room, {unfit}{barred}and {} hold a copy \
-             already. {advice}",
+             already. {advice}{or_insist}",
             self.down, self.cordoned, self.full, self.occupied
         )
     }

@@ -8,7 +8,12 @@ use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 on_both_registries! {
     a_slow_host_gets_a_copy_only_if_an_operator_names_it,
     a_slow_standby_gives_way_only_to_one_in_another_rack_than_its_owners,
+    a_slow_standby_is_better_than_none,
+    standbys_that_have_waited_for_a_better_host_leave_four_at_a_time,
 }
+
+/// This outlasts the time after which a slow standby is replaced.
+const PAST_REPLACING: std::time::Duration = std::time::Duration::from_secs(33);
 
 /// Makes the drive of `host` so slow that it needs no peers, and waits for the verdict.
 async fn limp(cluster: &mut Cluster, host: &str) {
@@ -47,8 +52,7 @@ async fn a_slow_standby_gives_way_only_to_one_in_another_rack_than_its_owners(
     cluster.protect("db", Some("birch"), false).await;
     cluster.client.cordon_host(&name("beech")).await.unwrap();
     limp(&mut cluster, "birch").await;
-    // This outlasts the time after which a slow standby is replaced.
-    tokio::time::sleep(std::time::Duration::from_secs(33)).await;
+    tokio::time::sleep(PAST_REPLACING).await;
     let record = cluster.record("db").await;
     let hosts = Vec::from_iter(record.standby_locations().map(|at| at.host.as_str()));
     assert_eq!(hosts, ["birch"]);
@@ -56,4 +60,41 @@ async fn a_slow_standby_gives_way_only_to_one_in_another_rack_than_its_owners(
     cluster
         .standby_until("db", |it| it.host.as_str() == "beech")
         .await;
+}
+
+async fn a_slow_standby_is_better_than_none(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    for host in ["aspen", "beech"] {
+        cluster.client.cordon_host(&name(host)).await.unwrap();
+    }
+    limp(&mut cluster, "birch").await;
+    assert_eq!(cluster.protect("db", None, false).await.host, name("birch"));
+}
+
+async fn standbys_that_have_waited_for_a_better_host_leave_four_at_a_time(mut cluster: Cluster) {
+    let (disks, mut old) = (["a", "b", "c", "d", "e", "f"], Vec::new());
+    for disk in disks {
+        cluster.create(disk, "ash").await;
+        cluster.protect(disk, Some("birch"), false).await;
+        old.push(cluster.record(disk).await.standby.unwrap().location.copy);
+    }
+    // No replacement ever catches up, so none makes way for another.
+    cluster
+        .agent("ash")
+        .script(move |report| report.standbys.retain(|it| old.contains(&it.copy)));
+    for host in ["aspen", "beech"] {
+        cluster.client.cordon_host(&name(host)).await.unwrap();
+    }
+    limp(&mut cluster, "birch").await;
+    tokio::time::sleep(PAST_REPLACING).await;
+    cluster.client.uncordon_host(&name("beech")).await.unwrap();
+    let leaving = async || {
+        let mut count = 0;
+        for disk in disks {
+            count += cluster.record(disk).await.standby_locations().count() - 1;
+        }
+        count
+    };
+    until(async || (leaving().await > 0).then_some(())).await;
+    assert!(leaving().await <= 4);
 }

@@ -74,7 +74,7 @@ fn choose_host(
         );
         let disks = Vec::from_iter(&disks);
         let place = |sites| planner::place_standbys(&sites, &disks);
-        let place = placement::among_sample(cluster, &disks[0].wants, &disks, place);
+        let place = placement::for_operator(cluster, planner::Purpose::Standby, &disks, place);
         return place.map_err(|why| refuse(why.to_string()));
     };
     if host == owner {
