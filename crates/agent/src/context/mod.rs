@@ -30,7 +30,7 @@ pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
-use tidewater_ownership::{CopyId, HostName};
+use tidewater_ownership::{CopyId, DiskId, DiskName, HostName};
 use tidewater_transport::Security;
 use tidewater_version::Version;
 use tidewater_volume::ReaderBudget;
@@ -78,6 +78,8 @@ pub(crate) struct Context {
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
+    /// How many connections the guests on this host have to each disk.
+    pub guest_counts: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
     pub guest_waits: guest_waits::GuestWaits,
     /// Whether an arriving copy has been made to pause in this period.
     pub has_held_copies_back: AtomicBool,
@@ -123,6 +125,7 @@ impl Context {
             has_held_copies_back: false.into(),
             sessions: Sessions::default(),
             health: Monitor::default(),
+            guest_counts: Mutex::default(),
             common_points: CommonPoints::default(),
             readers: Arc::default(),
             config,
@@ -143,6 +146,11 @@ impl Context {
 
     pub(crate) fn name(&self) -> &HostName {
         &self.config.name
+    }
+
+    /// Whether a guest on this host is connected to the disk.
+    pub(crate) fn has_guest(&self, id: DiskId) -> bool {
+        self.guest_counts.lock().keys().any(|(_, disk)| *disk == id)
     }
 
     /// The index of the copies that are not under `--data`.

@@ -46,7 +46,6 @@ pub(crate) struct Host {
     pub has_orders: watch::Sender<bool>,
     /// The disks whose records the last orders have left out, because they are not settled.
     pub unsettled: Mutex<BTreeSet<DiskName>>,
-    guests: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
     /// The processes that use each disk through an attachment to this host.
@@ -82,7 +81,6 @@ impl Host {
             disks: Mutex::default(),
             has_orders: watch::Sender::new(false),
             unsettled: Mutex::default(),
-            guests: Mutex::default(),
             connections: Connections::default(),
             runs: Mutex::default(),
             attached: Mutex::default(),
@@ -179,17 +177,17 @@ impl Host {
     /// Counts a guest's connection to a disk in the reports, until the result is dropped.
     pub(crate) fn count_guest(self: &Arc<Self>, id: DiskId, name: &DiskName) -> GuestConnection {
         let disk = (name.clone(), id);
-        *self.guests.lock().entry(disk.clone()).or_default() += 1;
+        *self
+            .context
+            .guest_counts
+            .lock()
+            .entry(disk.clone())
+            .or_default() += 1;
         self.context.report_due.notify_one();
         GuestConnection {
             host: Arc::clone(self),
             disk,
         }
-    }
-
-    /// Whether a guest on this host is connected to the disk.
-    pub(crate) fn has_guest(&self, id: DiskId) -> bool {
-        self.guests.lock().keys().any(|(_, disk)| *disk == id)
     }
 
     /// Returns the live attachments to this host, according to the cached records.
@@ -235,7 +233,7 @@ impl Host {
     ) {
         let mut counts = BTreeMap::new();
         let mut foreign = BTreeMap::<_, BTreeSet<_>>::new();
-        for ((name, id), count) in self.guests.lock().iter() {
+        for ((name, id), count) in self.context.guest_counts.lock().iter() {
             if !known.is_replaced(*id, name) {
                 *counts.entry(name.clone()).or_default() += count;
             }
@@ -262,7 +260,7 @@ impl GuestConnection {
 
 impl Drop for GuestConnection {
     fn drop(&mut self) {
-        let mut guests = self.host.guests.lock();
+        let mut guests = self.host.context.guest_counts.lock();
         *guests
             .get_mut(&self.disk)
             .expect("this connection was counted") -= 1;

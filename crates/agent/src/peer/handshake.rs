@@ -291,7 +291,16 @@ pub(crate) enum HandshakeError {
 impl DialError {
     /// Returns whether the peer is too old for the request.
     pub(crate) fn is_unsupported(&self) -> bool {
-        matches!(self, Self::Handshake { cause: HandshakeError::Io(error), .. } if error.kind() == io::ErrorKind::Unsupported)
+        self.is_of_kind(io::ErrorKind::Unsupported)
+    }
+
+    /// Returns whether the peer has not answered in time.
+    pub(crate) fn is_timeout(&self) -> bool {
+        self.is_of_kind(io::ErrorKind::TimedOut)
+    }
+
+    fn is_of_kind(&self, kind: io::ErrorKind) -> bool {
+        matches!(self, Self::Handshake { cause: HandshakeError::Io(error), .. } if error.kind() == kind)
     }
 
     /// Returns whether the peer was reached, and may serve the request later.

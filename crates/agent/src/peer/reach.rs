@@ -1,10 +1,11 @@
 //! Finds out, before a handoff, whether the hosts of the disk's guests can reach its destination.
 //!
-//! The source knows those hosts from its sessions, and asks each to probe the destination. A guest on the source needs
-//! no probe, because the move's stream has taken its path. Only a clear "no" stops the handoff: a host that does not
-//! answer the source cannot reach that either, and must not keep the disk there.
+//! The source knows those hosts from its sessions, and asks each to probe the destination. For a guest of its own it
+//! probes too, because the move's stream has brought only small packets back. Only a clear "no" stops the handoff: a
+//! host that does not answer the source cannot reach that either, and must not keep the disk there.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -12,7 +13,7 @@ use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
 use tidewater_transport::Identity;
 use tokio::time::timeout;
 
-use super::handshake::{PeerHello, PeerRequest, PeerResponse, dial_at};
+use super::handshake::{PeerHello, PeerRequest, PeerResponse, dial_at, knock};
 use crate::context::Context;
 use crate::host::Host;
 
@@ -34,7 +35,7 @@ pub(super) fn echo() -> PeerResponse {
     PeerResponse::Probe(padding())
 }
 
-/// Fails if one of `guests_hosts` says that it cannot reach the destination of `job`.
+/// Fails if a guest on this host, or on one of `guests_hosts`, could not reach the destination of `job`.
 pub(crate) async fn expect_reachable(
     context: &Context,
     record: &DiskRecord,
@@ -43,8 +44,11 @@ pub(crate) async fn expect_reachable(
 ) -> Result<(), HandoffAbort> {
     guests_hosts.remove(&job.to.host);
     // A standby that may fail over takes the disk alone if its owner is late.
-    if guests_hosts.is_empty() || job.may_fail_over {
+    if job.may_fail_over {
         return Ok(());
+    }
+    if context.has_guest(record.id) && drops_large_packets(context, record, job).await {
+        return Err(HandoffAbort::Unreached(context.name().clone()));
     }
     let hello = PeerHello {
         disk: record.id,
@@ -65,6 +69,28 @@ pub(crate) async fn expect_reachable(
     try_join_all(answers).await.map(drop)
 }
 
+/// Whether the destination of `job` answers only with small packets. If it answers with none, the handoff
+/// finds that out by itself, and says so.
+async fn drops_large_packets(context: &Context, record: &DiskRecord, job: &Move) -> bool {
+    let to = &job.to.host;
+    // Packets that stay in this machine pass nothing that has a smaller MTU.
+    let is_local = |it: &str| it.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+    let Some(address) = context.address_of(to).filter(|it| !is_local(it)) else {
+        return false;
+    };
+    let probe = PeerHello {
+        disk: record.id,
+        copy: job.to.copy,
+        request: PeerRequest::Probe(padding()),
+    };
+    let is_unanswered =
+        (dial_at(context, to, address, &probe).await).is_err_and(|it| it.is_timeout());
+    let drops =
+        is_unanswered && matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(())));
+    context.health.outages.note_probe(to, !drops);
+    drops
+}
+
 /// Answers the [`PeerRequest::Reach`] in `hello`, which `caller` has sent, by probing `to`.
 pub(super) async fn answer(
     host: &Host,
@@ -73,7 +99,7 @@ pub(super) async fn answer(
     caller: Option<&Identity>,
 ) -> PeerResponse {
     let context = &host.context;
-    if !host.has_guest(hello.disk) || caller.is_some_and(|it| context.security.is_revoked(it)) {
+    if !context.has_guest(hello.disk) || caller.is_some_and(|it| context.security.is_revoked(it)) {
         return PeerResponse::Refused("no guest here uses that disk".into());
     }
     let Some(address) = find_address(context, to).await else {
