@@ -43,6 +43,8 @@ pub(crate) struct Firing {
     pub messages: BTreeMap<AlertKey, String>,
     /// For some of the alerts, the command that deals with the problem.
     pub commands: BTreeMap<AlertKey, String>,
+    /// The hosts whose checks have raised some of the alerts. Those may name other hosts.
+    pub raised_by: Vec<HostName>,
 }
 
 impl Firing {
@@ -264,9 +266,13 @@ fn check_blocked_disks(cluster: &Cluster, firing: &mut Firing) {
 pub(crate) fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) {
     let is_registered = |host: &&HostName| cluster.catalog.hosts.contains_key(*host);
     for host in hosts.iter().filter(is_registered) {
+        let count = firing.messages.len();
         check_host(cluster, host, firing);
         check_guests(cluster, host, firing);
         check_machines(cluster, host, firing);
+        if firing.messages.len() > count {
+            firing.raised_by.push(host.clone());
+        }
     }
 }
 

@@ -57,6 +57,7 @@ impl Watchlist {
     pub(super) fn carry_over(self, state: &mut State, firing: &Firing) {
         let next = &mut state.fleet.attention.for_alerts;
         next.extend(self.doubtful);
+        next.extend(firing.raised_by.iter().cloned());
         for (_, disk, host) in firing.messages.keys() {
             let record = disk.as_ref().and_then(|it| state.catalog.named(it));
             next.extend(host.iter().chain(record.map(|it| &it.owner.host)).cloned());
