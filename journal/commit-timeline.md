@@ -83,8 +83,44 @@ lasted 600. So a polling thread now yields. On a starved machine a yield gives a
 At a load of 140 to 310, commits with no replica went from 1,463, 2,031 and 1,837 to 9,067, 2,361 and 2,561. With a sync standby they went from 461, 408 and 180 to 282, 404 and 414, and never polling gave 525, 617 and 467.
 On that machine three in four of a standby's frames were read on its owner's processor, which is why the benchmark now separates them.
 
+## The result
+
+The benchmark of ccfa821a ran 8d2f23ed and ccfa821a alternately, three times each, in release builds whose controller was not optimized. Both had separate processors for their hosts. Commits with fast flushes and PostgreSQL ran for 2 s, and the rest for 1 s.
+The hypervisor withheld 17, 4 and 0 CPU seconds from the old build's runs, and 17, 1 and 0 from the new one's. No check of the data failed.
+
+| pattern | column | 8d2f23ed | ccfa821a |
+| --- | --- | --- | --- |
+| commits | bare | 5,932; 6,095; 7,919 | 5,624; 5,787; 8,260 |
+| | no replica | 4,162; 3,820; 6,801 | 3,268; 4,256; 6,295 |
+| | async | 2,639; 3,175; 4,681 | 3,277; 3,666; 5,012 |
+| | sync | 1,617; 1,893; 2,363 | 1,715; 1,927; 2,436 |
+| commits, flush of 1 ms | bare | 501; 501; 550 | 490; 512; 550 |
+| | QEMU | 668; 632; 710 | 655; 701; 729 |
+| | no replica | 514; 568; 622 | 624; 646; 678 |
+| | sync | 391; 390; 474 | 424; 477; 500 |
+| writes at depth 1 | bare | 12,862; 13,152; 16,993 | 13,088; 13,610; 16,798 |
+| | sync | 2,893; 2,732; 4,328 | 5,121; 4,790; 6,886 |
+| writes at depth 32 | bare | 74,722; 131,825; 138,393 | 109,463; 92,401; 139,372 |
+| | sync | 30,241; 29,341; 42,788 | 37,781; 41,131; 53,733 |
+| 1 MiB | sync | 729; 796; 1,048 | 790; 1,029; 1,142 |
+| PostgreSQL, 1 client | no replica | | 769; 1,049; 966 |
+| | sync | | 444; 729; 621 |
+| PostgreSQL, 8 clients | no replica | | 1,357; 2,438; 1,991 |
+| | sync | | 1,056; 1,628; 1,477 |
+
+| with no replica | bare | 14f354d1 | ccfa821a |
+| --- | --- | --- | --- |
+| reads at depth 1 | 12,649; 17,330; 17,499 | 9,311; 17,986; 15,564 | 8,383; 16,675; 14,368 |
+| writes at depth 1 | 15,052; 20,472; 18,933 | 8,676; 14,156; 15,945 | 8,926; 13,281; 13,555 |
+| reads on four queues, in thousands | 233; 330; 352 | 80; 108; 102 | 168; 263; 236 |
+| writes on four queues, in thousands | 217; 296; 287 | 71; 87; 102 | 167; 212; 218 |
+
+**On a fast drive, commits gained nothing with no replica, and at most 6% with a sync standby.** Two small changes were not measured by themselves: yielding only every 10 µs, and lengthening a standby's log in larger steps.
+
 ## What is left of the other gaps
 
+- **Reads at depth 1** are 7 to 10% slower than in 14f354d1, which is about 5 µs. The cause was not found. A trace shows three system calls for each read besides the polling, and the two builds' loops differ only in bookkeeping.
+- **Four queues and PostgreSQL** were not profiled. PostgreSQL uses NBD, whose server polls through its runtime, and does not drive its ring or its standby's connection itself.
 - **Depth 32.** Sixteen writes take 190 µs while nothing interferes, which would be 0.65 of the bare drive. They average 300 µs. The standby waits for its log for 14% of the time, behind its own folding, and the owner's thread spends a quarter of its time sending.
 - **1 MiB.** The guest's thread needs 150 µs to copy a write and 240 to stage it, which alone limits it to 0.86 of the link. A lane takes 620 µs for one MiB. The standby's one thread is the limit, with 300 µs for checksums and parity, and 215
   to 240 for the log. Its drive also writes everything twice. Filling the link needs several threads for one queue at both ends, and lanes that write their own records.
