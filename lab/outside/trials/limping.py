@@ -77,14 +77,15 @@ def longest_stalls(action):
 
 
 def standby_limps(disk):
-    "No host can replace it. Once it is back, its owner loses power."
+    "It limps twice, and no host can replace it. Once it is back, its owner loses power."
     guest = busy(disk, ash, birch)
     with cordoned(cedar, fir):
-        slow_birch(6); is_out = eventually(lambda: not can_promote(disk) and 'standby_error' in alerts())
-        before = guest.flushes; time.sleep(4); made = guest.flushes - before
-        judge(180, is_out and made > 4 * 6, lambda: f'the guest made {made} flushes in 4 s, beside {show(disk)["standby"]}')
-        slow_birch(0)
-        if not judge((78, 180), eventually(lambda: can_promote(disk)), lambda: f'30 s after its repair the standby is {show(disk)["standby"]}'): return
+        for _ in range(2):
+            slow_birch(6); is_out = eventually(lambda: not can_promote(disk) and 'standby_error' in alerts())
+            before = guest.flushes; time.sleep(4); made = guest.flushes - before
+            judge(180, is_out and made > 4 * 6, lambda: f'the guest made {made} flushes in 4 s, beside {show(disk)["standby"]}')
+            slow_birch(0)
+            if not judge((78, 180), eventually(lambda: can_promote(disk)), lambda: f'30 s after its repair the standby is {show(disk)["standby"]}'): return
         expect_a_loss(guest); ash.power_off(); judge(46, command(f'standby promote {disk}').code == 0, 'a standby that was taken back cannot be promoted'); ash.power_on()
 
 def owner_dies_beside_limping_standbys(disk):
@@ -116,6 +117,14 @@ def slow_host_is_avoided(disk, kind):
 
 def drive_is_slow(disk): slow_host_is_avoided(disk, 'drive_slow')
 def path_loses_packets(disk): slow_host_is_avoided(disk, 'path_slow')
+
+def many_standbys_are_slow(disk):
+    "No host can replace them until all are due."
+    for n in range(6): busy(f'{disk}-{n}', (ash, cedar, fir)[n % 3], birch, ballast=4).flush_share = 0.1
+    with cordoned(ash, cedar, fir): slow_birch(50); assert eventually(lambda: 'drive_slow' in alerts()); time.sleep(35)
+    judge(175, eventually(lambda: all(view['standby']['host'] != 'birch' for view in tw('disk list')), 90), lambda: tw('alerts'))
+    most = max(sum(bool((view['standby'] or {}).get('moving_to')) for view in disks) for disks, _ in views); say(most, 'at once')
+    judge(176, most <= 4, f'{most} standbys were replaced at once')
 
 def operator_insists_on_a_slow_drive(disk):
     busy(disk, ash); slow_birch(100); move = tw(f'move start {disk} --to birch')['id']
@@ -265,4 +274,4 @@ def clean(): hosts.clean(); drive.clean(); drive.rig.clean()
 background(watch)
 common.play([standby_limps, owner_dies_beside_limping_standbys, drive_is_slow, path_loses_packets, operator_insists_on_a_slow_drive, slow_drive_is_evacuated, sound_fleet_is_busy,
              machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, source_cannot_hear_the_destination, first_address_is_silent, slowness_has_a_cause,
-             standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
+             many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
