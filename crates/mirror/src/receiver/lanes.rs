@@ -212,7 +212,7 @@ impl Junction {
         };
         self.writing_lanes.fetch_add(1, Relaxed);
         let bytes = frame.1.len() as u64;
-        let write = || clearance.write(&self.volume, frame, &self.turns.queue());
+        let write = || clearance.write(&self.volume, frame, &CopyQueue::default());
         let written = self.turns.in_turn(bytes, write);
         self.writing_lanes.fetch_sub(1, Relaxed);
         written.map(|()| (Message::Blocks(Vec::new()), Bytes::new()))

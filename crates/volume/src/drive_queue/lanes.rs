@@ -44,57 +44,15 @@ impl LaneQueue {
         }
     }
 
-    /// TRIAL
-    pub fn knob(index: usize) -> u64 {
-        super::KNOBS[index]
-    }
-
-    /// TRIAL
-    pub fn queue(&self) -> super::CopyQueue {
-        if super::KNOBS[0] > 0 && self.drive.has_guests(Instant::now()) {
-            super::CopyQueue { spaced: true, ..super::CopyQueue::new(&self.drive) }
-        } else {
-            super::CopyQueue::default()
-        }
-    }
-
     /// Blocks until the drive has room for a frame of `bytes`, and then runs `transfer`.
     pub fn in_turn<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
         let cost_bytes = bytes / (discount(self.access) * LANE_DISCOUNT);
         let mut has_more_room = false;
-        thread_local! { static SET: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }; }
-        if super::KNOBS[3] > 0 && !SET.replace(true) {
-            // SAFETY: trial
-            unsafe { libc::sched_setscheduler(0, super::KNOBS[3] as i32, &libc::sched_param { sched_priority: 0 }) };
-        }
-        thread_local! { static PIN: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }; }
-        if super::KNOBS[5] > 0 && !PIN.replace(true) {
-            static NEXT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-            let own = NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            let count = super::KNOBS[5] as usize;
-            let first = if matches!(self.access, Access::Read) { 32 - count } else { 32 - 2 * count };
-            // SAFETY: trial
-            unsafe {
-                let mut set: libc::cpu_set_t = std::mem::zeroed();
-                libc::CPU_SET(first + own % count, &mut set);
-                libc::sched_setaffinity(0, size_of::<libc::cpu_set_t>(), &raw const set);
-            }
-        }
-        if super::KNOBS[7] > 0 {
-            static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
-            let period = super::KNOBS[7];
-            let into = START.elapsed().as_micros() as u64 % period;
-            std::thread::sleep(std::time::Duration::from_micros(period - into));
-        }
         let mut frames = self.frames.lock();
         self.frame_ended.wait_while(&mut frames, |frames| {
             let now = Instant::now();
             let rule = &mut self.drive.state(now).rule;
             let has_guests = rule.has_guests(now);
-            if has_guests && super::KNOBS[2] > 0 {
-                has_more_room = *frames + 1 < super::KNOBS[2];
-                return *frames >= super::KNOBS[2] || !rule.try_begin(cost_bytes, false, now);
-            }
             has_more_room = !has_guests || rule.has_room(2 * cost_bytes, now);
             !rule.try_begin(cost_bytes, *frames > 0 && has_guests, now)
         });

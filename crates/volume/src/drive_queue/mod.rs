@@ -53,7 +53,6 @@ struct State {
     last_guest_peak: u64,
     guests: BTreeMap<u64, Weak<guests::Counters>>,
     last_guest_number: u64,
-    next_slot: Option<Instant>,
 }
 
 /// Running totals of how a drive has been used.
@@ -78,16 +77,7 @@ pub struct CopyQueue {
     front: tokio::sync::Mutex<()>,
     requests: AtomicU64,
     request_ended: Notify,
-    spaced: bool,
 }
-
-/// TRIAL: piece KiB, gap in microseconds, frames, policy, depth.
-pub(crate) static KNOBS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("TW_KNOBS").unwrap_or_default();
-    let mut all: Vec<u64> = text.split('_').map(|it| it.parse().unwrap_or(0)).collect();
-    all.resize(16, 0);
-    all
-});
 
 /// Counts as one request of a copy until it is dropped.
 struct Turn<'a> {
@@ -161,9 +151,6 @@ impl CopyQueue {
     /// Returns how large a request should be, so that at least two fit on the drive. A slow drive has room for few requests, whatever
     /// their size.
     pub(crate) fn request_bytes(&self, access: Access) -> u64 {
-        if self.spaced {
-            return KNOBS[0] << 10;
-        }
         let now = Instant::now();
         let rule = &self.drive.state(now).rule;
         if rule.slow_room(now).is_some() {
@@ -183,29 +170,9 @@ impl CopyQueue {
     ) -> T {
         let cost_bytes = bytes.max(COST_BYTES_MIN) / discount(access);
         let front = self.front.lock().await;
-        while self.spaced && KNOBS[4] > 0 && self.requests.load(Relaxed) >= KNOBS[4] {
-            self.request_ended.notified().await;
-        }
-        if self.spaced && KNOBS[1] > 0 {
-            crate::storage::poll_ring();
-            loop {
-                let now = Instant::now();
-                let mut state = self.drive.state.lock();
-                let slot = state.next_slot.unwrap_or(now);
-                if slot <= now {
-                    state.next_slot = Some(now + Duration::from_nanos(KNOBS[1] * 1000 * bytes / (KNOBS[0] << 10)));
-                    break;
-                }
-                drop(state);
-                while Instant::now() < slot {
-                    std::thread::yield_now();
-                }
-            }
-        }
-        let cost_bytes = if self.spaced { 0 } else { cost_bytes };
         loop {
             let request_ended = self.request_ended.notified();
-            let has_requests = !self.spaced && self.requests.load(Relaxed) > 0;
+            let has_requests = self.requests.load(Relaxed) > 0;
             let now = Instant::now();
             if (self.drive.state(now).rule).try_begin(cost_bytes, has_requests, now) {
                 break;

@@ -122,12 +122,6 @@ impl Jobs {
             let delay = fare.book(Instant::now());
             let Frame { message, payload } = match item {
                 Item::Ready(frame) => frame,
-                Item::Unread(copy_batch) if LaneQueue::knob(7) > 0 => {
-                    let due = Instant::now() + delay + std::time::Duration::from_micros(LaneQueue::knob(9));
-                    let frame = self.read(number, &copy_batch)?;
-                    std::thread::sleep(due.saturating_duration_since(Instant::now()));
-                    frame
-                }
                 Item::Unread(copy_batch) => {
                     // A runtime's timers are too coarse: one tick is several frames of a fast link.
                     std::thread::sleep(delay);
@@ -142,7 +136,7 @@ impl Jobs {
 
     fn read(&self, number: u64, copy_batch: &CopyBatch) -> io::Result<Frame> {
         self.reading.lock().insert(number, Instant::now());
-        let read = || block_on(self.reader.read_writes(copy_batch, &self.turns.queue()));
+        let read = || block_on(self.reader.read_writes(copy_batch, &CopyQueue::default()));
         let writes = self.turns.in_turn(copy_batch.data_bytes(), read);
         self.reading.lock().remove(&number);
         Ok(self.reader.encode(copy_batch, writes?))

@@ -222,7 +222,6 @@ impl Lanes {
     }
 
     fn want(&self, count: u8) {
-        let count = if tidewater_volume::LaneQueue::knob(7) > 0 { LANES_MAX } else { count };
         if count > *self.wanted.borrow() {
             self.wanted.send_replace(count);
         }
