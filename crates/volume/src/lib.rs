@@ -70,12 +70,3 @@ pub use units::{
 pub use unreadable::UnreadableBlocks;
 pub use volume::{Activity, ChangedBlocks, Migration, Succession, Volume};
 pub use write_op::WriteOp;
-
-/// TRIAL: scheduling, plain writes, allocation ahead, run, frames.
-pub fn knob(index: usize) -> u64 {
-    static KNOBS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("TW_KNOBS").unwrap_or_default();
-        text.split('_').map(|it| it.parse().unwrap_or(0)).collect()
-    });
-    KNOBS.get(index).copied().unwrap_or(0)
-}

@@ -48,18 +48,11 @@ impl LaneQueue {
     pub fn in_turn<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
         let cost_bytes = bytes / (discount(self.access) * LANE_DISCOUNT);
         let mut has_more_room = false;
-        thread_local! { static SET: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }; }
-        if crate::knob(0) > 0 && !SET.replace(true) {
-            let attributes: [u64; 6] = [48 | (if crate::knob(0) == 1 { 3 << 32 } else { 0 }), 0, 0, 20_000_000, 0, 0];
-            // SAFETY: trial
-            unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attributes.as_ptr(), 0) };
-        }
         let mut frames = self.frames.lock();
         self.frame_ended.wait_while(&mut frames, |frames| {
             let now = Instant::now();
             let rule = &mut self.drive.state(now).rule;
             let has_guests = rule.has_guests(now);
-            let has_guests = has_guests && crate::knob(4) == 0;
             has_more_room = !has_guests || rule.has_room(2 * cost_bytes, now);
             !rule.try_begin(cost_bytes, *frames > 0 && has_guests, now)
         });

@@ -117,16 +117,7 @@ impl LocalFile {
             // Without direct I/O no image has unsynced writes that a flush could cost it.
             transfer.flusher =
                 (is_synced && self.records_writes && direct.is_direct).then_some(self.flusher);
-            let is_lane = length >= 256 << 10 && std::thread::current().name().is_some_and(|it| it.starts_with("receive-lane"));
-            if is_lane && crate::knob(2) > 0 && offset % (32 << 20) < length {
-                let from = offset / (32 << 20) * (32 << 20) + (32 << 20);
-                if from + (32 << 20) <= self.length()? {
-                    self.allocate(from..from + (32 << 20))?;
-                }
-            }
-            let mut result = if is_lane && crate::knob(1) > 0 {
-                transfer.run_with_plain_calls()
-            } else if transfer.flusher.is_none() && self.is_huge_on_ext4() {
+            let mut result = if transfer.flusher.is_none() && self.is_huge_on_ext4() {
                 Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
             } else {
                 queue::run(transfer, direct.helpers).await
