@@ -57,7 +57,8 @@ The copies always keep the allowed share of the drive's time, so a move always e
 - **A source's run lasted longer than planned,** probably because a rest fills the token bucket. The longest rest, of 80 ms, would then have been too short. Draining now counts towards the run.
 - **Rests of 3 ms every 400 ms missed a committing guest in one run of two, and PostgreSQL in its only run.** They are now 6 ms every 200, the first comparison has no extra weight, and less of the loss has to show as waiting.
 
-FINAL
+Before that last change, `serving --only moving` gave a reader and a committing guest 0.57 each with rests, and PostgreSQL kept 0.39 with one client and 0.61 with eight.
+After it, on an overloaded Zen 5 machine, rests raised a committing guest from 0.54 to 0.75 and a reader from 0.26 to 0.43, for 3.5 times the time.
 
 ## Why they are off
 
