@@ -74,3 +74,31 @@ That would explain about half of the one estimate that was off by 72%, of which 
 
 After 10 s the model also slows every link to the most that a host has been seen to send. That sum left out the moves that were too young to have a pace, which in a small fleet is most of them.
 One logged forecast rose by 16% at that moment. Young moves now count with what they send.
+
+## With real agents
+
+**There was no quiet machine.** These are single runs of 5f71970a's scheduler, optimized, on a shared machine of 32 cores. The seeds 401 were new, and 101 and 211 are those that had failed.
+Every rule held and every byte was right in each, with at most two handoffs a VM.
+
+| fleet | the machine's load | s | of which after the last host | over the best | bytes over the best | the dry run's error | worst error of `seconds_left` | fills after, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fleet-mixed` | 59 | 48.5 | 1.2 | 1.04 | 0.94 | 2% | 9% | 58 to 94 |
+| the same, moving standbys | 105 | 60.1 | 1.2 | 1.29 | 1.12 | 16% | 21% | 58 to 82 |
+| uplink, 401 | 97 | 48.5 | 1.3 | 1.23 | 0.98 | 3% | 10% | 63 to 91 |
+| uneven, 401 | 60 | 46.9 | 1.4 | **1.253** | 1.00 | 2% | 8% | 58 to 84 |
+| giants, 401 | 106 | 53.8 | 4.4 | **1.34** | 1.06 | 2% | 9% | 68 to 91 |
+| standbys, 401 | 72 | 23.9 | 0.5 | **1.35** | 1.00 | 15% | 14% | 65 to 85 |
+| full, 101 | 72 | 84.4 | 2.1 | **1.34** | 1.04 | 0% | 11% | 81 to 95 |
+| full, 211 | 87 | 89.7 | 2.4 | **1.47** | 1.05 | 19% | **20.3%** | 70 to 95 |
+
+So bytes meet their target, and time has not been shown to. Before the fix for young moves, three runs of giants with seed 1 took 1.29, 1.43 and 1.51, and one of standbys with seed 4 took 1.46.
+Twelve runs with the seeds 301 to 303, four at a time, had a virtual machine whose own host was starved. Six were cut off by their time limits. The others took 1.9 to 4.4 times the best and sent 0.95 to 1.12 times its bytes.
+
+Whether plans help a full fleet is open. The model says 1.04 for seed 211, against 1.09 with berths alone. But the real controller's first forecast was 1.19, and berths alone took 1.18 on a quiet machine.
+
+## What is left
+
+- With huge VMs, returns that send nothing to the last hosts take 2 to 3.5 s, where the model has 0.3. They are admitted at once. Lost packets and a lack of room for logs are the suspects.
+  To balance 1.5 points further than needed, so as to save a second round, gained nothing in one run.
+- Of two real fleets that were 90% full with no slack, the dry run of seed 401 still found no way, although the model does. Seed 402 completed in about 150 s, and the rig counted the hosts of the second last resort as out.
+- The model has fixed times for the start and the end of a move, so its estimates are too low on a starved machine.
