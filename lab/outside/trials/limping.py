@@ -83,7 +83,7 @@ def standby_limps(disk):
         for _ in range(2):
             slow_birch(6); is_out = eventually(lambda: not can_promote(disk) and 'standby_error' in alerts())
             before = guest.flushes; time.sleep(4); made = guest.flushes - before
-            judge(180, is_out and made > 4 * 6, lambda: f'the guest made {made} flushes in 4 s, beside {show(disk)["standby"]}')
+            judge(180, is_out and made > 4 * 6, f'the guest made {made} flushes in 4 s, beside {show(disk)["standby"]}')
             slow_birch(0)
             if not judge((78, 180), eventually(lambda: can_promote(disk)), lambda: f'30 s after its repair the standby is {show(disk)["standby"]}'): return
         expect_a_loss(guest); ash.power_off(); judge(46, command(f'standby promote {disk}').code == 0, 'a standby that was taken back cannot be promoted'); ash.power_on()
