@@ -19,7 +19,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position};
 
-use crate::fingerprint::{FileEvidence, Fingerprint, was_state_restored_in_place};
+use crate::fingerprint::{
+    FileEvidence, Fingerprint, was_state_restored_in_place, was_state_restored_since_creation,
+};
 use crate::state::Identity;
 use crate::storage::{Directory, FileTime, LazySlot, Slot, is_corrupt, is_same_time};
 
@@ -87,7 +89,14 @@ impl DoubtFile {
                 stored.fingerprint.compare(&fingerprint)
             })
         };
-        if compare(stored) == FileEvidence::Untouched && was_state_restored_in_place(&**directory) {
+        let is_restored = match compare(stored) {
+            FileEvidence::Untouched => was_state_restored_in_place(&**directory),
+            FileEvidence::Remounted => {
+                stored.is_some() && was_state_restored_since_creation(&**directory)
+            }
+            FileEvidence::Replaced => false,
+        };
+        if is_restored {
             let erased = stored.insert(Contents::default());
             slot.store(&**directory, Path::new(DOUBT_FILE), erased)?;
         }

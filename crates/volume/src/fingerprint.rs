@@ -116,3 +116,10 @@ pub(crate) fn was_state_restored_in_place(directory: &dyn Directory) -> bool {
         .metadata(Path::new(STATE_FILE))
         .is_some_and(|state| !state.was_last_written)
 }
+
+/// Like [`was_state_restored_in_place`], after what may have been a power cut. That can bring back the times which
+/// the state file had when it was renamed into place, just before the identity file.
+pub(crate) fn was_state_restored_since_creation(directory: &dyn Directory) -> bool {
+    let changed = |name| directory.metadata(Path::new(name)).map(|it| it.changed);
+    was_state_restored_in_place(directory) && changed(STATE_FILE) > changed(IDENTITY_FILE)
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{DurableEpochs, Epoch, Position, Sequence};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Checkpoint, Volume};
+use tidewater_volume::{Checkpoint, RecoveryPoint, Volume};
 
 fn create(folder: &Path) -> Volume {
     let directory = Arc::new(LocalDirectory(folder.into()));
@@ -98,15 +98,41 @@ fn a_replica_stays_in_doubt_until_it_has_got_as_far_as_its_owner_was() {
 fn an_owner_whose_files_were_overwritten_in_place_admits_that_it_may_have_lost_writes() {
     let folder = tempfile::tempdir().unwrap();
     win(&create(folder.path()), 1);
-    let identity = folder.path().join("identity");
+    overwrite_identity(folder.path());
+
+    assert!(open(folder.path()).lost_writes());
+}
+
+#[test]
+fn such_an_owner_claims_no_write_if_a_sync_standby_can_rebuild_it() {
+    for (in_sync, vouched) in [
+        (None, at(1)),
+        (Some((common::identity().copy, Epoch(1))), at(0)),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let owner = create(folder.path());
+        win(&owner, 1);
+        owner
+            .notes()
+            .update(|it| it.replicas.in_sync = in_sync)
+            .unwrap();
+        owner.flush().unwrap();
+        owner.bump_durable_sequence().unwrap();
+        drop(owner);
+        overwrite_identity(folder.path());
+
+        assert_eq!(open(folder.path()).vouched_position(), vouched);
+    }
+}
+
+fn overwrite_identity(folder: &Path) {
+    let identity = folder.join("identity");
     let modified = || identity.metadata().unwrap().modified().unwrap();
     let (contents, before) = (std::fs::read(&identity).unwrap(), modified());
     // The file system's clock may not have ticked yet.
     while modified() == before {
         std::fs::write(&identity, &contents).unwrap();
     }
-
-    assert!(open(folder.path()).lost_writes());
 }
 
 #[test]
@@ -124,4 +150,30 @@ fn no_stream_resumes_from_the_checkpoint_of_a_replica_whose_files_were_copied() 
         let checkpoint = volume.replica().checkpoint().unwrap();
         assert_eq!((checkpoint.number, checkpoint.position), (number, at(5)));
     }
+}
+
+#[test]
+fn a_standby_whose_files_were_copied_is_in_doubt_until_its_next_point_even_if_the_disk_is_idle() {
+    let [original, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let point = RecoveryPoint {
+        position: at(5),
+        taken_at: 1,
+    };
+    let distrust = |it: &Volume| [it.is_in_doubt(), it.replica().may_be_incomplete()];
+    let standby = create(original.path());
+    standby.admit_owner(at(0)).unwrap();
+    standby.replica().seal_point(point, true).unwrap();
+    drop(standby);
+
+    let restored = open_backup(original.path(), backup.path());
+    restored.admit_owner(at(5)).unwrap();
+    assert_eq!(distrust(&restored), [true; 2]);
+    restored.close().unwrap();
+    let restarted = open(backup.path());
+    assert_eq!(distrust(&restarted), [true; 2]);
+
+    restarted.replica().seal_point(point, true).unwrap();
+    assert_eq!(distrust(&restarted), [false; 2]);
+    restarted.close().unwrap();
+    assert_eq!(distrust(&open(backup.path())), [false; 2]);
 }

@@ -2,7 +2,6 @@
 loses its storage, and the backup is put back. Once the standby is current again it is promoted, and must have those writes. With `over`
 the backup is written into the host's own files, and in `control` all are copied after the writes."""
 
-import shutil
 import sys
 import time
 
@@ -38,9 +37,7 @@ back_up("--exclude image.raw .")
 rig.agents["birch"]["p"].kill()
 rig.agents["birch"]["p"].wait()
 assert rig.until(lambda: rig.standby("db")["state"] != "current")
-if "over" not in sys.argv:
-    shutil.rmtree(f"{rig.ROOT}/birch")
-drive.sh(f"cp -aT {rig.ROOT}/backup {rig.ROOT}/birch")
+buffers.put_back("birch")
 rig.agent("birch")
 assert rig.until(lambda: (it := rig.standby("db"))["state"] == "current" and it["can_promote"])
 buffers.kill_agent()

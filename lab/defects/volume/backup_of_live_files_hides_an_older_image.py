@@ -1,9 +1,9 @@
 """A host's files are backed up one by one, and the guest flushes a write just after the image has been copied. The host loses its storage, and
 the backup is put back. The disk must not be served by itself without that write. With `standby` it has a sync standby. With `image-last` the
 other files are the older ones, and in `control` all are copied after the write. With `unsampled` the guest's last writes change nothing, as if
-the backup had come to their part of the image only later. With `over` the backup is written into the host's own files."""
+the backup had come to their part of the image only later. With `over` the backup is written into the host's own files.
+With `chown` those merely get an owner, which must need no operator."""
 
-import shutil
 import sys
 import time
 
@@ -38,14 +38,15 @@ for block in range(1, 7) if "unsampled" in sys.argv else ():
     commit(0, block, 1)
 back_up("image-last" in sys.argv)
 buffers.kill_agent()
-if "over" not in sys.argv:
-    shutil.rmtree(f"{rig.ROOT}/ash")
-drive.sh(f"cp -aT {rig.ROOT}/backup {rig.ROOT}/ash")
+if "chown" in sys.argv:
+    drive.sh(f"chown -R root {rig.ROOT}/ash")
+else:
+    buffers.put_back("ash")
 rig.agent("ash")
 if "control" in sys.argv:
     assert rig.until(lambda: rig.tw("disk force-start db", check=False) and buffers.read_afresh(0) is not None, 30)
 found = []
 rig.until(lambda: found.append(buffers.read_afresh(0)) or found[-1] is not None, 20)
 print(f"flushed 3, read {found[-1]}; alerts: {[alert['message'] for alert in rig.tw('alerts')]}")
-assert found[-1] is not None or (drive.alerts() and not {"control", "standby"} & set(sys.argv))
+assert found[-1] is not None or (drive.alerts() and not {"control", "standby", "chown"} & set(sys.argv))
 drive.verdict(found[-1] == 2, "a flushed write is lost, and nothing says so", "no loss was hidden")

@@ -3,6 +3,8 @@
 import contextlib
 import glob
 import os
+import shutil
+import sys
 
 import drive
 import rig
@@ -47,6 +49,18 @@ def commit_until_logged(guest, directory: str, value: int) -> None:
 def kill_agent() -> None:
     rig.agents["ash"]["p"].kill()
     rig.agents["ash"]["p"].wait()
+
+
+def put_back(host: str) -> None:
+    """Restores the folder `backup`. With the argument `over` it is written into the host's own files. With `rebooted` too, the host has
+    been mounted anew, and the identity is skipped because it is equal, as by `rsync --inplace`."""
+    data = f"{rig.ROOT}/{host}"
+    if "over" not in sys.argv:
+        shutil.rmtree(data)
+    elif "rebooted" in sys.argv:
+        drive.sh(f"rm {rig.ROOT}/backup/copies/*/identity && mount --bind {data} {data}")
+        rig.mounts.append(data)
+    drive.sh(f"cp -aT {rig.ROOT}/backup {data}")
 
 
 def read_afresh(block: int) -> int | None:

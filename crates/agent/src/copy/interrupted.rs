@@ -277,10 +277,14 @@ pub(crate) async fn lend_tail(
 
 async fn lend(
     copy: Arc<LocalCopy>,
-    connection: Connection,
+    mut connection: Connection,
     snapshot: Arc<SnapshotReader>,
     tail: Option<Tail>,
 ) -> io::Result<()> {
+    // The owner would put this image's bytes, which may be older, over flushed ones.
+    if copy.volume.replica().has_unproven_point() {
+        return send_response(&mut connection, &PeerResponse::NoPoint).await;
+    }
     let mut point = snapshot.point();
     point.position = tail.as_ref().map_or(point.position, |tail| tail.position);
     let offer = PeerResponse::Fetch {

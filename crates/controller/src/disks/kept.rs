@@ -230,6 +230,13 @@ pub(crate) fn is_unfinished(cluster: &Cluster, location: &CopyLocation) -> bool 
     })
 }
 
+/// Whether the copy has a recovery point of which its image may lack writes, because its files were put back
+/// and have yet to be compared with the owner's.
+pub(crate) fn has_unproven_point(cluster: &Cluster, location: &CopyLocation) -> bool {
+    (cluster.copy_report(location))
+        .is_some_and(|copy| copy.may_be_incomplete && copy.point_taken_at.is_some())
+}
+
 /// The newest standby that the record does not list, while no roll call has confirmed an owner. If `host`
 /// is given, only the standby there counts.
 pub(crate) fn forgotten_standby<'a>(

@@ -10,8 +10,8 @@ mod view;
 mod waiting;
 
 pub(crate) use kept::{
-    deletion, forgotten_standby, has_kept_copy, is_superseded, is_unfinished, keep_unreached_copy,
-    kept_copies, kept_copy, kept_name, may_lack_owner, save_seed,
+    deletion, forgotten_standby, has_kept_copy, has_unproven_point, is_superseded, is_unfinished,
+    keep_unreached_copy, kept_copies, kept_copy, kept_name, may_lack_owner, save_seed,
 };
 pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use revise::{revise, revise_within};

@@ -89,6 +89,13 @@ pub(crate) fn waiting(
         reason +=
             &format!(" (a verification found that the copy on {host} differs from the owner's)");
     }
+    for answer in (candidates.iter()).filter(|it| super::has_unproven_point(cluster, &it.location))
+    {
+        let host = &answer.location.host;
+        reason += &format!(
+            " (the files on {host} were copied or changed from outside, so that image may be incomplete)"
+        );
+    }
     // Any host can say that it has a standby which the registry has forgotten.
     let (genuine, doubtful): (Vec<_>, Vec<_>) = (candidates.iter())
         .map(|answer| &answer.location)

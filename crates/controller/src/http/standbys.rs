@@ -190,10 +190,8 @@ async fn promote_standby(
     if ending.state != MoveState::Completed {
         let why = ending.error.as_deref().unwrap_or("it was aborted");
         let loss = aborted.map(|id| format!(". Its move {id} was aborted to make way"));
-        return Err(refusal(
-            &disk,
-            &format!("{why}{}", loss.unwrap_or_default()),
-        ));
+        let why = format!("{why}{}", loss.unwrap_or_default());
+        return Err(controller.read(|cluster| failure(cluster, &disk, &why)));
     }
     once_serving(&controller, &disk).await.map(Json)
 }
@@ -237,6 +235,18 @@ fn promotion(
         disks::revise_within(cluster, update, record, &changes, reason)?,
         id,
     ))
+}
+
+/// The error of a promotion that has begun and failed. An owner that still serves needs no recovery.
+fn failure(cluster: &Cluster, disk: &DiskName, why: &str) -> ApiError {
+    match (cluster.catalog.named(disk)).filter(|record| cluster.is_serving(record)) {
+        Some(record) => ApiError::conflict(format!(
+            "cannot promote {disk}: {why}. {} still serves it. Try again when `tidewater disk show \
+             {disk}` lists its standby as current",
+            record.owner.host
+        )),
+        None => refusal(disk, why),
+    }
 }
 
 /// The refusal of a promotion, with advice on what else the operator can do.

@@ -101,7 +101,7 @@ pub struct Answer {
     pub is_serving: bool,
     /// Whether the copy holds a standby's recovery point.
     pub has_point: bool,
-    /// Whether the copy is a replica that has taken data since any cutover, and has no recovery point.
+    /// Whether the copy is a replica that has taken data since any cutover, and has no proven recovery point.
     pub may_be_incomplete: bool,
     /// Whether the copy can prove that the registry granted it the epoch that it says it has won.
     pub has_proof: bool,

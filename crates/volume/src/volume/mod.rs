@@ -214,6 +214,9 @@ impl Volume {
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
         }
+        if doubt.evidence() == FileEvidence::Replaced {
+            replica.distrust_point()?;
+        }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker =
@@ -229,7 +232,12 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
-        let was_copied_open = doubt.has_other_image && state.get().cache != Cache::Empty;
+        // A backup that was written into the same files looks like a `chown`. That is reason enough only with a
+        // sync standby, which can rebuild the owner, and would otherwise be overwritten with the older image.
+        let has_sync_standby = (notes.get().replicas).may_have_trusted_tail(state.get().epochs.won);
+        let may_be_copied = doubt.has_other_image
+            || (doubt.evidence() == FileEvidence::Replaced && has_sync_standby);
+        let was_copied_open = may_be_copied && state.get().cache != Cache::Empty;
         Ok(Some(Self {
             copied_during: (was_copied_open && !identity.is_in_place())
                 .then(|| state.get().epochs.won),
@@ -373,7 +381,7 @@ impl Volume {
     pub fn is_in_doubt(&self) -> bool {
         let point = self.replica.point().map(|point| point.position);
         let position = self.durable_position().max(point.unwrap_or_default());
-        self.doubt.is_in_doubt(position)
+        self.doubt.is_in_doubt(position) || self.replica.has_unproven_point()
     }
 
     /// Stops all work on the image of a copy that an evacuation has retired, and makes it durable, so that its

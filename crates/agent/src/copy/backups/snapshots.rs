@@ -121,6 +121,10 @@ pub(crate) async fn export_for_owner(
     connection: Connection,
 ) -> io::Result<()> {
     let mut exchange = Exchange::accept(connection).await?;
+    // The owner then takes the snapshot itself.
+    if copy.volume.replica().has_unproven_point() {
+        return Err(io::Error::other("the standby has yet to be compared"));
+    }
     let (disk, common_points) = (copy.volume.identity().disk, &copy.context.common_points);
     let (holder, mut held) = (Holder::Backup(backup.id), None);
     let snapshot = match instant {

@@ -54,6 +54,7 @@ async fn recover_disk(
             from.is_unfinished = disks::is_unfinished(cluster, source);
             from.may_be_overtaken = may_be_overtaken(cluster, old, source);
         }
+        from.is_unfinished |= disks::has_unproven_point(cluster, source);
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
@@ -69,17 +70,18 @@ async fn recover_disk(
         // conflict, and be decided again.
         Ok((
             insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
-            (new.id, from, (old.id, source.copy)),
+            (new.id, from, (old.id, source.clone())),
         ))
     });
     let (id, mut from, (old, source)) = decision.await?;
     let disk = await_created(&controller, id, &request.new_name).await?;
     // The decision may have gone by a report from before the host was restored. This one is from the
     // agent that has made the new disk.
+    from.is_unfinished |= controller.read(|cluster| disks::has_unproven_point(cluster, &source));
     if from.role == CopyRole::Stale {
         from.point_taken_at = from.point_taken_at.and(controller.read(|cluster| {
             let record = cluster.catalog.disks.get(&old)?;
-            stale_copy_date(cluster, record, record.retired_copy(source)?)
+            stale_copy_date(cluster, record, record.retired_copy(source.copy)?)
         }));
     }
     Ok(Json(Disk {

@@ -86,12 +86,18 @@ pub(super) async fn recover_vm(
             false => None,
         };
         let cut_taken_at = (held.as_ref()).map(|(_, cut)| clock::from_unix_millis(cut.taken_at));
+        let is_unfinished = controller.read(|cluster| {
+            standbys.iter().any(|&copy| {
+                let host = host.clone();
+                disks::has_unproven_point(cluster, &CopyLocation { host, copy })
+            })
+        });
         let from = RecoveredFrom {
             host,
             role: CopyRole::Standby,
             point_taken_at: cut_taken_at.or(own_point_taken_at),
             age_seconds,
-            is_unfinished: false,
+            is_unfinished,
             may_be_overtaken: false,
         };
         ApiResult::Ok((held, from, standbys))

@@ -10,6 +10,7 @@ mod promoted;
 mod reload;
 mod replaced;
 mod room;
+mod unproven;
 
 pub use old_journal::EarlyWrites;
 pub use replaced::is_unreadable;
@@ -81,6 +82,8 @@ pub struct Replica {
     place: Mutex<Place>,
     /// Whether there may be a file that lists the blocks of a tail.
     has_stored_tail: AtomicBool,
+    /// Whether [`unproven::UNPROVEN_FILE`] exists.
+    is_unproven: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -156,6 +159,7 @@ impl Replica {
         };
         let pins = Pins::new(directory, image, &pinned_cuts, patience.clone());
         let changes = ChangeLog::open(directory, block_count(image.size_bytes()))?;
+        let unproven = directory.open(Path::new(unproven::UNPROVEN_FILE))?;
         let replica = Self {
             had_change_records: !changes.records().is_empty(),
             directory: Arc::clone(directory),
@@ -184,6 +188,7 @@ impl Replica {
             has_dropped_damage: false.into(),
             place: Mutex::default(),
             has_stored_tail: directory.open(Path::new(TAIL_FILE))?.is_some().into(),
+            is_unproven: unproven.is_some().into(),
         };
         replica.begin_stream()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
@@ -422,10 +427,11 @@ impl Replica {
         self.state.update(|state| state.staging = Staging::Nothing)
     }
 
-    /// Returns whether this replica may match no state that the disk ever had. It takes a recovery
-    /// point or a cutover to rule that out.
+    /// Returns whether this replica may match no state that the disk ever had. It takes a proven
+    /// recovery point or a cutover to rule that out.
     pub fn may_be_incomplete(&self) -> bool {
-        self.point().is_none() && self.state.get().staging != Staging::CutOver
+        self.has_unproven_point()
+            || (self.point().is_none() && self.state.get().staging != Staging::CutOver)
     }
 
     fn save_with(&self, store: impl Fn(&mut State) + Copy) -> io::Result<()> {

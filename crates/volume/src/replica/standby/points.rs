@@ -19,9 +19,10 @@ impl Replica {
     /// cut may take the standby back to an earlier recovery point.
     pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
         // A stream's first point follows the blocks of the stored tail, and so makes that needless.
-        let durably = durably || self.has_stored_tail.load(SeqCst);
+        let durably = durably || self.has_stored_tail.load(SeqCst) || self.has_unproven_point();
         self.or_start_over(0, self.seal(point, None, durably))?;
         self.place.lock().leave();
+        self.trust_point()?;
         self.remove_stored_tail()
     }
 
