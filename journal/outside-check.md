@@ -142,6 +142,9 @@ In the first run, the death of a standby's host stalled guests for 0.76 s, and t
 
 Its first run also found [review 1220](bugs/review-1220-clock-removes-a-write-buffer.md), by chance. P114, P157, P158 and P160 got their first stories, which have not been seen to fail.
 
+The trial itself was wrong twice. It ran `doctor` on the guest's host when only the large packets towards that host were dropped. `doctor` checks what it sends, so the trial now runs it on the sender,
+and the runbook, which gave the same advice, names both hosts. And its stories slowed one drive so often that `drive_slow` lasted 169 s after the fault, as the runbook allows. The controllers now restart between stories, and the limit is 90 s instead of 180.
+
 The list of promises was a table with a column for the drills' claims. That mapping is now in `lab/outside/run.py`, because no user needs it.
 
 ## The limits that the documents stated at 7da652d4

@@ -167,10 +167,10 @@ def machines_fail_during_an_evacuation(disk):
 
 def guest_cannot_reach_the_destination(disk):
     guest = busy(disk, ash); deaf, unheard = draw.sample([elm, cedar], 2); drop(deaf, f'ip saddr {unheard.ip}' + draw.choice(('', ' meta length gt 1200')))
-    Path(f'{ROOT}/agent.conf').write_text(f'NAME=elm\nDATA={elm.dir}/agent\nCONTROLLERS={hosts.ENV["TIDEWATER_CONTROLLER"]}\nSECURITY=--insecure\n')
+    Path(f'{ROOT}/agent.conf').write_text(f'NAME={unheard.name}\nDATA={unheard.dir}/agent\nCONTROLLERS={hosts.ENV["TIDEWATER_CONTROLLER"]}\nSECURITY=--insecure\n')
     move = tw(f'move start {disk} --to cedar')['id']
-    findings = json.loads(elm.inside(f'{hosts.BIN} doctor --settings {ROOT}/agent.conf --json || true'))
-    judge(186, any(found['verdict'] == 'failed' and 'cedar' in found['detail'] for found in findings), findings)
+    findings = json.loads(unheard.inside(f'{hosts.BIN} doctor --settings {ROOT}/agent.conf --json || true'))
+    judge(186, any(found['verdict'] == 'failed' and deaf.name in found['detail'] for found in findings), findings)
     victim = draw.choice((ash, cedar)); victim.kill(); victim.start(); time.sleep(8)
     judge(182, guest.goes_on() and {view['owner'] for view in seen(disk)} == {'ash'}, 'the disk was handed to a host that its guest cannot reach')
     deaf.reconnect(); judge(78, eventually(lambda: is_completed(move)), 'the move does not end after the repair')
@@ -267,7 +267,12 @@ def settle():
         disk, pieces = ballasts.popitem(); link = follow(disk)
         for n, piece in enumerate(pieces): judge((1, 178), link.request('read', SECTORS + n * 2048, count=2048) == piece, f'MiB {n} of the ballast of {disk} is wrong')
     for disk in tw('disk list'): assert eventually(lambda name=disk['name']: command(f'disk delete {name} --force').code == 0)
-    judge(87, eventually(lambda: not alerts() & OF_SLOWNESS, 180), lambda: f'{tw("alerts")} outlast their cause'); time.sleep(0.5); views.clear()
+    judge(87, eventually(lambda: not alerts() & OF_SLOWNESS, 90), lambda: f'{tw("alerts")} outlast their cause')
+    # An alert lasts longer each time that it comes back, so each story gets controllers that remember none.
+    time.sleep(1)
+    for host in registry: host.kill('controller')
+    for host in registry: host.start('controller')
+    hosts_up(*hosts.machines.values()); assert eventually(lambda: all(entry['free_bytes'] for entry in tw('host list'))); views.clear()
 
 def clean(): hosts.clean(); drive.clean(); drive.rig.clean()
 
