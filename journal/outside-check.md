@@ -145,6 +145,13 @@ Its first run also found [review 1220](bugs/review-1220-clock-removes-a-write-bu
 The trial itself was wrong twice. It ran `doctor` on the guest's host when only the large packets towards that host were dropped. `doctor` checks what it sends, so the trial now runs it on the sender,
 and the runbook, which gave the same advice, names both hosts. And its stories slowed one drive so often that `drive_slow` lasted 169 s after the fault, as the runbook allows. The controllers now restart between stories, and the limit is 90 s instead of 180.
 
+Two breaches at 4a88cd79 are not fixed. Neither lost a write.
+
+- **Review 1221 (P182).** A source knows its guests' hosts only from their sessions, and a restart empties those. It handed a disk over 38 ms after it served again, before the guest's host had reconnected, and the guest hung
+  with `owner_unreachable`. That took a plain kill in one run of five. With the guest's host paused for 1.5 s it happened in both runs, and not with the pause alone. The story is `source_forgets_its_guest`.
+- **Review 1222 (P180), seen once.** With a standby's drive at 6 requests a second, the owner claimed a new epoch six times in 19 s, and `standby_error` did not fire within 30 s.
+  It was probably given up as silent each time, before it could count as limping, and then taken back. Two runs at 3 requests a second did not repeat it.
+
 The list of promises was a table with a column for the drills' claims. That mapping is now in `lab/outside/run.py`, because no user needs it.
 
 ## The limits that the documents stated at 7da652d4

@@ -184,6 +184,12 @@ def source_cannot_hear_the_destination(disk):
     judge(182, not eventually(lambda: is_completed(move), 8) and guest.goes_on(), 'the disk was handed to a host whose answers its guest does not get')
     ash.reconnect(); judge(78, eventually(lambda: is_completed(move)), 'the move does not end after the repair')
 
+def source_forgets_its_guest(disk):
+    "The source restarts while the guest's host, which cannot reach the destination, is paused."
+    busy(disk, ash); drop(cedar, f'ip saddr {elm.ip}'); move = tw(f'move start {disk} --to cedar')['id']; time.sleep(3)
+    elm.signal(signal.SIGSTOP); ash.kill(); ash.start(); time.sleep(1.5); elm.signal(signal.SIGCONT)
+    judge(182, not eventually(lambda: is_completed(move), 4), 'a source that had restarted handed the disk to a host that its guest cannot reach')
+
 def first_address_is_silent(disk):
     assert ash.inside('getent ahosts fir-peer').startswith('10.9.0.15 ')
     busy(disk, ash); judge(185, command(f'move start {disk} --to fir --wait', 30).code == 0, 'a move to the second address of a name did not end')
@@ -279,4 +285,4 @@ def clean(): hosts.clean(); drive.clean(); drive.rig.clean()
 background(watch)
 common.play([standby_limps, owner_dies_beside_limping_standbys, drive_is_slow, path_loses_packets, operator_insists_on_a_slow_drive, slow_drive_is_evacuated, sound_fleet_is_busy,
              machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, source_cannot_hear_the_destination, first_address_is_silent, slowness_has_a_cause,
-             many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
+             source_forgets_its_guest, many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
