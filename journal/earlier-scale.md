@@ -1,8 +1,8 @@
-# Every run at scale, up to 14f354d1
+# Every run at scale, up to 77d8728d
 
 Date: 2027-01-08. Status: a record. [docs/scale.md](../docs/scale.md) has only the latest figures, and [scale](scale.md) has the changes that these runs led to.
 
-Every figure is from one run unless more are given. The sections after the first were written on 2027-01-04 and 2027-01-05, and speak of the code of those days.
+Every figure is from one run unless more are given. The sections after the second were written on 2027-01-04 and 2027-01-05, and speak of the code of those days.
 
 ## 2,000 agents no longer fit on one machine
 
@@ -19,6 +19,12 @@ These are runs of `tidewater-fleet` on one idle machine of 32 cores, alternating
 With 2,000 hosts, 14f354d1 did not finish any of four runs, with 600 moves or with 3,000. Between the two commits an idle agent went from 2 threads to about 7, and from 10 to 15 with standbys,
 so 30,000 to 32,000 of the machine's 32,768 are taken before the trial begins. That is the likely cause. 7da652d4 did not finish 3,000 moves either: it took 47 and 15 s to accept the order and
 ran out of time, and failed once. That may have been the rig's load, and was not traced.
+
+## Accepting a large order, at 77d8728d
+
+    tidewater-fleet light --controller IP:PORT --hosts 2000
+
+On an idle machine of 32 cores, an `evacuate` of 300 of these hosts, with 20 disks each, was answered in **1.24 and 1.41 s**. The target is 1 s. The other hosts were empty, the controller had four threads and no TLS, and etcd was one member in memory.
 
 ## 2,000 hosts, with TLS
 

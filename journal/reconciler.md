@@ -56,5 +56,5 @@ On an idle machine with 32 cores of Zen 3, the command `evacuate` of 77d8728d to
 
 ## What is left
 
-A round reads every group that an active intent covers, and every host if any destination must be chosen. The racks' grants, the alerts and the roll calls still scan hosts or standbys.
+A round reads every group that an active intent covers. [controller-cost](controller-cost.md) has how the scans of hosts and standbys were removed.
 A replacement still does not name the intent that wants it.
