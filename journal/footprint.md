@@ -61,3 +61,28 @@ positions, which would have hidden a rollback. NBD connections shared threads ac
 keep all twelve helpers for a whole pass. A stream is now opened on a helper, and a helper that hashes or compresses lets other work go first after 64 batches.
 A stream still looks up its image's extents on its own thread, so an imported volume that hangs could stop other streams of its drive,
 until [threads were grouped by the image's volume too](bugs/exports-10-hung-volume-stops-other-disks-guests.md).
+
+## An idle agent's threads
+
+An idle agent had come to have 7.6 threads, of which 5.2 were the runtime's helpers for small blocking calls, and 1.4 the kernel's workers for io_uring. Those calls now take turns on one thread,
+and go elsewhere only if it keeps them waiting for 200 ms (`agent/chores.rs`). That alone left 3 threads. Keeping the main thread's transfers at the start off its own io_uring left 2.
+
+## Memory that grew with the moves
+
+The memory was free, but glibc kept it. One agent had 109 arenas with over a megabyte at the top of each, which made 70 MB for 3.2 MB in use.
+
+| mean of six agents at rest, MiB | after 312 moves | 624 | 936 | 1,248 |
+| --- | --- | --- | --- | --- |
+| before | 30 | 52 | 62 | 70 |
+| with 16 arenas | 20 | 24 | 27 | 28 |
+
+The first guess was a trim, which by itself only took 68 MB to 62. With both (`agent/memory.rs`), and twice the disks, an agent had 32, 34, 32 and 35 MiB after each quarter of 18,432 moves.
+
+Fewer arenas could make threads wait for each other. These are two alternating runs of `tidewater-bench serving` and `evacuate`, on a starved machine of 32 cores. They rule out a large cost, but not one of 10%.
+
+| | 256 arenas | 16 arenas |
+| --- | --- | --- |
+| random writes at depth 32, thousands a second | 56, 68 | 54, 57 |
+| the same with a sync standby | 27, 31 | 29, 29 |
+| flushed writes from 16 jobs, thousands a second | 14, 21 | 20, 22 |
+| an evacuation's CPU time, s for each GiB | 2.69, 2.63 | 2.59, 2.61 |
