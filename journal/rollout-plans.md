@@ -61,7 +61,7 @@ in a fleet where each host has 8. That may be why the full fleet stuck. Each cop
 A rollout in which nothing moves tries these in turn. It first waits 4 s and for a whole search, because a report that lags can make a fleet look stuck.
 
 1. A draining host waits again, if that lets some host be emptied. Each retreat thus ends in a patch, and they cannot go on for ever.
-2. Small VMs leave a waiting host, to clear a gap for a large one. They are still handed over only twice, but that host sends data without counting as out.
+2. Small VMs leave a waiting host, to clear a gap for a large one. They are still handed over only twice, and that host [counts as out](bugs/review-1260-waiting-hosts-sent-beyond-the-limit.md).
 3. A VM is handed over a third time.
 4. A VM shares a rack with its standby.
 

@@ -11,7 +11,7 @@ const VAIN_SEARCHES_MAX: usize = 128;
 impl Planner<'_> {
     /// Takes out as many hosts as the limits and the room allow, in the strategy's order.
     pub(crate) fn admit(&mut self, efforts: &[Effort]) {
-        let mut out = self.count(Stage::is_out);
+        let (mut out, mut places) = (self.count(Stage::is_out), self.free_places());
         let mut is_worth_waiting = false;
         for &effort in efforts {
             if out >= self.terms.limits.max_out {
@@ -34,6 +34,8 @@ impl Planner<'_> {
                 } else if let Some(obstacle) = self.hindrance(host) {
                     self.round.blocked.insert(host, obstacle);
                     continue;
+                } else if places == 0 && !self.has_begun(host) {
+                    continue;
                 } else if !self.layout.books[host].arriving.is_empty()
                     || !self.has_quorum_without(host, Stage::is_out)
                 {
@@ -43,7 +45,7 @@ impl Planner<'_> {
                 }
                 self.searches = 0;
                 match self.take_out(host, effort) {
-                    Ok(()) => (out, is_idle) = (out + 1, false),
+                    Ok(()) => (out, places, is_idle) = (out + 1, self.free_places(), false),
                     Err(homeless) => {
                         let obstacle = homeless
                             .filter(|_| effort > Effort::Prompt)
@@ -60,6 +62,22 @@ impl Planner<'_> {
                 }
             }
         }
+    }
+
+    /// Whether `host` waits although VMs have left it, or are about to. It counts against the limit from then on.
+    pub(crate) fn has_begun(&self, host: usize) -> bool {
+        let (layout, it) = (&self.layout, &self.layout.fleet.hosts[host]);
+        let mut evicted = self.evicted.iter().map(|slot| layout.place(*slot));
+        (it.stage == Stage::Waiting && it.is_open)
+            && (layout.books[host].has_sent
+                || evicted.any(|place| place.host == host && place.berth.is_some()))
+    }
+
+    /// How many more hosts may begin to send.
+    pub(crate) fn free_places(&self) -> usize {
+        let hosts = self.layout.fleet.hosts.iter().enumerate();
+        let taken = hosts.filter(|(host, it)| it.stage.is_out() || self.has_begun(*host));
+        self.terms.limits.max_out.saturating_sub(taken.count())
     }
 
     /// Lets the hosts that lack berths wait again, if some host can then be emptied, which may be one of them.

@@ -28,7 +28,7 @@ pub(crate) enum Effort {
     Patient,
     /// Copies may be moved off patched hosts to make room.
     MakeRoom,
-    /// So they may off hosts that are still to be patched, and are not out.
+    /// So they may off hosts that are still to be patched, which then count as out.
     Shuffle,
     /// A VM may be handed over more than twice.
     MoreHandoffs,

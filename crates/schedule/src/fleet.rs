@@ -135,7 +135,7 @@ pub struct Move {
 /// The options of a rollout that shape its schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// How many hosts may be draining, ready or down.
+    /// How many hosts may be draining, ready or down, or wait after VMs have left them.
     pub max_out: usize,
     /// How many may be down.
     pub max_down: usize,

@@ -45,6 +45,8 @@ pub(crate) struct Book {
     /// The groups of which it has a stale copy, oldest first.
     stale: Vec<usize>,
     has_lost_copies: bool,
+    /// Whether the rollout has ordered one of its own VMs off it.
+    pub has_sent: bool,
     /// The room that it would have with no copies.
     pub limit_bytes: i64,
     /// The room that it will have once every transfer has ended and every berth is taken.
@@ -117,6 +119,7 @@ impl Layout {
     fn enter(&mut self, slot: Slot) {
         let place = self.place(slot).clone();
         self.books[place.home].natives.push(slot);
+        self.books[place.home].has_sent |= slot.is_owner() && self.group(slot).handoffs > 0;
         self.books[place.host].residents.push(slot);
         self.books[place.host].limit_bytes += place.space_bytes;
         if let Some(transfer) = place.transfer {
@@ -298,6 +301,7 @@ impl Layout {
         self.place_mut(slot).transfer = Some(transfer);
         let group = &mut self.fleet.groups[slot.group];
         group.handoffs = group.handoffs.saturating_add(slot.is_owner().into());
+        self.books[group.places[0].home].has_sent |= slot.is_owner();
         self.fleet.hosts[to].room_bytes -= need;
         self.shift(slot, to, need);
         self.list_transfer(slot, transfer);

@@ -87,6 +87,7 @@ impl Planner<'_> {
         let may_serve = |to: &usize| {
             layout.books[*to].limit_bytes >= place.space_bytes && self.may_count_on(place.host, *to)
         };
+        let has_place = effort >= Effort::Shuffle && self.free_places() > 0;
         let lack = |to: usize| {
             let lacking = place.space_bytes - layout.books[to].spare_bytes;
             let expected: i64 = layout.books[to]
@@ -95,7 +96,7 @@ impl Planner<'_> {
                 .map(|it| layout.need(*it, to))
                 .sum();
             let evictable = || {
-                self.evictable(to, effort)
+                self.evictable(to, effort, has_place)
                     .map(|it| layout.place(it).space_bytes)
             };
             let to_evict = (lacking - expected).max(0);
@@ -114,8 +115,13 @@ impl Planner<'_> {
     }
 
     /// The copies that may be moved off `host` to make room. To take one off a host that is still to be patched
-    /// is a compromise, because that host does not count as out.
-    fn evictable(&self, host: usize, effort: Effort) -> impl Iterator<Item = Slot> {
+    /// is a compromise, and needs a place among those that are out. Only its own VMs show later that it has that.
+    fn evictable(
+        &self,
+        host: usize,
+        effort: Effort,
+        has_place: bool,
+    ) -> impl Iterator<Item = Slot> {
         let layout = &self.layout;
         let may_send = move |host: usize| match layout.fleet.hosts[host].stage {
             Stage::Waiting => effort >= Effort::Shuffle,
@@ -129,9 +135,14 @@ impl Planner<'_> {
             true => 2 * HANDOFFS_MAX,
             false => HANDOFFS_MAX - 1 - u8::from(self.terms.limits.go_home),
         };
+        let needs_place = layout.fleet.hosts[host].stage == Stage::Waiting && !self.has_begun(host);
         residents.iter().copied().filter(move |slot| {
+            let may_be_first = has_place && slot.is_owner() && layout.place(*slot).home == host;
             let has_handoffs = !slot.is_owner() || layout.group(*slot).handoffs <= handoffs_max;
-            layout.is_at_rest(*slot) && may_send(layout.sender(*slot)) && has_handoffs
+            layout.is_at_rest(*slot)
+                && may_send(layout.sender(*slot))
+                && has_handoffs
+                && (!needs_place || may_be_first)
         })
     }
 
@@ -143,7 +154,7 @@ impl Planner<'_> {
         // Two copies that must both come home would push each other out for ever.
         let is_return = self.terms.limits.go_home && self.layout.place(slot).home == to;
         let residents = self
-            .evictable(to, effort)
+            .evictable(to, effort, self.free_places() > 0)
             .filter(|it| !is_return || self.layout.place(*it).home != to);
         let residents = Vec::from_iter(residents);
         self.layout.set_berth(slot, Some(to));

@@ -77,6 +77,7 @@ impl Planner<'_> {
             }
         }
         arrivals.into_values().all(|(host, at)| at >= out_at[host])
+            && !(0..hosts.len()).any(|host| self.has_begun(host))
             && hosts.iter().zip(out_at).all(|(host, at)| match host.stage {
                 Stage::Waiting | Stage::Draining => host.is_up && at > 0,
                 _ => at <= 1,

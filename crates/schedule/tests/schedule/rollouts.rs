@@ -158,6 +158,38 @@ fn a_fleet_begins_although_every_host_has_a_vm_that_fits_no_gap() {
 }
 
 #[test]
+fn a_waiting_host_that_makes_room_counts_as_out() {
+    for max_out in 1..=3 {
+        let mut fleet = hosts(14, 1);
+        for host in 0..14 {
+            (0..2).for_each(|_| _ = add(&mut fleet, 21, &[host]));
+            (0..16).for_each(|_| _ = add(&mut fleet, 3, &[host]));
+        }
+        let mut world = World::new(fleet, limits(max_out));
+        let last = world.play(|_| {});
+        match max_out {
+            1 => assert_eq!((last.blocked.len(), world.copied_bytes), (14, 0)),
+            _ => world.assert_completed(&last),
+        }
+    }
+}
+
+#[test]
+fn a_host_that_has_sent_a_vm_keeps_its_place_although_it_is_stuck() {
+    let mut fleet = hosts(3, 1);
+    fleet.hosts[0].room_bytes += 100;
+    add(&mut fleet, 150, &[0]);
+    add(&mut fleet, 10, &[0]);
+    fleet.hosts[0].stage = Stage::Draining;
+    let mut world = World::new(fleet, limits(1));
+    world.terms.may_compromise = false;
+    world.play(|_| {});
+    world.terms.may_compromise = true;
+    assert!(world.play(|_| {}).blocked.contains_key(&0));
+    assert_eq!(world.count(|it| it == Stage::Waiting), 2);
+}
+
+#[test]
 fn room_is_made_for_a_vm_that_fits_nowhere() {
     let mut fleet = hosts(4, 1);
     let giant = add(&mut fleet, 90, &[0]);

@@ -1,5 +1,7 @@
 //! Made-up fleets, and a cluster that carries orders out one at a time, in any order.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use tidewater_schedule::{
     Fleet, Group, Host, Layout, Limits, Move, Place, Round, Rules, Slot, Stage, Strategy, Terms,
@@ -102,6 +104,8 @@ pub(crate) struct World {
     pub strategy: Strategy,
     pub copied_bytes: i64,
     pub random: Rng,
+    /// The hosts that a VM has been ordered off, other than for the sake of `--return`.
+    pub sources: BTreeSet<usize>,
 }
 
 impl World {
@@ -114,6 +118,7 @@ impl World {
             strategy,
             copied_bytes: 0,
             random: Rng::with_seed(0),
+            sources: BTreeSet::new(),
         }
     }
 
@@ -149,7 +154,16 @@ impl World {
             self.count(|it| matches!(it, Stage::Down { .. })),
             self.count(|it| it == Stage::Done),
         );
-        assert!(self.count(Stage::is_out) <= limits.max_out && down <= limits.max_down);
+        let is_return = |it: &Move| limits.go_home && groups[it.slot.group].places[0].home == it.to;
+        let owners = (round.moves.iter()).filter(|it| it.slot.is_owner() && !is_return(it));
+        (self.sources).extend(owners.map(|it| groups[it.slot.group].places[0].host));
+        let sources = self.sources.iter();
+        let out = self.count(Stage::is_out)
+            + sources
+                .filter(|it| hosts[**it].stage == Stage::Waiting)
+                .count();
+        assert!(out <= limits.max_out, "{out} hosts are out");
+        assert!(down <= limits.max_down);
         assert!(done >= limits.canary || down + done <= limits.canary);
         for (members, most) in &self.terms.quorums {
             assert!(
