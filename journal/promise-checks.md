@@ -375,3 +375,11 @@ The parts were trial-fleet, with the seed 1 and the scale 1. Clusters that did n
 - **Broken:** none.
 - **Not checked:** P2, P4, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P20, P21, P22, P23, P24, P25, P26, P27, P28, P29, P30, P31, P32, P34, P35, P36, P37, P39, P40, P41, P42, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P53, P54, P55, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P75, P76, P77, P79, P80, P81, P82, P83, P84, P85, P86, P87, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126, P127, P128, P129, P130, P131, P132, P133, P134, P135, P136, P137, P138, P139, P140, P141, P142, P143, P144, P145, P146, P147, P148, P149, P150, P151, P152, P157, P158, P160.
 - **Held,** with the number of tests: P1 (58408), P3 (57575), P33 (481), P38 (5), P78 (66), P109 (5), P153 (329), P154 (506), P155 (487), P156 (3), P159 (2), P161 (7), P162 (4), P163 (1), P164 (4), P165 (4), P166 (1), P167 (1), P168 (1), P169 (1449), P170 (4), P171 (2), P172 (3), P173 (2).
+
+## 46f3233e, on 2027-01-08 at 19:57
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P182 (in trial-limping).
+- **Not checked:** none.
+- **Held,** with the number of tests: P1 (216719), P2 (122924), P3 (215884), P4 (69581), P5 (122984), P6 (122924), P7 (6), P8 (1), P9 (1), P10 (952), P11 (12863), P12 (53441), P13 (1308), P14 (11062), P15 (62), P16 (69489), P17 (69524), P18 (28), P19 (154), P20 (47), P21 (1), P22 (408), P23 (15), P24 (1), P25 (25), P26 (250819), P27 (250351), P28 (8), P29 (16), P30 (16), P31 (1), P32 (4), P33 (8134), P34 (3), P35 (2), P36 (564), P37 (98), P38 (7286), P39 (535), P40 (65), P41 (1), P42 (68), P43 (4), P44 (250351), P45 (20), P46 (6), P47 (9), P48 (5), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1499), P54 (39), P55 (3), P56 (142), P57 (3), P58 (66), P59 (14), P60 (4), P61 (838), P62 (392), P63 (47), P64 (30), P65 (21), P66 (3), P67 (7899), P68 (5), P69 (2), P70 (125), P71 (83), P72 (31), P73 (2), P74 (1), P75 (14), P76 (3), P77 (1), P78 (267), P79 (13), P80 (1), P81 (6), P82 (99), P83 (3745), P84 (471), P85 (382), P86 (1108), P87 (30), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (399), P94 (4), P95 (4), P96 (4), P97 (7), P98 (39), P99 (5), P100 (1), P101 (4), P102 (8), P103 (3), P104 (64), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (4), P114 (4), P115 (1), P116 (1), P117 (1), P118 (2), P119 (16), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2289), P138 (5), P139 (3), P140 (1294), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P153 (172), P154 (349), P155 (339), P156 (5), P157 (6), P158 (139), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1005), P170 (2), P171 (1), P172 (3), P173 (1), P174 (2), P175 (10), P176 (3), P177 (1), P178 (357), P179 (1), P180 (6), P181 (1), P183 (5), P184 (1), P185 (1), P186 (1), P187 (2), P188 (2), P189 (16), P190 (4), P191 (3), P192 (1), P193 (2), P194 (2).
