@@ -107,14 +107,3 @@ The harmless twin is one client that opens a second connection, as NBD allows. T
 ## Review 966
 
 The harmless twin is a guest that was killed while it was idle, and has been booted again. An agent of version 9 did not note its process, and an idle client of NBD has no connection. Refusing every new process would stop that sound boot, with nothing to end the wait. So the first to come gets the disk, and the other is refused.
-
-## Review 1193
-
-This is ownership 23 for a single file: no other party has the write's data, or a checksum of it. A tool that skips equal files and keeps no times may write nothing but the image. The harmless twin
-is then a guest that wrote the old bytes again just before its agent was killed. Every file has the same inode and contents in both, and the image has a recent time.
-
-With `cp -a` every file's time of change is new, and the image's time of writing is old. The twin is a guest whose last flushed write changed nothing, a power cut, and then a `chown` or a relabelling.
-`fdatasync` need not store that write's time. Refusing both would stop every disk of that host, and still miss the first form.
-Syncing the image's time with each position would tell these two apart. That costs a commit of the file system's journal for each busy disk each second, and misses the first form too.
-
-With a sync standby the second form [is noticed](bugs/review-1230-restored-files-were-trusted-too-soon.md), because a needless rebuild needs no operator. The first is an edit in place, which only a verification finds.

@@ -1,6 +1,6 @@
 # A backup of a running agent's files hid an older image
 
-Date: 2027-01-08. Findings: reviews 1190 and 1193. Status: the first is fixed, and the second is [a limit](../limits.md#review-1193).
+Date: 2027-01-08. Findings: reviews 1190 and 1193. Status: the first is fixed, and the second is [open](review-1270-an-orderly-stop-vouched-for-an-older-image.md).
 
 A backup copies an image for minutes, and `state` afterwards. If that was put back, the copy had the newest position and an older image. The roll call passed it, so the disk was served without
 flushed writes and with no alert. Even a sync standby that had them was not used. The checksums of the last writes were not looked at, because files that had been put back were thought to say nothing about the image.

@@ -2,7 +2,9 @@
 the backup is put back. The disk must not be served by itself without that write. With `standby` it has a sync standby. With `image-last` the
 other files are the older ones, and in `control` all are copied after the write. With `unsampled` the guest's last writes change nothing, as if
 the backup had come to their part of the image only later. With `over` the backup is written into the host's own files.
-With `chown` those merely get an owner, which must need no operator."""
+With `chown` those merely get an owner, which must need no operator. With `stopped` the agent is stopped in good order before the other
+files are copied, and with `listed` too the backup knows only the files that it found at its start. With `stopped-later` it is stopped after the
+backup. With `timeless` the files are put back without their times."""
 
 import sys
 import time
@@ -23,6 +25,11 @@ def commit(value: int, block: int = 0, seconds: int = 4) -> None:
     time.sleep(seconds)
 
 
+def stop_agent() -> None:
+    rig.agents["ash"]["p"].terminate()
+    assert rig.agents["ash"]["p"].wait() == 0
+
+
 del rig.ENV["TIDEWATER_LOG_COMMITS"]
 rig.start()
 buffers.create_disk()
@@ -36,14 +43,20 @@ if "control" not in sys.argv:
     commit(3)
 for block in range(1, 7) if "unsampled" in sys.argv else ():
     commit(0, block, 1)
+if "stopped" in sys.argv:
+    stop_agent()
 back_up("image-last" in sys.argv)
+if "listed" in sys.argv:
+    drive.sh(f"rm {rig.ROOT}/backup/copies/*/closed")
+if "stopped-later" in sys.argv:
+    stop_agent()
 buffers.kill_agent()
 if "chown" in sys.argv:
     drive.sh(f"chown -R root {rig.ROOT}/ash")
 else:
     buffers.put_back("ash")
 rig.agent("ash")
-if "control" in sys.argv:
+if "control" in sys.argv and "stopped" not in sys.argv:
     assert rig.until(lambda: rig.tw("disk force-start db", check=False) and buffers.read_afresh(0) is not None, 30)
 found = []
 rig.until(lambda: found.append(buffers.read_afresh(0)) or found[-1] is not None, 20)

@@ -60,7 +60,7 @@ def put_back(host: str) -> None:
     elif "rebooted" in sys.argv:
         drive.sh(f"rm {rig.ROOT}/backup/copies/*/identity && mount --bind {data} {data}")
         rig.mounts.append(data)
-    drive.sh(f"cp -aT {rig.ROOT}/backup {data}")
+    drive.sh(f"cp {'-rT' if 'timeless' in sys.argv else '-aT'} {rig.ROOT}/backup {data}")
 
 
 def read_afresh(block: int) -> int | None:
