@@ -1,6 +1,6 @@
 # An orderly stop vouched for an older image
 
-Date: 2027-01-08. Findings: reviews 1270, 1271 and 1193. Status: the first two are fixed, and the third is open.
+Date: 2027-01-08. Findings: reviews 1270, 1271 and 1193. Status: open. A fix for the first two was taken back.
 
 [Review 1190](review-1190-a-backup-of-live-files-hid-an-older-image.md) trusted copied files whose `state` said that they had been closed in order. But the agent may be stopped after the backup has
 copied the image, and before it copies `state`. The disk was then served without a flushed write, and with no alert (1270).
@@ -10,14 +10,14 @@ copied the image, and before it copies `state`. The disk was then served without
 | Trust no copied files | Moving a stopped agent's directory would need an operator for each disk. |
 | Distrust an image only if its time is earlier than the one in `closed` | A tool that keeps no times passes. So does one that listed the directory before `closed` existed, which is the usual order. |
 | Store a hash of the image at the close | An agent would need hours to stop. |
-| **Trust a copied image only if it has the very time that `closed` gives for this position** | Chosen, in `volume/copied.rs`. It changes no format. |
+| **Trust a copied image only if it has the very time that `closed` gives for this position** | Built in 367a7f95. It changes no format. |
 
 The price is that a stopped agent's files need `disk force-start` if they were copied without their times. So do copied files whose agent is killed between opening them and its first epoch.
 A tool that keeps only whole seconds hides a write that was the disk's last, if it fell into the same second as the one before the backup began.
 
 The same time exposes a backup that is written into the files of an agent that was stopped in order. A tool that keeps no times shows itself by rewriting `identity`, which no `chown` does (1271).
 
-The test is `an_image_that_was_copied_before_an_orderly_close_is_never_vouched_for`.
+That fix passed its five stories, but failed two tests in `in_place`. An agent that gives an imported disk an image of its own also replaces the image and `identity`. If it crashed before it had stored the new fingerprint, its own work looked like a restore, and a sound disk waited for an operator. The fix can return once such a migration stores its proof before it switches. A move between a host's drives needs the same look.
 
 ## Review 1193 is not a limit
 

@@ -54,7 +54,7 @@ pub(crate) struct DoubtFile {
     evidence: FileEvidence,
     /// See [`DoubtFile::was_only_image_replaced`].
     was_only_image_replaced: bool,
-    /// Whether the image was another file than the one that was last known to be current, or all files had been overwritten.
+    /// Whether the image was another file than the one that was last known to be current.
     pub(crate) has_other_image: bool,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
     /// Reading this never waits for a sync.
@@ -104,10 +104,7 @@ impl DoubtFile {
         let was_only_image_replaced = evidence == FileEvidence::Replaced
             && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
             && !was_state_restored_in_place(&**directory);
-        let has_other_image = stored.is_some_and(|it| {
-            it.fingerprint.has_other_image(&fingerprint)
-                || it.fingerprint.was_identity_rewritten(&**directory)
-        });
+        let has_other_image = stored.is_some_and(|it| it.fingerprint.has_other_image(&fingerprint));
         let mut trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
         let is_retired = fits_retirement(&**directory, identity);
         if !is_retired && directory.metadata(Path::new(RETIRED_FILE)).is_some() {
@@ -158,15 +155,6 @@ impl DoubtFile {
             *self.ends_at.lock() = Some(position);
         }
         Ok(())
-    }
-
-    /// Stores that the image is not the one that was last known to be current. The copy must be in doubt.
-    pub(crate) fn disown_image(&self) -> io::Result<()> {
-        let contents = Contents {
-            fingerprint: self.fingerprint.without_image(),
-            ..Contents::default()
-        };
-        (self.slot.lock()).store(&*self.directory, Path::new(DOUBT_FILE), &contents)
     }
 
     /// Stores that the closed copy's files, which are now in `directory` with `identity`, are as current as before.

@@ -97,22 +97,6 @@ impl Fingerprint {
         (self.files.zip(now.files)).is_some_and(|(then, now)| image(then) != image(now))
     }
 
-    /// Whether the identity file has been written since, as by a tool that puts every file back and keeps no times.
-    pub(crate) fn was_identity_rewritten(&self, directory: &dyn Directory) -> bool {
-        let now = directory.metadata(Path::new(IDENTITY_FILE));
-        (self.files.zip(now)).is_some_and(|(then, now)| {
-            now.changed != then.identity_changed && now.modified > then.identity_changed
-        })
-    }
-
-    /// This fingerprint with an image that no file is.
-    pub(crate) fn without_image(mut self) -> Self {
-        if let Some(files) = &mut self.files {
-            files.image_inode = u64::MAX;
-        }
-        self
-    }
-
     /// What has happened to the files since this fingerprint was taken, given the one of `now`.
     pub(crate) fn compare(&self, now: &Self) -> FileEvidence {
         if self.files != now.files {
@@ -138,55 +122,4 @@ pub(crate) fn was_state_restored_in_place(directory: &dyn Directory) -> bool {
 pub(crate) fn was_state_restored_since_creation(directory: &dyn Directory) -> bool {
     let changed = |name| directory.metadata(Path::new(name)).map(|it| it.changed);
     was_state_restored_in_place(directory) && changed(STATE_FILE) > changed(IDENTITY_FILE)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tidewater_ownership::{CopyId, DiskId, Position};
-
-    use super::*;
-    use crate::Volume;
-    use crate::doubt::DoubtFile;
-    use crate::storage::{LocalDirectory, Slot};
-
-    #[test]
-    fn a_reboot_does_not_hide_that_the_state_file_was_restored_in_place() {
-        let folder = tempfile::tempdir().unwrap();
-        let directory: Arc<dyn Directory> = Arc::new(LocalDirectory(folder.path().into()));
-        let identity = Identity {
-            disk: DiskId::from_u128(1),
-            name: "db".parse().unwrap(),
-            copy: CopyId(1),
-            image: "image".into(),
-        };
-        drop(Volume::create(Arc::clone(&directory), &identity, 4096).unwrap());
-        let of_another_boot = Fingerprint {
-            mount: None,
-            ..Fingerprint::take(&*directory, &identity)
-        };
-        Slot::create(
-            &*directory,
-            Path::new("doubt"),
-            &(of_another_boot, Position::default()),
-        )
-        .unwrap();
-        let evidence = || DoubtFile::open(&directory, &identity).unwrap().evidence();
-        assert_eq!(evidence(), FileEvidence::Remounted);
-
-        let state = std::fs::File::open(folder.path().join(STATE_FILE)).unwrap();
-        let changed = || directory.metadata(Path::new(STATE_FILE)).unwrap().changed;
-        let before = changed().max(
-            directory
-                .metadata(Path::new(IDENTITY_FILE))
-                .unwrap()
-                .changed,
-        );
-        // The file system's clock may not have ticked yet.
-        while changed() <= before {
-            state.set_modified(std::time::UNIX_EPOCH).unwrap();
-        }
-        assert_eq!(evidence(), FileEvidence::Replaced);
-    }
 }

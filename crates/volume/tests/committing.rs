@@ -155,21 +155,6 @@ fn a_buffer_is_freed_when_its_copy_is_deleted_unopened() {
 }
 
 #[test]
-fn a_copy_that_has_lost_its_log_says_how_to_get_the_rest_of_its_data() {
-    let folder = tempfile::tempdir().unwrap();
-    let volume = owner(folder.path());
-    volume.track(|_| Ok(())).unwrap();
-    commit(&volume, 0, 1);
-    drop(volume);
-    fs::remove_file(folder.path().join("log")).unwrap();
-
-    let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let refusal = Volume::open(Arc::clone(&directory) as _).unwrap_err();
-    Volume::erase_identity(&*directory).unwrap();
-    assert!(refusal.to_string().contains("disk import"), "{refusal}");
-}
-
-#[test]
 fn files_that_were_copied_without_their_log_are_quarantined() {
     let folder = tempfile::tempdir().unwrap();
     killed_owner(folder.path());
@@ -234,51 +219,15 @@ fn copied_files_vouch_for_their_writes_only_after_an_orderly_close() {
     }
 }
 
-#[test]
-fn an_image_that_was_copied_before_an_orderly_close_is_never_vouched_for() {
-    for has_closed_file in [true, false] {
-        let folder = tempfile::tempdir().unwrap();
-        let (volume, image) = (owner(folder.path()), folder.path().join("image"));
-        commit(&volume, 0, 1);
-        volume.bump_durable_sequence().unwrap();
-        let reached = volume.vouched_position();
-        volume.close().unwrap();
-        drop(volume);
-        set_modified(&image, std::time::UNIX_EPOCH);
-        if !has_closed_file {
-            fs::remove_file(folder.path().join("closed")).unwrap();
-        }
-
-        let other = copy_of(folder.path());
-        for _ in 0..2 {
-            let volume = open(other.path());
-            assert!(volume.vouched_position() < reached);
-            volume.close().unwrap();
-        }
-    }
-}
-
 fn validity_once_copied(folder: &Path) -> Validity {
     once_copied(folder, |volume| volume.epochs().validity)
 }
 
 fn once_copied<T>(folder: &Path, look: impl FnOnce(&Volume) -> T) -> T {
-    let other = copy_of(folder);
-    look(&open(other.path()))
-}
-
-/// Copies the files with their times, and gives the originals up.
-fn copy_of(folder: &Path) -> tempfile::TempDir {
     let other = tempfile::tempdir().unwrap();
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
-        let copy = other.path().join(file.file_name());
-        fs::copy(file.path(), &copy).unwrap();
-        set_modified(&copy, file.metadata().unwrap().modified().unwrap());
+        fs::copy(file.path(), other.path().join(file.file_name())).unwrap();
     }
     Volume::erase_identity(&LocalDirectory(folder.into())).unwrap();
-    other
-}
-
-fn set_modified(path: &Path, time: std::time::SystemTime) {
-    fs::File::open(path).unwrap().set_modified(time).unwrap();
+    look(&open(other.path()))
 }

@@ -2,10 +2,8 @@
 
 mod common;
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use tidewater_ownership::{DurableEpochs, Epoch, Position, Sequence};
 use tidewater_volume::storage::LocalDirectory;
@@ -121,49 +119,18 @@ fn such_an_owner_claims_no_write_if_a_sync_standby_can_rebuild_it() {
         owner.flush().unwrap();
         owner.bump_durable_sequence().unwrap();
         drop(owner);
-        let modified = folder
-            .path()
-            .join("identity")
-            .metadata()
-            .unwrap()
-            .modified();
         overwrite_identity(folder.path());
-        set_time_of_identity(folder.path(), modified.unwrap());
 
         assert_eq!(open(folder.path()).vouched_position(), vouched);
     }
 }
 
-#[test]
-fn such_an_owner_claims_no_write_either_if_the_files_have_new_times() {
-    let folder = tempfile::tempdir().unwrap();
-    let owner = create(folder.path());
-    win(&owner, 1);
-    owner.flush().unwrap();
-    owner.bump_durable_sequence().unwrap();
-    drop(owner);
-    overwrite_identity(folder.path());
-    set_time_of_identity(folder.path(), SystemTime::now() + Duration::from_secs(1));
-
-    assert_eq!(open(folder.path()).vouched_position(), at(0));
-}
-
-fn set_time_of_identity(folder: &Path, time: SystemTime) {
-    let identity = std::fs::File::open(folder.join("identity")).unwrap();
-    identity.set_modified(time).unwrap();
-}
-
 fn overwrite_identity(folder: &Path) {
     let identity = folder.join("identity");
-    let changed = || {
-        identity
-            .metadata()
-            .map(|it| (it.ctime(), it.ctime_nsec()))
-            .unwrap()
-    };
-    let (contents, before) = (std::fs::read(&identity).unwrap(), changed());
+    let modified = || identity.metadata().unwrap().modified().unwrap();
+    let (contents, before) = (std::fs::read(&identity).unwrap(), modified());
     // The file system's clock may not have ticked yet.
-    while changed() == before {
+    while modified() == before {
         std::fs::write(&identity, &contents).unwrap();
     }
 }

@@ -77,41 +77,17 @@ pub(super) fn store(
     Slot::create(directory, Path::new(CLOSED_FILE), &closed).map(drop)
 }
 
-/// Returns the description from the copy's close, if there is one, and that of now.
-fn then_and_now(
-    directory: &dyn Directory,
-    identity: &Identity,
-    state: &State,
-) -> io::Result<Option<(ClosedImage, ClosedImage)>> {
-    let stored = match Slot::<ClosedImage>::open(directory, Path::new(CLOSED_FILE)) {
-        Err(error) if is_corrupt(&error) => None,
-        found => found?.map(|(_, stored)| stored),
-    };
-    Ok(stored.zip(describe(directory, identity, state)))
-}
-
-/// Returns whether the image has the time that it had when the copy was closed in `state`, if that can be told. All
-/// of the files may have been copied since.
-pub(super) fn has_time_of_close(
-    directory: &dyn Directory,
-    identity: &Identity,
-    state: &State,
-) -> io::Result<Option<bool>> {
-    Ok(
-        then_and_now(directory, identity, state)?.and_then(|(then, now)| {
-            let has_time = is_same_time(now.modified, then.modified);
-            (!has_time || then.position == now.position).then_some(has_time)
-        }),
-    )
-}
-
 /// Returns what has been done to the image alone since the copy was closed, if that can be told.
 pub(super) fn find_edit(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
 ) -> io::Result<Option<Edit>> {
-    let Some((then, now)) = then_and_now(directory, identity, state)? else {
+    let stored = match Slot::<ClosedImage>::open(directory, Path::new(CLOSED_FILE)) {
+        Err(error) if is_corrupt(&error) => None,
+        found => found?.map(|(_, stored)| stored),
+    };
+    let Some((then, now)) = stored.zip(describe(directory, identity, state)) else {
         return Ok(None);
     };
     let is_alone = then.identity == now.identity && then.position == now.position;

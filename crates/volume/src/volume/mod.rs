@@ -3,7 +3,6 @@
 mod backups;
 mod closed_image;
 mod committing;
-mod copied;
 mod image_file;
 pub(crate) mod in_place;
 mod interrupted;
@@ -103,7 +102,7 @@ pub struct Volume {
     has_won: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
-    /// The copy's epoch when it was opened, if its image may have been copied before its last write.
+    /// The copy's epoch when it was opened, if its image had been copied without an orderly close.
     copied_during: Option<Epoch>,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
@@ -210,9 +209,6 @@ impl Volume {
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        let notes = NotesFile::open(&directory)?;
-        let may_have_older_image =
-            copied::may_have_older_image(&*directory, &identity, &state, &doubt, &notes.get())?;
         let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
@@ -225,6 +221,7 @@ impl Volume {
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker =
             Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
+        let notes = NotesFile::open(&directory)?;
         if let Some(tracker) = &tracker {
             if doubt.evidence() == FileEvidence::Replaced {
                 // Files that were copied while in use may not fit together either, so no backlog is trusted.
@@ -235,8 +232,15 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
+        // A backup that was written into the same files looks like a `chown`. That is reason enough only with a
+        // sync standby, which can rebuild the owner, and would otherwise be overwritten with the older image.
+        let has_sync_standby = (notes.get().replicas).may_have_trusted_tail(state.get().epochs.won);
+        let may_be_copied = doubt.has_other_image
+            || (doubt.evidence() == FileEvidence::Replaced && has_sync_standby);
+        let was_copied_open = may_be_copied && state.get().cache != Cache::Empty;
         Ok(Some(Self {
-            copied_during: may_have_older_image.then(|| state.get().epochs.won),
+            copied_during: (was_copied_open && !identity.is_in_place())
+                .then(|| state.get().epochs.won),
             open_id: directory.salt()?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
