@@ -94,7 +94,20 @@ Every rule held and every byte was right in each, with at most two handoffs a VM
 So bytes meet their target, and time has not been shown to. Before the fix for young moves, three runs of giants with seed 1 took 1.29, 1.43 and 1.51, and one of standbys with seed 4 took 1.46.
 Twelve runs with the seeds 301 to 303, four at a time, had a virtual machine whose own host was starved. Six were cut off by their time limits. The others took 1.9 to 4.4 times the best and sent 0.95 to 1.12 times its bytes.
 
-Whether plans help a full fleet is open. The model says 1.04 for seed 211, against 1.09 with berths alone. But the real controller's first forecast was 1.19, and berths alone took 1.18 on a quiet machine.
+## Against berths alone
+
+Those figures looked worse than the earlier ones of a quiet machine, which had other seeds. So 8d2f23ed, which has no plans, and 19315581 took turns on a virtual machine with 32 cores. Both were optimized, without LTO.
+The four fleets ran side by side. These are the times over the best schedule, in the order of the rounds. In the first round the machine's host stole 866 and 590 CPU-seconds, and in the others at most 27.
+
+| fleet | berths alone | plans | bytes with berths alone | bytes with plans |
+| --- | --- | --- | --- | --- |
+| uneven, 401 | 1.39, 1.29, 1.27 | 1.48, 1.16, 1.20 | 0.99 to 1.07 | 0.99 to 1.01 |
+| standbys, 401 | 1.47, 1.39, 1.28 | 1.56, 1.32, 1.24 | 1.06 to 1.10 | 0.97 to 0.99 |
+| giants, 401 | 1.42, 1.28, 1.40 | 1.50, 1.32, 1.28 | 1.05 to 1.09 | 1.03 |
+| full, 211 | 1.21, 1.23, 1.26 | 1.48, 1.24, 1.28 | 1.04 to 1.06 | 1.04 to 1.05 |
+
+No run broke a rule. On a quiet machine plans gain about 0.1 and 0.06 on the first two, and the others are within the noise. Their searches add about 100 CPU-seconds to a run.
+In the starved round plans did worse on all four. One round cannot tell whether they suffer more from delays, since the time was stolen at different moments.
 
 ## What is left
 
