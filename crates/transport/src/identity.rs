@@ -31,11 +31,17 @@ pub enum Role {
     Guest,
     /// A host's libvirt service and hook, which run as root. The name is the host's name.
     Libvirt,
+    /// OpenStack's volume service, which manages the disks that are named like its volumes.
+    Cinder,
+    /// OpenStack's compute service on one host, which hands volumes over. The name is the host's name.
+    Nova,
 }
 
 /// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
-#[error("{0:?} is not a role: use controller, host, libvirt, operator, viewer or guest")]
+#[error(
+    "{0:?} is not a role: use controller, host, libvirt, operator, viewer, guest, cinder or nova"
+)]
 pub struct UnknownRole(String);
 
 /// The holder of a certificate, and the fields that distinguish that certificate from the holder's
@@ -108,13 +114,15 @@ impl fmt::Display for Serial {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::Controller,
         Self::Host,
         Self::Operator,
         Self::Viewer,
         Self::Guest,
         Self::Libvirt,
+        Self::Cinder,
+        Self::Nova,
     ];
 
     /// Returns the role as it is spelled in a certificate and on the command line.
@@ -126,8 +134,17 @@ impl Role {
             Self::Viewer => "viewer",
             Self::Guest => "guest",
             Self::Libvirt => "libvirt",
+            Self::Cinder => "cinder",
+            Self::Nova => "nova",
         }
     }
+}
+
+/// Whether a disk is named like a volume of OpenStack, by a UUID in lowercase. The roles [`Role::Cinder`] and
+/// [`Role::Nova`] reach no other disk.
+pub fn is_volume_name(disk: &str) -> bool {
+    let is_allowed = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f' | b'-');
+    disk.bytes().all(is_allowed) && disk.split('-').map(str::len).eq([8, 4, 4, 4, 12])
 }
 
 impl FromStr for Role {

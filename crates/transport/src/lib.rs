@@ -40,7 +40,7 @@ pub use dial::{choose_address, dial};
 pub use error::Error;
 pub use gauge::{Gauge, PathCounters};
 pub use handshake_limiter::HandshakeLimiter;
-pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole};
+pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, is_volume_name};
 pub use liveness::{LivenessProbe, check_open};
 pub use low_water::LowWaterReader;
 pub use packet_size::dropped_packet_size;

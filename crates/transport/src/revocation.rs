@@ -22,9 +22,10 @@ pub struct Revocation {
 
 impl Revocation {
     /// Whether this revocation includes the certificate that proved `identity`. Revoking a host
-    /// revokes its libvirt service too.
+    /// revokes its libvirt service and its Nova too.
     pub fn covers(&self, identity: &Identity) -> bool {
-        let is_hosts_service = self.role == Role::Host && identity.is(Role::Libvirt, &self.name);
+        let is_hosts_service = self.role == Role::Host
+            && (identity.is(Role::Libvirt, &self.name) || identity.is(Role::Nova, &self.name));
         (identity.is(self.role, &self.name) || is_hosts_service)
             && (self
                 .issued_until

@@ -2,13 +2,16 @@
 //! and passes every check of identity.
 
 use tidewater_ownership::{CopyId, DiskName, DiskRecord};
-use tidewater_transport::{Identity, Role};
+use tidewater_transport::{Identity, Role, is_volume_name};
 
-/// Returns whether `client` may open `disk`. A guest's certificate opens its own disk, and an
-/// operator's opens any.
+/// Returns whether `client` may open `disk`. A guest's certificate opens its own disk, Cinder's opens
+/// its volumes, and an operator's opens any.
 pub(crate) fn may_open(client: Option<&Identity>, disk: &DiskName) -> bool {
-    client
-        .is_none_or(|client| client.role == Role::Operator || client.is(Role::Guest, disk.as_str()))
+    client.is_none_or(|client| match client.role {
+        Role::Operator => true,
+        Role::Cinder => is_volume_name(disk.as_str()),
+        _ => client.is(Role::Guest, disk.as_str()),
+    })
 }
 
 /// Returns whether `record` names the copy `from` as the owner, and `peer` as that copy's host.

@@ -4,6 +4,8 @@
 use axum::http::Method;
 use tidewater_transport::Role;
 
+use super::openstack;
+
 /// Which controller serves a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RouteTo {
@@ -82,6 +84,7 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
         (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
         (_, ["v1", "relayed", ..]) => role == Role::Controller,
         (Role::Operator | Role::Controller, _) => true,
+        (Role::Cinder | Role::Nova, path) => openstack::allows(role, name, method, path),
         (_, ["v1", "registry", ..]) => false,
         (Role::Viewer, _)
         | (Role::Host | Role::Libvirt, ["healthz"])

@@ -24,6 +24,7 @@ mod metrics;
 mod monitoring;
 mod moves;
 mod old_commands;
+mod openstack;
 mod parameters;
 mod placement;
 mod rebalancings;

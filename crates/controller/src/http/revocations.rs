@@ -7,6 +7,7 @@ use axum::{Extension, Json};
 use tidewater_api::{Page, Paging, Revocation, Revoke};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_transport::{Identity, Role};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -15,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, RegistryUpdate, revocation_id};
+use crate::upgrades::expect_version;
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
 const NAME_BYTES_MAX: usize = 256;
@@ -123,6 +125,13 @@ fn decide(
     leader: Option<&Identity>,
 ) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
+    if matches!(role, Role::Cinder | Role::Nova) {
+        expect_version(
+            cluster,
+            Version::OPENSTACK,
+            "revoking a certificate of that role",
+        )?;
+    }
     let id = revocation_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
     let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();
@@ -207,13 +216,13 @@ fn covers(revocation: &Revocation, identity: &Identity) -> bool {
 /// Whether the registry has, or has had, something that a certificate of this name would be for.
 fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
     match role {
-        Role::Host | Role::Libvirt => name.parse::<HostName>().is_ok_and(|host| {
+        Role::Host | Role::Libvirt | Role::Nova => name.parse::<HostName>().is_ok_and(|host| {
             // A host that was removed still has a waiver.
             catalog.hosts.contains_key(&host) || catalog.waivers.contains_key(&host)
         }),
         Role::Guest => name
             .parse::<DiskName>()
             .is_ok_and(|disk| catalog.names.contains_key(&disk)),
-        Role::Controller | Role::Operator | Role::Viewer => false,
+        Role::Controller | Role::Operator | Role::Viewer | Role::Cinder => false,
     }
 }

@@ -41,7 +41,7 @@ pub(crate) use state::{
 pub(crate) use succession::hand_over;
 use tidewater_ownership::{Change, DiskRecord, HostName};
 pub(crate) use view::{machine_error, vm};
-pub(crate) use vm_move::{choose_host, order_vm_move};
+pub(crate) use vm_move::{choose_host, follow_holder, order_vm_move};
 
 use crate::cluster::Cluster;
 use crate::disks::revise_within;

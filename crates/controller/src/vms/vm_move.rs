@@ -167,12 +167,51 @@ pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Reg
     if !is_due {
         return Some(update);
     }
+    Some(order_following(cluster, update, vm, host))
+}
+
+fn order_following(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    vm: &str,
+    host: &HostName,
+) -> RegistryUpdate {
     let moving = new_move(cluster, vm, host, true);
     let note = format!(
         "the disks of {vm} follow it to {host}, as evacuation {}",
         moving.id
     );
-    Some(intents::store(cluster, update, &moving).note(note))
+    intents::store(cluster, update, &moving).note(note)
+}
+
+/// Makes `update`, which gives `host` a disk of `vm` to hold, also send the VM's disks there. This is for a VM that
+/// another system runs. It yields to evacuations, and to whatever else has already ordered those disks somewhere.
+pub(crate) fn follow_holder(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    vm: &str,
+    host: &HostName,
+) -> RegistryUpdate {
+    let earlier = cluster.catalog.move_of_vm(vm);
+    let is_ordered_by_others = cluster.catalog.of_vm(vm).any(|record| {
+        let job = intents::move_in_the_way(cluster, record);
+        job.is_some_and(|job| earlier.is_none_or(|it| job.evacuation.as_ref() != Some(&it.id)))
+    });
+    if is_ordered_by_others || cluster.catalog.machines.get(vm).is_some() {
+        return update;
+    }
+    match earlier {
+        // Storing it again voids a conclusion that was drawn before this disk had joined the VM.
+        Some(earlier) if earlier.moved_vm().is_some_and(|(_, to)| to == host) => {
+            return intents::store(cluster, update, earlier);
+        }
+        Some(earlier) => update = update.and(cancel(cluster, earlier)),
+        None => {}
+    }
+    if cluster.is_closed(host) || cluster.catalog.of_vm(vm).all(|it| it.owner.host == *host) {
+        return update;
+    }
+    order_following(cluster, update, vm, host)
 }
 
 /// A new intent that moves every disk of `vm` to `to`.

@@ -99,6 +99,63 @@ async fn each_role_may_do_only_its_part() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = patiently(start(directory.path())).await;
+    let volume = "0b5e1c52-7d0a-4c57-9a41-3f6f0d2e8a19";
+    patiently(cluster.create(volume, "ash")).await;
+    let handover = r#"{"disks": [{"disk": "VOLUME", "to": 2}]}"#;
+    for (role, request, body, expected) in [
+        (Role::Cinder, "GET disks/VOLUME", "", 200),
+        (Role::Cinder, "GET hosts", "", 200),
+        (Role::Cinder, "GET disks", "", 403),
+        (Role::Cinder, "GET disks/db", "", 403),
+        (Role::Cinder, "DELETE disks/db", "", 403),
+        (Role::Cinder, "GET registry/backup", "", 403),
+        (Role::Cinder, "POST hosts/ash/cordon", "", 403),
+        (Role::Cinder, "POST disks/VOLUME/force-start", "{}", 403),
+        (
+            Role::Cinder,
+            "POST disks",
+            r#"{"name": "web", "size_bytes": 512}"#,
+            403,
+        ),
+        (
+            Role::Cinder,
+            "POST disks",
+            r#"{"name": "VOLUME", "from": "db"}"#,
+            403,
+        ),
+        (Role::Cinder, "POST handovers", handover, 403),
+        (Role::Nova, "GET disks/VOLUME", "", 200),
+        (Role::Nova, "DELETE disks/VOLUME", "", 403),
+        (Role::Nova, "PUT disks/VOLUME/attachments/birch", "", 403),
+        (
+            Role::Nova,
+            "PUT disks/VOLUME/attachments/ash?mode=force",
+            "",
+            409,
+        ),
+        (Role::Nova, "POST handovers", handover, 409),
+    ] {
+        let (method, path) = request.split_once(' ').unwrap();
+        let url = format!("https://{}/v1/{path}", cluster.addresses[0]);
+        let sending = wire::http_client(&issue(directory.path(), role, "ash"))
+            .request(method.parse().unwrap(), url.replace("VOLUME", volume))
+            .header("content-type", "application/json")
+            .body(body.replace("VOLUME", volume));
+        let answer = patiently(until(async || {
+            let answer = sending.try_clone()?.send().await.ok();
+            answer.filter(|it| it.status() != StatusCode::SERVICE_UNAVAILABLE)
+        }));
+        let answer = answer.await;
+        assert_eq!(answer.status(), expected, "{role}: {request}");
+        let text = answer.text().await.unwrap();
+        assert_eq!(text.contains("may not"), expected != 200, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revoked_host_is_shut_out_until_it_has_a_new_certificate() {
     let directory = tempfile::tempdir().unwrap();
     patiently(async {

@@ -83,7 +83,10 @@ async fn post(cluster: &Cluster, disks: &[DiskHandover]) -> StatusCode {
     let disks = disks.to_vec();
     let request = cluster.request(Method::POST, "/v1/handovers");
     request
-        .json(&Handover { disks })
+        .json(&Handover {
+            disks,
+            follow: false,
+        })
         .send()
         .await
         .unwrap()
@@ -162,6 +165,7 @@ async fn a_successor_needs_a_source_that_holds_the_disk_and_runs(cluster: Cluste
             mode,
             resume: None,
             from,
+            follow: false,
         };
         cluster.client.attach_with(&db, &beech, options).await
     };

@@ -29,7 +29,7 @@ boot() {
   exec "$libraries"/ld-linux*.so.? --library-path "$libraries:$libraries/systemd" \
     "$base/usr/bin/systemd-nspawn" --boot --directory=root --machine="$name" \
     --register=no --keep-unit --resolv-conf=off --link-journal=no --console=passive \
-    --network-namespace-path=/proc/self/ns/net --system-call-filter=pidfd_getfd \
+    --network-namespace-path=/proc/self/ns/net --capability=CAP_NET_ADMIN --system-call-filter=pidfd_getfd \
     --bind="$shared" --bind="${log%/*}:/var/log/sandbox" --bind="$drive/srv:/srv"
 }
 

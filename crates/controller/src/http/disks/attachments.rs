@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::disks::{self, attachments};
 use crate::failure::{ApiError, ApiResult};
+use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::Versioned;
 use crate::{checks, vms};
@@ -64,6 +65,7 @@ async fn attach_disk(
         let entry = cluster.host_entry(&host)?;
         checks::expect_up(cluster, &host)?;
         let record = cluster.record(&disk)?;
+        openstack::expect_held(&caller, record, None)?;
         expect_socket_fits(cluster, &disk, &host)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
         let edit = disks::revise_within(cluster, edit, record, &attach, None)?;
@@ -71,6 +73,12 @@ async fn attach_disk(
         let after = attached(record).map_err(ApiError::conflict)?;
         let made = after.attachments.on(&host);
         let made = made.expect("a host that is attached has an attachment");
+        let edit = match &record.vm {
+            Some(vm) if options.follow && made.is_holder() => {
+                vms::follow_holder(cluster, edit, vm, &host)
+            }
+            _ => edit,
+        };
         Ok((edit, (record.id, made.number)))
     });
     let before = controller.read(|cluster| Some(cluster.record(&disk).ok()?.attachments.clone()));
@@ -196,8 +204,16 @@ async fn hand_over(
             "a handover needs 1 to {HANDOVER_DISKS_MAX} different disks"
         )));
     }
+    for disk in &disks {
+        openstack::expect_volume(&caller, disk)?;
+    }
     controller.await_hosts().await;
-    let decision = |cluster: &Cluster| Ok((attachments::hand_over(cluster, &request)?, ()));
+    let decision = |cluster: &Cluster| {
+        for part in &request.disks {
+            openstack::expect_held(&caller, cluster.record(&part.disk)?, Some(part.to))?;
+        }
+        Ok((attachments::hand_over(cluster, &request)?, ()))
+    };
     controller.decide(&caller, decision).await?;
     until_enforced(&controller, &Vec::from_iter(disks))
         .await

@@ -1,0 +1,114 @@
+"""Nova's libvirt driver, with one more kind of volume. `nova_names` lists what it overrides."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from pathlib import Path
+from typing import Any
+
+from nova import exception, objects
+from nova.context import RequestContext as Context
+from nova.virt.libvirt.driver import LibvirtDriver
+from nova.virt.libvirt.guest import Guest
+from oslo_config import cfg
+
+from . import PROTOCOL, domain, nova_names
+from .client import Client, Json, TidewaterError
+from .handovers import Handovers, Note
+
+CONF = cfg.CONF
+OPTIONS = [
+    cfg.ListOpt("controllers", default=[], help="The NAME:PORT of each of Tidewater's controllers."),
+    cfg.StrOpt("tls", default="/etc/nova/tidewater", help="The directory of this host's `nova` certificate."),
+]
+CONF.register_opts(OPTIONS, group="tidewater")
+
+
+def _is_ours(connection_info: Json) -> bool:
+    return connection_info.get("driver_volume_type") == PROTOCOL
+
+
+class Driver(LibvirtDriver):
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        if changes := nova_names.changes(LibvirtDriver):
+            raise exception.InvalidConfiguration(
+                f"Tidewater's driver does not fit this release of Nova: {'; '.join(changes)}. "
+                "Install a release of tidewater-openstack that was tested with it."
+            )
+        if CONF.libvirt.live_migration_permit_post_copy:
+            raise exception.InvalidConfiguration(
+                "Tidewater does not support post-copy migration. Turn live_migration_permit_post_copy off."
+            )
+        super().__init__(*args, **kwargs)
+        client = Client(CONF.tidewater.controllers, CONF.tidewater.tls, "nova", CONF.host)
+        self._handovers = Handovers(client, CONF.host, Path(CONF.state_path, "tidewater"), self._host.get_connection)
+
+    def init_host(self, host: str) -> None:
+        super().init_host(host)
+        threading.Thread(target=self._handovers.watch, name="tidewater-handovers", daemon=True).start()
+
+    def _get_volume_driver(self, connection_info: Json) -> Any:
+        if _is_ours(connection_info):
+            return domain.VolumeDriver(self._host, is_block_dev=False)
+        return super()._get_volume_driver(connection_info)
+
+    def _get_guest_memory_backing_config(self, *args: Any, **kwargs: Any) -> domain.SharedMemory:
+        # Any guest may get a volume later, and its memory cannot become shared while it runs.
+        return domain.SharedMemory(super()._get_guest_memory_backing_config(*args, **kwargs))
+
+    def extend_volume(self, context: Context, connection_info: Json, *args: Any, **kwargs: Any) -> None:
+        # The agent tells the guest of the new size.
+        if not _is_ours(connection_info):
+            super().extend_volume(context, connection_info, *args, **kwargs)
+
+    def swap_volume(
+        self, context: Context, old_connection_info: Json, new_connection_info: Json, *args: Any, **kwargs: Any
+    ) -> None:
+        if _is_ours(old_connection_info) or _is_ours(new_connection_info):
+            raise NotImplementedError("QEMU cannot copy to or from a Tidewater volume")
+        super().swap_volume(context, old_connection_info, new_connection_info, *args, **kwargs)
+
+    def _create_guest(self, context: Context, xml: str, instance: objects.Instance, *args: Any, **kwargs: Any) -> Guest:
+        with self._handovers.starting(instance.uuid, domain.disks(xml)):
+            return super()._create_guest(context, xml, instance, *args, **kwargs)
+
+    def suspend(self, context: Context, instance: objects.Instance) -> None:
+        self._handovers.before_save(instance.uuid, domain.disks(self._host.get_guest(instance).get_xml_desc()))
+        super().suspend(context, instance)
+
+    def _resume_guest_after_snapshot(
+        self, context: Context, live_snapshot: bool, original_power_state: int, instance: objects.Instance, guest: Guest
+    ) -> None:
+        # Nova may suspend a server in order to copy its local root disk.
+        with self._handovers.starting(instance.uuid, domain.disks(guest.get_xml_desc())):
+            super()._resume_guest_after_snapshot(context, live_snapshot, original_power_state, instance, guest)
+
+    def destroy(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
+        self._handovers.before_destruction(instance.uuid)
+        super().destroy(context, instance, *args, **kwargs)
+
+    def _live_migration_operation(
+        self,
+        context: Context,
+        instance: objects.Instance,
+        dest: str,
+        block_migration: bool,
+        migrate_data: objects.LibvirtLiveMigrateData,
+        guest: Guest,
+        *args: Any,
+        **kwargs: Any,
+    ) -> None:
+        self._handovers.before_migration(instance.uuid, domain.disks(guest.get_xml_desc()))
+        super()._live_migration_operation(
+            context, instance, dest, block_migration, migrate_data, domain.MigratingGuest(guest), *args, **kwargs
+        )
+        # The guest waits from now on, and Nova looks only twice a second. An error here would make Nova
+        # treat the migration as failed, so `post_live_migration` is left to insist.
+        with contextlib.suppress(TidewaterError, OSError):
+            self._handovers.send(instance.uuid, Note.MIGRATING, patience=0)
+
+    def post_live_migration(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
+        # Nova has Cinder detach this host next, which must come after the handover.
+        self._handovers.send(instance.uuid, Note.MIGRATING)
+        super().post_live_migration(context, instance, *args, **kwargs)
