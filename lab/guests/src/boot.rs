@@ -24,6 +24,7 @@ cp "$1"/boot/vmlinuz-* ../kernel
 
 /// `$1` has the boot loaders and their tools, `$2` has the kernel and the initial file system, and `$3` is the
 /// kernel's command line. The whole disk is one FAT file system, which both kinds of firmware accept.
+/// Its media byte is that of a hard disk, or OpenStack would take it for a damaged partition table.
 const MAKE_BOOT_DISK: &str = r#"
 set -e
 cd "$2"
@@ -34,7 +35,7 @@ cp "$1"/usr/lib/systemd/boot/efi/systemd-bootx64.efi esp/EFI/BOOT/BOOTX64.EFI
 printf 'linux /kernel\ninitrd /initrd\noptions %s\n' "$3" >esp/loader/entries/guest.conf
 printf 'DEFAULT guest\nLABEL guest\nLINUX kernel\nINITRD initrd\nAPPEND %s\n' "$3" >esp/syslinux.cfg
 rm -f boot.raw
-mformat -C -i boot.raw -t 64 -h 64 -s 32 ::
+mformat -C -m 0xf8 -i boot.raw -t 64 -h 64 -s 32 ::
 mcopy -s -i boot.raw esp/* ::
 syslinux --install boot.raw
 "#;
