@@ -11,7 +11,7 @@ class Settings:
     """`standby` is `sync`, `async` or None, and `limits` is the body of a request to set the limits."""
 
     standby: str | None
-    limits: dict[str, int | None]
+    limits: dict[str, int]
 
 
 def parse(extra_specs: dict[str, str], qos_specs: dict[str, str]) -> Settings:
@@ -22,12 +22,12 @@ def parse(extra_specs: dict[str, str], qos_specs: dict[str, str]) -> Settings:
     standby = extra_specs.get(STANDBY, "none").strip().lower()
     if standby not in ("sync", "async", "none"):
         raise ValueError(f"{STANDBY} must be sync, async or none, and not {standby!r}")
-    limits: dict[str, int | None] = dict.fromkeys(LIMITS.values())
+    # A limit of 0 is lifted, in Tidewater as in libvirt.
+    limits = dict.fromkeys(LIMITS.values(), 0)
     for key, value in qos_specs.items():
         if key not in LIMITS:
             raise ValueError(f"Tidewater cannot limit {key}. Use {' or '.join(LIMITS)}")
         if not value.strip().isdecimal():
             raise ValueError(f"{key} must be a whole number, and not {value!r}")
-        # As in libvirt, 0 means that there is no limit.
-        limits[LIMITS[key]] = int(value) or None
+        limits[LIMITS[key]] = int(value)
     return Settings(None if standby == "none" else standby, limits)

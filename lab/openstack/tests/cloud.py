@@ -13,7 +13,7 @@ from catalog import administrator
 
 HOSTS = ["ash", "birch", "cedar"]
 # This is no speed target. It must outlast OpenStack's own timeouts on a busy machine.
-TIMEOUT_SECONDS = 240
+TIMEOUT_SECONDS = 120
 SESSION = administrator()
 
 Report = namedtuple("Report", "boot sectors found synced")
@@ -59,6 +59,7 @@ def prepare():
     neutron("GET", "networks")
     until("the compute hosts", lambda: len(nova("GET", "os-hypervisors")["hypervisors"]) == len(HOSTS))
     until("Cinder's back end", lambda: cinder("GET", "scheduler-stats/get_pools")["pools"])
+    cinder("PUT", "os-quota-class-sets/default", {"quota_class_set": {"volumes": 100}})
     if glance("GET", "images?name=guest")["images"]:
         return
     formats = {"disk_format": "raw", "container_format": "bare"}
