@@ -2,7 +2,8 @@
 //!
 //! A domain uses one of Tidewater's disks *through an attachment* if it names that disk's vhost-user socket,
 //! or an export such as `follow/db@1-9f2c41ab/3`. A disk that is reached through a plain export is left alone,
-//! because attaching it would make that export read-only.
+//! because attaching it would make that export read-only. So are all the disks of a domain that OpenStack's Nova
+//! has defined, because Nova's own driver attaches those, and its database must know of every start and migration.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,6 +12,9 @@ use std::path::{Path, PathBuf};
 use roxmltree::{Document, Node};
 use tidewater_api::libvirt::Exports;
 use tidewater_ownership::{AttachmentNumber, DiskName};
+
+/// The namespace of Nova's metadata, less its version.
+const NOVA_NAMESPACE: &str = "http://openstack.org/xmlns/libvirt/nova/";
 
 /// What Tidewater needs to know of a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +67,12 @@ impl DomainXml {
             Document::parse(text).map_err(|why| format!("its XML is unreadable: {why}"))?;
         let domain = document.root_element();
         let devices = || children(domain, "devices");
-        let disks = || devices().flat_map(|devices| children(devices, "disk"));
+        let is_ours = !is_novas(domain);
+        let disks = || {
+            devices()
+                .filter(|_| is_ours)
+                .flat_map(|devices| children(devices, "disk"))
+        };
         let nvram = children(domain, "os").find_map(|os| children(os, "nvram").next().map(nvram));
         let has_nvram = nvram.is_some();
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
@@ -137,6 +146,12 @@ pub(crate) fn children<'a, 'text>(
     parent
         .children()
         .filter(move |child| child.has_tag_name(name))
+}
+
+fn is_novas(domain: Node) -> bool {
+    let notes = children(domain, "metadata").flat_map(|it| it.children());
+    let mut namespaces = notes.filter_map(|it| it.tag_name().namespace());
+    namespaces.any(|it| it.starts_with(NOVA_NAMESPACE))
 }
 
 /// Reads an `<nvram>` element, which has its file's path either as its text or in a `<source>`.
@@ -219,6 +234,18 @@ mod tests {
 
     fn parsed() -> DomainXml {
         DomainXml::parse(XML, Path::new("/sockets/")).unwrap()
+    }
+
+    #[test]
+    fn a_domain_of_novas_is_left_alone() {
+        let disks = |namespace: &str| {
+            let note =
+                format!("<metadata><n:instance xmlns:n='{namespace}1.1'/></metadata></domain>");
+            let xml = DomainXml::parse(&XML.replace("</domain>", &note), Path::new("/sockets/"));
+            xml.unwrap().disks
+        };
+        assert!(disks(NOVA_NAMESPACE).is_empty());
+        assert!(!disks("urn:other:").is_empty());
     }
 
     #[test]

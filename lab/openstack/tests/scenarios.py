@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import cloud
 from cloud import HOSTS, Server, Volume, cinder, glance, image, nova, on, tidewater, until, volume_type
@@ -31,6 +32,16 @@ class Short(Scenario):
             server.check()
         server.act("reboot", {"type": "HARD"})
         server.check(rebooted=True)
+
+    def test_a_nova_with_other_private_names_is_refused(self):
+        from nova import exception, objects
+
+        objects.register_all()
+        from tidewater_openstack.compute import Driver, LibvirtDriver
+
+        for replacement, complaint in (None, "is gone"), (lambda self, xml: None, "no longer begins with"):
+            with mock.patch.object(LibvirtDriver, "_create_guest", replacement):
+                self.assertRaisesRegex(exception.InvalidConfiguration, f"_create_guest {complaint}", Driver, None)
 
 
 class Servers(Scenario):
