@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import threading
 from pathlib import Path
 from typing import Any
@@ -13,9 +14,10 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.guest import Guest
 from oslo_config import cfg
 
-from . import PROTOCOL, domain, nova_names
+from . import PROTOCOL, domain, nova_names, recovery
 from .client import Client, Json, TidewaterError
-from .handovers import Handovers, Note
+from .handovers import Handovers
+from .notes import Note, Notes
 
 CONF = cfg.CONF
 OPTIONS = [
@@ -31,7 +33,7 @@ def _is_ours(connection_info: Json) -> bool:
 
 class Driver(LibvirtDriver):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
-        if changes := nova_names.changes(LibvirtDriver):
+        if changes := nova_names.changes():
             raise exception.InvalidConfiguration(
                 f"Tidewater's driver does not fit this release of Nova: {'; '.join(changes)}. "
                 "Install a release of tidewater-openstack that was tested with it."
@@ -42,11 +44,15 @@ class Driver(LibvirtDriver):
             )
         super().__init__(*args, **kwargs)
         client = Client(CONF.tidewater.controllers, CONF.tidewater.tls, "nova", CONF.host)
-        self._handovers = Handovers(client, CONF.host, Path(CONF.state_path, "tidewater"), self._host.get_connection)
+        self._notes = Notes(Path(CONF.state_path, "tidewater"))
+        self._handovers = Handovers(client, CONF.host, self._notes, self._host.get_connection)
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
         threading.Thread(target=self._handovers.watch, name="tidewater-handovers", daemon=True).start()
+        for server in self._notes.servers(Note.UNFINISHED):
+            arguments = self.virtapi._compute, self._handovers, self._notes, server
+            threading.Thread(target=recovery.conclude, args=arguments, daemon=True).start()
 
     def _get_volume_driver(self, connection_info: Json) -> Any:
         if _is_ours(connection_info):
@@ -87,6 +93,20 @@ class Driver(LibvirtDriver):
     def destroy(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
         self._handovers.before_destruction(instance.uuid)
         super().destroy(context, instance, *args, **kwargs)
+
+    def live_migration(
+        self,
+        context: Context,
+        instance: objects.Instance,
+        dest: str,
+        post_method: functools.partial[None],
+        recover_method: functools.partial[None],
+        block_migration: bool = False,
+        migrate_data: objects.LibvirtLiveMigrateData | None = None,
+    ) -> None:
+        arguments = {"dest": dest, "block_migration": block_migration, "migrate_data": migrate_data}
+        with recovery.unfinished(self._notes, instance.uuid, arguments | post_method.keywords):
+            super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
 
     def _live_migration_operation(
         self,

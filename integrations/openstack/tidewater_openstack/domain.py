@@ -45,7 +45,7 @@ class SharedMemory(config.LibvirtConfigGuestMemoryBacking):
     def __init__(self, usual: config.LibvirtConfigGuestMemoryBacking | None) -> None:
         super().__init__()
         if usual is not None:
-            vars(self).update(vars(usual))
+            self.__dict__.update(vars(usual))
         self.sharedaccess = True
 
     def format_dom(self) -> etree._Element:

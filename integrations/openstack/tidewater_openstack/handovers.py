@@ -5,40 +5,26 @@ no harm if it comes late or twice. It is sent only once libvirt shows success, b
 """
 
 import contextlib
-import json
 import math
-import os
 import time
 from collections.abc import Callable, Iterator
-from enum import StrEnum
-from pathlib import Path
 from typing import Any
 
 import libvirt
 from oslo_log import log
 
 from .client import Client, ConflictError, NotFoundError, TidewaterError
+from .notes import Note, Notes
 
 LOG = log.getLogger(__name__)
 WATCH_SECONDS = 1
 
 
-class Note(StrEnum):
-    """The kinds of file that a server can have here."""
-
-    # The run of each disk from which its memory was saved.
-    SAVED = "saved"
-    # The handovers that are due if its migration succeeds, or if its memory is restored.
-    MIGRATING = "migrating"
-    RESTORING = "restoring"
-
-
 class Handovers:
     """The handovers of one host. A server is named by its UUID."""
 
-    def __init__(self, client: Client, host: str, directory: Path, connect: Callable[[], libvirt.virConnect]) -> None:
-        self._client, self._host, self._directory, self._connect = client, host, directory, connect
-        directory.mkdir(exist_ok=True)
+    def __init__(self, client: Client, host: str, notes: Notes, connect: Callable[[], libvirt.virConnect]) -> None:
+        self._client, self._host, self._notes, self._connect = client, host, notes, connect
 
     def before_migration(self, server: str, disks: list[str]) -> None:
         parts = []
@@ -47,18 +33,18 @@ class Handovers:
             if not disk.get("successor"):
                 raise ConflictError(f"the volume {name} is not attached to the migration's destination")
             parts.append({"disk": name, "from": disk["holder"]["run"], "to": disk["successor"]["attachment"]})
-        self._write(server, Note.MIGRATING, parts)
+        self._notes.write(server, Note.MIGRATING, parts)
 
     def before_save(self, server: str, disks: list[str]) -> None:
-        self._write(server, Note.SAVED, {name: self._held(name)["holder"]["run"] for name in disks})
+        self._notes.write(server, Note.SAVED, {name: self._held(name)["holder"]["run"] for name in disks})
 
     @contextlib.contextmanager
     def starting(self, server: str, disks: list[str]) -> Iterator[None]:
         """Surrounds the start of a QEMU, which restores the server's memory if libvirt has saved any."""
         domain = self._domain(server)
         if disks and domain is not None and domain.hasManagedSaveImage():
-            runs = self._read(server, Note.SAVED) or {}
-            self._write(server, Note.RESTORING, [self._resume(name, runs.get(name)) for name in disks])
+            runs = self._notes.read(server, Note.SAVED) or {}
+            self._notes.write(server, Note.RESTORING, [self._resume(name, runs.get(name)) for name in disks])
             yield
             self.send(server, Note.RESTORING)
             return
@@ -74,11 +60,11 @@ class Handovers:
             with contextlib.suppress(ConflictError, NotFoundError):
                 self.send(server, Note.MIGRATING)
         for note in Note:
-            self._write(server, note, None)
+            self._notes.write(server, note, None)
 
     def send(self, server: str, note: Note, patience: float = math.inf) -> None:
         """Sends a handover that has been written down, unless that has been done."""
-        parts = self._read(server, note)
+        parts = self._notes.read(server, note)
         if parts is None:
             return
         start = time.monotonic()
@@ -86,22 +72,31 @@ class Handovers:
             self._client.call("POST", "handovers", {"disks": parts, "follow": True}, patience=patience)
         except (ConflictError, NotFoundError) as refusal:
             LOG.error("The server %s has lost its volumes, and needs a hard reboot: %s", server, refusal)
-            self._strike(server, note, parts)
+            self._notes.strike(server, note, parts)
             raise
         LOG.info("Handed the volumes of %s over in %.3f s", server, time.monotonic() - start)
-        self._strike(server, note, parts)
+        self._notes.strike(server, note, parts)
 
     def watch(self) -> None:
         """Sends the handovers that an earlier nova-compute has left. Its migrations may still be under way."""
         while True:
             for note in Note.MIGRATING, Note.RESTORING:
-                for path in self._directory.glob(f"*.{note}"):
+                for server in self._notes.servers(note):
                     try:
-                        if self._is_due(path.stem, note):
-                            self.send(path.stem, note, patience=0)
+                        if self._is_due(server, note):
+                            self.send(server, note, patience=0)
                     except Exception:
-                        LOG.exception("Cannot hand the volumes of %s over", path.stem)
+                        LOG.exception("Cannot hand the volumes of %s over", server)
             time.sleep(WATCH_SECONDS)
+
+    def has_migrated(self, server: str) -> bool | None:
+        """How a migration has ended according to libvirt, or None if that is not certain yet."""
+        domain = self._domain(server)
+        if domain is None:
+            return True
+        # In a migration that succeeds, the job lasts until the old QEMU has ended.
+        is_idle = domain.isActive() and domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
+        return False if is_idle and domain.isActive() else None
 
     def _is_due(self, server: str, note: Note) -> bool:
         domain = self._domain(server)
@@ -131,33 +126,3 @@ class Handovers:
         query = {"mode": "successor", "resume": run}
         successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query)
         return {"disk": name, "from": run, "to": successor["attachment"]}
-
-    def _read(self, server: str, note: Note) -> Any:
-        try:
-            return json.loads((self._directory / f"{server}.{note}").read_text())
-        except FileNotFoundError:
-            return None
-
-    def _strike(self, server: str, note: Note, sent: object) -> None:
-        if self._read(server, note) == sent:
-            self._write(server, note, None)
-
-    def _write(self, server: str, note: Note, contents: object) -> None:
-        """Replaces a note durably, or removes it if there are no contents."""
-        path = self._directory / f"{server}.{note}"
-        if contents:
-            draft = path.with_suffix(".new")
-            with draft.open("w") as file:
-                json.dump(contents, file)
-                file.flush()
-                os.fsync(file.fileno())
-            draft.replace(path)
-        elif path.exists():
-            path.unlink(missing_ok=True)
-        else:
-            return
-        directory = os.open(self._directory, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)

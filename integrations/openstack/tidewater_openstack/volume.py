@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from cinder import context as cinder_context
 from cinder import coordination, exception, objects
+from cinder.context import RequestContext as Context
 from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_concurrency import processutils
@@ -24,8 +25,6 @@ OPTIONS = [
     cfg.StrOpt("tidewater_tls", default="/etc/cinder/tidewater", help="The directory of a `cinder` certificate."),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
-
-Context = cinder_context.RequestContext
 
 
 class Driver(driver.VolumeDriver):

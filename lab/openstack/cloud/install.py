@@ -126,7 +126,9 @@ def start_stores() -> None:
     )
     append("/etc/rabbitmq/rabbitmq.conf", "default_user=lab", "default_pass=lab")
     # Erlang's schedulers would otherwise spin while they are idle.
-    append("/etc/rabbitmq/rabbitmq-env.conf", 'SERVER_ADDITIONAL_ERL_ARGS="+S 2 +sbwt none +sbwtdcpu none +sbwtdio none"')
+    append(
+        "/etc/rabbitmq/rabbitmq-env.conf", 'SERVER_ADDITIONAL_ERL_ARGS="+S 2 +sbwt none +sbwtdcpu none +sbwtdio none"'
+    )
     shell("""
         systemctl start --no-block rabbitmq-server memcached
         systemctl start mariadb

@@ -7,7 +7,19 @@ from pathlib import Path
 from unittest import mock
 
 import cloud
-from cloud import HOSTS, Server, Volume, cinder, glance, image, nova, on, tidewater, until, volume_type
+from cloud import (
+    HOSTS,
+    Server,
+    Volume,
+    cinder,
+    glance,
+    image,
+    nova,
+    on,
+    tidewater,
+    until,
+    volume_type,
+)
 
 
 def setUpModule():
@@ -168,7 +180,7 @@ class Kills(Scenario):
     """Each kills one service while the memory is on its way, and keeps it down until the guest has arrived."""
 
     @contextlib.contextmanager
-    def migration_without(self, host, service):
+    def migration_without(self, host, service, signal_for_new_qemu="CONT"):
         self.server, self.root = self.boot()
         self.server.start_migration("birch")
         # The copy stands still while the new QEMU is stopped.
@@ -176,7 +188,7 @@ class Kills(Scenario):
         copying = "ss -Htn state established '( sport >= 49152 and sport <= 49215 )' -p | grep -q qemu"
         on("birch", f'timeout {cloud.TIMEOUT_SECONDS} sh -c "until {copying}; do :; done" && kill -STOP {qemu}')
         with killed(host, service):
-            on("birch", f"kill -CONT {qemu}")
+            on("birch", f"kill -{signal_for_new_qemu} {qemu}")
             until("libvirt's migration", lambda: len(self.hosts_with_qemu()) == 1)
             yield
 
@@ -212,6 +224,20 @@ class Kills(Scenario):
         with self.migration_without("ash", "nova-compute"):
             self.assertEqual(self.root.disk()["holder"]["host"], "ash")
         until("the guest to hold its volume", lambda: [self.root.disk()["holder"]["host"]] == self.hosts_with_qemu())
+        until("Nova to name the new host", lambda: self.server.host() == "birch")
+        self.check()
+
+    def test_the_sources_nova_and_the_new_qemu(self):
+        with self.migration_without("ash", "nova-compute", "KILL"):
+            pass
+        until("Nova to give the migration up", lambda: len(self.root.show()["attachments"]) == 1)
+        self.check()
+        self.server.migrate("birch")
+        self.check()
+
+    def test_the_destinations_agent(self):
+        with self.migration_without("birch", "tidewater-agent"):
+            pass
         self.check()
 
 
