@@ -13,7 +13,7 @@ from catalog import administrator
 
 HOSTS = ["ash", "birch", "cedar"]
 # This is no speed target. It must outlast OpenStack's own timeouts on a busy machine.
-TIMEOUT_SECONDS = 120
+TIMEOUT_SECONDS = 240
 SESSION = administrator()
 
 Report = namedtuple("Report", "boot sectors found synced")
@@ -51,6 +51,23 @@ def until(what, probe):
         assert time.monotonic() < deadline, f"waited in vain for {what}"
         time.sleep(0.5)
     return result
+
+
+def reboot(host):
+    """Reboots a compute host, and waits until its nova-compute has reported again."""
+
+    def reported_at():
+        return nova("GET", f"os-services?host={host}")["services"][0]["updated_at"]
+
+    def boot_id():
+        command = ["ssh", host, "cat /proc/sys/kernel/random/boot_id"]
+        return subprocess.run(command, check=False, capture_output=True, text=True).stdout
+
+    old_boot = boot_id()
+    on(host, "systemd-run --quiet --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot")
+    until(f"{host} to boot", lambda: boot_id() not in ("", old_boot))
+    old_report = reported_at()
+    until(f"Nova on {host}", lambda: reported_at() != old_report)
 
 
 def prepare():

@@ -241,6 +241,27 @@ class Kills(Scenario):
         self.check()
 
 
+class Rollouts(Scenario):
+    def test_every_host_reboots_while_an_operator_migrates_the_guest(self):
+        server, _ = self.boot()
+        rollout = tidewater("rollout", "start", "--all", "--max-out", "1")["id"]
+
+        def host_that_is(*states):
+            hosts = tidewater("rollout", "show", rollout)["hosts"]
+            return next((it["name"] for it in hosts if it["state"] in states), None)
+
+        for _ in HOSTS:
+            host = until("a host's turn", lambda: host_that_is("draining", "ready"))
+            if server.host() == host:
+                server.migrate(next(it for it in HOSTS if it != host))
+            until("the host to be empty", lambda: host_that_is("ready"))
+            tidewater("rollout", "take", rollout, "--host", host)
+            cloud.reboot(host)
+            tidewater("rollout", "done", rollout, "--host", host)
+        until("the rollout's end", lambda: tidewater("rollout", "show", rollout).get("ended_at"))
+        server.check()
+
+
 class Tempest(unittest.TestCase):
     def test_volumes_attachments_and_live_migration(self):
         subprocess.run([Path(__file__).with_name("tempest.sh")], check=True)
