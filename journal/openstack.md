@@ -43,7 +43,21 @@ are in the Nova driver, and rest on the registry's checks. Nothing replaces its 
 
 ## What has been shown
 
-RESULTS
+The cloud had three cores of a busy machine, a debug build, TLS, the embedded store and volumes of 1 GiB. It starts in about a minute.
+
+| tests | result |
+| --- | --- |
+| `Short`: two volumes, three live migrations and a hard reboot | passes, in 69 s |
+| `Servers`, `Volumes` and `Evacuations` | Each passed once, before `recovery.py` was added. |
+| `Kills`: either nova-compute, either agent, cinder-volume or the controller, from the memory's copy until the guest has arrived | pass |
+| `Rollouts`: all three hosts reboot, and the test orders the migrations from Nova | passed once |
+| Tempest 47, once and before `recovery.py` | Of 206, 180 passed and none failed, in 272 s. |
+
+Tempest skipped 26. They need snapshots (11), backups (3), multi-attach (2), a second back end (2), or else encryption, managing an existing volume, a TPM, a serial console or Nova's manager role (one each).
+Three need trunk ports, which this Neutron lacks. They fail, and Tempest turns that into a skip because it marks them as unstable.
+
+The driver logs how long each handover's request takes. Of 44, which include resumes and the tests with kills, the median took 73 ms. Forty took 23 to 224 ms, and four took 1.1 to 2.2 s.
+That is only a part of the guest's wait, which begins before libvirt's call returns.
 
 ## Wrong guesses
 
@@ -66,7 +80,8 @@ The reconciler already copies a VM's disks, orders its machine to migrate, and h
 
 ## Left to do
 
-- The draining above, and the test in which a rollout reboots all three hosts. No test reboots a compute host yet.
+- The draining above, after which `Rollouts` must order no migration itself.
+- `scripts/test` starts the short scenario, but has not been run with it. Nor has `scripts/test-openstack` been run with an empty cache.
 - Kills at the other steps: in `pre_live_migration`, and within Cinder's calls. A source that dies before `live_migration` has written its note leaves the destination's attachment in Cinder.
 - The guest's own wait for a handover, beside the same migration on a local disk.
 - `follow` is dropped if another move is under way or the host is cordoned, and nothing takes it up later. It has no test below the cloud, and none with disks so large that the VM outruns them.
