@@ -12,6 +12,7 @@ mod failover;
 pub mod health;
 pub mod libvirt;
 pub mod metrics;
+pub mod nova;
 mod operator;
 mod resolver;
 pub mod suspension;

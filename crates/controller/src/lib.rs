@@ -42,6 +42,7 @@ mod intents;
 mod libvirt;
 mod monitoring;
 mod moves;
+mod nova;
 pub mod placement;
 pub mod planner;
 mod reading;

@@ -35,12 +35,14 @@ pub enum Role {
     Cinder,
     /// OpenStack's compute service on one host, which hands volumes over. The name is the host's name.
     Nova,
+    /// The service that tells the controllers about Nova, and asks Nova for their migrations.
+    Bridge,
 }
 
 /// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{0:?} is not a role: use controller, host, libvirt, operator, viewer, guest, cinder or nova"
+    "{0:?} is not a role: use controller, host, libvirt, operator, viewer, guest, cinder, nova or bridge"
 )]
 pub struct UnknownRole(String);
 
@@ -114,7 +116,7 @@ impl fmt::Display for Serial {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Controller,
         Self::Host,
         Self::Operator,
@@ -123,6 +125,7 @@ impl Role {
         Self::Libvirt,
         Self::Cinder,
         Self::Nova,
+        Self::Bridge,
     ];
 
     /// Returns the role as it is spelled in a certificate and on the command line.
@@ -136,6 +139,7 @@ impl Role {
             Self::Libvirt => "libvirt",
             Self::Cinder => "cinder",
             Self::Nova => "nova",
+            Self::Bridge => "bridge",
         }
     }
 }

@@ -44,7 +44,7 @@ pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, is_volume
 pub use liveness::{LivenessProbe, check_open};
 pub use low_water::LowWaterReader;
 pub use packet_size::dropped_packet_size;
-pub use revocation::Revocation;
+pub use revocation::{Revocation, filed_under};
 pub use rustls;
 pub use security::Security;
 pub use tcp::{TcpSendCounters, transferred_bytes};

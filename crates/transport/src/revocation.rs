@@ -1,5 +1,6 @@
 //! Revoked certificates, and the test of whether an identity is among them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
@@ -20,13 +21,25 @@ pub struct Revocation {
     pub serials: BTreeSet<Serial>,
 }
 
+/// The role and the name of the [`Revocation`] that is about the holder with this `role` and `name`.
+///
+/// Every controller and agent must be able to read every revocation, and some builds of version 10 do not know
+/// OpenStack's roles. So those are filed as guests, under names that no disk can have.
+pub fn filed_under(role: Role, name: &str) -> (Role, Cow<'_, str>) {
+    match role {
+        Role::Cinder | Role::Nova | Role::Bridge => (Role::Guest, format!("{role}:{name}").into()),
+        _ => (role, name.into()),
+    }
+}
+
 impl Revocation {
     /// Whether this revocation includes the certificate that proved `identity`. Revoking a host
     /// revokes its libvirt service and its Nova too.
     pub fn covers(&self, identity: &Identity) -> bool {
         let is_hosts_service = self.role == Role::Host
             && (identity.is(Role::Libvirt, &self.name) || identity.is(Role::Nova, &self.name));
-        (identity.is(self.role, &self.name) || is_hosts_service)
+        let (role, name) = filed_under(identity.role, &identity.name);
+        ((role == self.role && name == self.name) || is_hosts_service)
             && (self
                 .issued_until
                 .is_some_and(|until| identity.issued_at <= until)
@@ -41,7 +54,9 @@ pub(crate) struct Revocations(BTreeMap<String, Vec<Revocation>>);
 
 impl Revocations {
     pub(crate) fn cover(&self, identity: &Identity) -> bool {
-        let mut same_name = self.0.get(&identity.name).into_iter().flatten();
+        let (_, filed_name) = filed_under(identity.role, &identity.name);
+        let names = [identity.name.as_str(), &filed_name];
+        let mut same_name = names.into_iter().filter_map(|it| self.0.get(it)).flatten();
         same_name.any(|revocation| revocation.covers(identity))
     }
 }

@@ -123,9 +123,6 @@ impl Version {
     /// The first version in which backlogs are sent, and a standby's log is folded, in the rounds before a cutover.
     pub const BACKLOGS_AHEAD: Self = Self(10);
 
-    /// The first version that knows the roles `cinder` and `nova`.
-    pub const OPENSTACK: Self = Self(10);
-
     /// The version of this build.
     pub const CURRENT: Self = Self(10);
 

@@ -85,10 +85,11 @@ class Client:
         *,
         query: dict[str, str] | None = None,
         patience: float = PATIENCE_SECONDS,
+        is_idempotent: bool = False,
     ) -> Any:
         """Tries every controller at least once, and goes on for `patience` seconds while the outcome is unknown."""
         target = f"{path}?{urlencode(query)}" if query else path
-        headers = {} if method == "GET" else {"Idempotency-Key": str(uuid.uuid4())}
+        headers = {} if method == "GET" or is_idempotent else {"Idempotency-Key": str(uuid.uuid4())}
         start = time.monotonic()
         while True:
             first = self._preferred
@@ -118,7 +119,7 @@ class Client:
         try:
             if "Tidewater-First-Mark" in headers:
                 headers["Tidewater-Retry"] = "1"
-            elif method != "GET":
+            elif "Idempotency-Key" in headers:
                 connection.request("GET", "/v1/registry/mark")
                 response = connection.getresponse()
                 mark = response.read()

@@ -14,9 +14,10 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.guest import Guest
 from oslo_config import cfg
 
-from . import PROTOCOL, domain, nova_names, recovery
+from . import domain, nova_names, recovery
 from .client import Client, Json, TidewaterError
 from .handovers import Handovers
+from .leftovers import Leftovers
 from .notes import Note, Notes
 
 CONF = cfg.CONF
@@ -25,10 +26,6 @@ OPTIONS = [
     cfg.StrOpt("tls", default="/etc/nova/tidewater", help="The directory of this host's `nova` certificate."),
 ]
 CONF.register_opts(OPTIONS, group="tidewater")
-
-
-def _is_ours(connection_info: Json) -> bool:
-    return connection_info.get("driver_volume_type") == PROTOCOL
 
 
 class Driver(LibvirtDriver):
@@ -46,16 +43,18 @@ class Driver(LibvirtDriver):
         client = Client(CONF.tidewater.controllers, CONF.tidewater.tls, "nova", CONF.host)
         self._notes = Notes(Path(CONF.state_path, "tidewater"))
         self._handovers = Handovers(client, CONF.host, self._notes, self._host.get_connection)
+        self._leftovers = Leftovers(self.virtapi._compute, client, self._handovers, self._notes)
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
         threading.Thread(target=self._handovers.watch, name="tidewater-handovers", daemon=True).start()
+        threading.Thread(target=self._leftovers.watch, name="tidewater-leftovers", daemon=True).start()
         for server in self._notes.servers(Note.UNFINISHED):
             arguments = self.virtapi._compute, self._handovers, self._notes, server
             threading.Thread(target=recovery.conclude, args=arguments, daemon=True).start()
 
     def _get_volume_driver(self, connection_info: Json) -> Any:
-        if _is_ours(connection_info):
+        if domain.is_ours(connection_info):
             return domain.VolumeDriver(self._host, is_block_dev=False)
         return super()._get_volume_driver(connection_info)
 
@@ -65,13 +64,13 @@ class Driver(LibvirtDriver):
 
     def extend_volume(self, context: Context, connection_info: Json, *args: Any, **kwargs: Any) -> None:
         # The agent tells the guest of the new size.
-        if not _is_ours(connection_info):
+        if not domain.is_ours(connection_info):
             super().extend_volume(context, connection_info, *args, **kwargs)
 
     def swap_volume(
         self, context: Context, old_connection_info: Json, new_connection_info: Json, *args: Any, **kwargs: Any
     ) -> None:
-        if _is_ours(old_connection_info) or _is_ours(new_connection_info):
+        if domain.is_ours(old_connection_info) or domain.is_ours(new_connection_info):
             raise NotImplementedError("QEMU cannot copy to or from a Tidewater volume")
         super().swap_volume(context, old_connection_info, new_connection_info, *args, **kwargs)
 
@@ -93,6 +92,13 @@ class Driver(LibvirtDriver):
     def destroy(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
         self._handovers.before_destruction(instance.uuid)
         super().destroy(context, instance, *args, **kwargs)
+
+    def check_can_live_migrate_source(
+        self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any
+    ) -> objects.LibvirtLiveMigrateData:
+        migrate_data = super().check_can_live_migrate_source(context, instance, *args, **kwargs)
+        self._leftovers.before_migration(instance, migrate_data)
+        return migrate_data
 
     def live_migration(
         self,

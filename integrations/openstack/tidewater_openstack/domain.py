@@ -9,7 +9,12 @@ from nova.virt.libvirt import config
 from nova.virt.libvirt.guest import Guest
 from nova.virt.libvirt.volume import volume
 
+from . import PROTOCOL
 from .client import Json
+
+
+def is_ours(connection_info: Json) -> bool:
+    return connection_info.get("driver_volume_type") == PROTOCOL
 
 
 class Disk(config.LibvirtConfigGuestDisk):

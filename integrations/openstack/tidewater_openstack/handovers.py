@@ -59,7 +59,7 @@ class Handovers:
         if self._is_due(server, Note.MIGRATING):
             with contextlib.suppress(ConflictError, NotFoundError):
                 self.send(server, Note.MIGRATING)
-        for note in Note:
+        for note in set(Note) - {Note.ATTACHED}:
             self._notes.write(server, note, None)
 
     def send(self, server: str, note: Note, patience: float = math.inf) -> None:
@@ -69,7 +69,7 @@ class Handovers:
             return
         start = time.monotonic()
         try:
-            self._client.call("POST", "handovers", {"disks": parts, "follow": True}, patience=patience)
+            self._client.call("POST", "handovers", {"disks": parts}, patience=patience)
         except (ConflictError, NotFoundError) as refusal:
             LOG.error("The server %s has lost its volumes, and needs a hard reboot: %s", server, refusal)
             self._notes.strike(server, note, parts)
@@ -97,6 +97,11 @@ class Handovers:
         # In a migration that succeeds, the job lasts until the old QEMU has ended.
         is_idle = domain.isActive() and domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
         return False if is_idle and domain.isActive() else None
+
+    def has_stayed(self, server: str) -> bool:
+        """Whether the domain is here, running or not, and is not being migrated."""
+        domain = self._domain(server)
+        return domain is not None and (not domain.isActive() or self.has_migrated(server) is False)
 
     def _is_due(self, server: str, note: Note) -> bool:
         domain = self._domain(server)

@@ -17,6 +17,8 @@ class Note(StrEnum):
     RESTORING = "restoring"
     # What Nova needs in order to conclude its migration.
     UNFINISHED = "unfinished"
+    # Its attachments in Cinder before its migration.
+    ATTACHED = "attached"
 
 
 class Notes:
@@ -44,7 +46,7 @@ class Notes:
         """Replaces a note durably, or removes it if there are no contents."""
         path = self._directory / f"{server}.{note}"
         if contents:
-            draft = path.with_suffix(".new")
+            draft = path.with_name(f"{path.name}.new")
             with draft.open("w") as file:
                 json.dump(contents, file)
                 file.flush()

@@ -13,6 +13,7 @@ METHODS = {
         "_get_volume_driver": "connection_info",
         "_live_migration_operation": "context instance dest block_migration migrate_data guest",
         "_resume_guest_after_snapshot": "context live_snapshot original_power_state instance guest",
+        "check_can_live_migrate_source": "context instance",
         "destroy": "context instance",
         "extend_volume": "context connection_info",
         "init_host": "host",
@@ -23,7 +24,7 @@ METHODS = {
     },
     ComputeManager: {
         "_post_live_migration_update_host": "ctxt instance dest block_migration migrate_data source_bdms",
-        "_rollback_live_migration": "context instance dest migrate_data migration_status source_bdms",
+        "_rollback_live_migration": "context instance dest migrate_data migration_status source_bdms pre_live_migration",
     },
 }
 # What else the source of each class's module must have.

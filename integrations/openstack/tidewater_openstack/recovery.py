@@ -25,11 +25,23 @@ from .notes import Note, Notes
 LOG = log.getLogger(__name__)
 
 
+def pack(arguments: Json) -> Json:
+    """Turns Nova's objects into the contents of a note."""
+    return jsonutils.loads(jsonutils.dumps(NovaObjectSerializer().serialize_entity(None, arguments)))
+
+
+def unpack(context: nova_context.RequestContext, noted: Json) -> Json:
+    return NovaObjectSerializer().deserialize_entity(context, noted)
+
+
+def load_instance(context: nova_context.RequestContext, server: str) -> objects.Instance:
+    return objects.Instance.get_by_uuid(context, server, expected_attrs=["flavor", "info_cache", "metadata"])
+
+
 @contextlib.contextmanager
 def unfinished(notes: Notes, server: str, arguments: Json) -> Iterator[None]:
     """Surrounds a migration."""
-    primitive = NovaObjectSerializer().serialize_entity(None, arguments)
-    notes.write(server, Note.UNFINISHED, jsonutils.loads(jsonutils.dumps(primitive)))
+    notes.write(server, Note.UNFINISHED, pack(arguments))
     try:
         yield
     except Exception:
@@ -54,7 +66,7 @@ def conclude(manager: ComputeManager, handovers: Handovers, notes: Notes, server
 def _try_to_conclude(manager: ComputeManager, handovers: Handovers, server: str, noted: Json) -> bool:
     context = nova_context.get_admin_context()
     try:
-        instance = objects.Instance.get_by_uuid(context, server, expected_attrs=["flavor", "info_cache", "metadata"])
+        instance = load_instance(context, server)
     except exception.InstanceNotFound:
         return True
     if instance.host != manager.host:
@@ -63,7 +75,7 @@ def _try_to_conclude(manager: ComputeManager, handovers: Handovers, server: str,
     # Nova clears the old task as it starts, and must be done with that.
     if has_migrated is None or instance.task_state is not None:
         return False
-    arguments = NovaObjectSerializer().deserialize_entity(context, noted)
+    arguments = unpack(context, noted)
     instance.task_state = task_states.MIGRATING
     instance.save(expected_task_state=[None])
     if has_migrated:

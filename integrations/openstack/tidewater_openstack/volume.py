@@ -154,7 +154,7 @@ class Driver(driver.VolumeDriver):
         if holder != host and holder in _hosts(records):
             query = {"mode": "successor", "from": str(holder)}
         else:
-            query = {"mode": "force", "follow": "true"}
+            query = {"mode": "force"}
             # Tidewater refuses a promotion that could lose a flushed write, and says why.
             if not self._client.call("GET", f"hosts/{disk['owner']}")["up"]:
                 self._client.call("POST", f"{path}/standby/promote")
@@ -166,7 +166,8 @@ class Driver(driver.VolumeDriver):
     @coordination.synchronized("tidewater-{volume.id}")
     def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:
         """Fences the connector's host or, without a connector, every host."""
-        if connector and _hosts(_attachments(volume)).count(connector.get("host", "")) > 1:
+        records = _attachments(volume)
+        if connector and _hosts(records).count(connector.get("host", "")) > 1:
             return
         try:
             disk = self._client.disk(volume.id)
@@ -175,7 +176,9 @@ class Driver(driver.VolumeDriver):
         for host in [*reversed(disk.get("attached", [])), *disk.get("fenced", [])]:
             if not connector or host == connector.get("host"):
                 disk = self._detach(disk, host)
-        if disk.get("vm") and not disk.get("attached"):
+        # In a cold migration, Nova has reserved the next attachment. The label keeps the disk's move going.
+        is_reserved = connector and any(it.instance_uuid == disk.get("vm") and not it.connector for it in records)
+        if disk.get("vm") and not disk.get("attached") and not is_reserved:
             self._client.call("PUT", f"disks/{volume.id}/vm", {"vm": None})
 
     def _detach(self, disk: Json, host: str) -> Json:

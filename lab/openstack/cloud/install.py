@@ -17,6 +17,7 @@ Sections = dict[str, dict[str, object]]
 HOST = socket.gethostname()
 VENV = Path("/opt/openstack")
 PATH = f"{VENV}/bin:/usr/sbin:/usr/bin"
+CONTROLLERS = "control:7400,control:7410"
 KEYSTONE = "http://control:5000/v3"
 LOGIN: dict[str, object] = {
     "auth_type": "password",
@@ -139,6 +140,21 @@ def start_stores() -> None:
     """)
 
 
+def start_controllers() -> None:
+    address, tls = socket.gethostbyname(HOST), "/shared/tls/controller-control"
+    start(
+        "registry",
+        f"/usr/bin/etcd --data-dir /srv/etcd --client-cert-auth --trusted-ca-file {tls}/ca-cert.pem"
+        f" --cert-file {tls}/client-cert.pem --key-file {tls}/client-key.pem"
+        f" --listen-client-urls https://{address}:2379 --advertise-client-urls https://{address}:2379",
+    )
+    for number, port in enumerate((7400, 7410), 1):
+        start(
+            f"tidewater-controller-{number}",
+            f"/usr/bin/tidewater controller --tls {tls} --store etcd://{address}:2379 --listen {address}:{port}",
+        )
+
+
 def configure_control() -> None:
     cache: dict[str, object] = {"enabled": True, "backend": "dogpile.cache.memcached"}
     configure("keystone", {"identity": {"password_hash_rounds": 4}, "token": {"expiration": 86400}, "cache": cache})
@@ -167,20 +183,18 @@ def configure_control() -> None:
         "nova": LOGIN,
         "tidewater": {
             "volume_driver": "tidewater_openstack.volume.Driver",
-            "tidewater_controllers": "control:7400",
+            "tidewater_controllers": CONTROLLERS,
             "tidewater_tls": "/shared/tls/cinder-control",
         },
     }
     configure("cinder", cinder)
+    access: dict[str, object] = {"controllers": CONTROLLERS, "tls": "/shared/tls/bridge-control"}
+    configure("bridge", {"tidewater": access, "openstack": LOGIN})
 
 
 def install_control() -> None:
     start_stores()
-    start(
-        "tidewater-controller",
-        f"/usr/bin/tidewater controller --tls /shared/tls/controller-control --store /srv/registry"
-        f" --listen {socket.gethostbyname(HOST)}:7400",
-    )
+    start_controllers()
     configure_control()
     bootstrap = f"keystone-manage bootstrap --bootstrap-password lab --bootstrap-public-url {KEYSTONE}"
     schemas = [
@@ -206,6 +220,7 @@ def install_control() -> None:
     start_api("cinder-api", 8776, "cinder.wsgi.api")
     for name in "nova-conductor", "nova-scheduler", "cinder-scheduler", "cinder-volume":
         start(name, f"{VENV}/bin/{name}")
+    start("tidewater-bridge", f"{VENV}/bin/tidewater-bridge --config-file /etc/bridge/bridge.conf")
 
 
 def install_compute() -> None:
@@ -221,11 +236,11 @@ def install_compute() -> None:
     start(
         "tidewater-agent",
         f"/usr/bin/tidewater agent --tls /shared/tls/host-{HOST} --name {HOST} --rack {HOST} --data /srv/tidewater"
-        f" --controller control:7400 --listen {address}:7401 --nbd {address}:10809 --vhost-dir /srv/sockets",
+        f" --controller {CONTROLLERS} --listen {address}:7401 --nbd {address}:10809 --vhost-dir /srv/sockets",
     )
     own: Sections = {
         "DEFAULT": {"compute_driver": "tidewater.Driver", "instances_path": "/srv/instances", "shutdown_timeout": 1},
-        "tidewater": {"controllers": "control:7400", "tls": f"/shared/tls/nova-{HOST}"},
+        "tidewater": {"controllers": CONTROLLERS, "tls": f"/shared/tls/nova-{HOST}"},
         "libvirt": {"virt_type": "qemu", "cpu_mode": "none", "live_migration_scheme": "tcp"},
         # libvirt would otherwise let QEMU use processors that the test has not been given.
         "compute": {"cpu_shared_set": ",".join(map(str, os.sched_getaffinity(0)))},

@@ -17,13 +17,15 @@ keep_writing() {
   found=$(load "$1" 0 $ring | sort -n | tail -n 1)
   number=${found:=0}
   while read -r sectors <"/sys/block/$1/size"; do
+    read -r began _ </proc/uptime
     number=$((number + 1))
     slot=$((number % ring))
     old=$(load "$1" $slot 1)
     [ "${old:-0}" = $((number > ring ? number - ring : 0)) ] || break
     echo $number | dd status=none of="/dev/$1" bs=4096 seek=$((first + slot)) conv=sync,fsync,notrunc oflag=direct || break
-    echo "synced $1 $boot $sectors $found $number ."
-    sleep 0.2
+    echo "synced $1 $boot $sectors $found $number . $began"
+    # A disk of 3 GiB gets no rest, so that no wait can hide in one.
+    [ "$sectors" = $((3 << 21)) ] || sleep 0.2
   done
   echo "FAILED $1 at $number, over ${old:-nothing}"
 }

@@ -72,7 +72,7 @@ fn introduce(hosts: &[Container], binary: &Path, shared: &Path) -> Result<()> {
         let (name, address) = (host.name(), host.place().address());
         lines.push(format!("{address} {name}\n"));
         let roles: &[&str] = match name {
-            CONTROL => &["controller", "operator", "cinder"],
+            CONTROL => &["controller", "operator", "cinder", "bridge"],
             _ => &["host", "nova"],
         };
         for role in roles {

@@ -29,7 +29,7 @@ def api(base, version=""):
 
 
 nova, cinder = api("8774/v2.1", "compute 2.93"), api("8776/v3", "volume 3.68")
-glance, neutron = api("9292/v2"), api("9696/v2.0")
+glance, neutron, placement = api("9292/v2"), api("9696/v2.0"), api("8778", "placement 1.36")
 
 
 def run(*command):
@@ -41,7 +41,7 @@ def on(host, script):
 
 
 def tidewater(*words):
-    access = ["--tls", "/shared/tls/operator-control", "--controller", "control:7400"]
+    access = ["--tls", "/shared/tls/operator-control", "--controller", "control:7400,control:7410"]
     return json.loads(run("tidewater", *words, "--json", *access))
 
 
@@ -53,21 +53,12 @@ def until(what, probe):
     return result
 
 
-def reboot(host):
-    """Reboots a compute host, and waits until its nova-compute has reported again."""
+def boot_id(host):
+    return on(host, "cat /proc/sys/kernel/random/boot_id")
 
-    def reported_at():
-        return nova("GET", f"os-services?host={host}")["services"][0]["updated_at"]
 
-    def boot_id():
-        command = ["ssh", host, "cat /proc/sys/kernel/random/boot_id"]
-        return subprocess.run(command, check=False, capture_output=True, text=True).stdout
-
-    old_boot = boot_id()
-    on(host, "systemd-run --quiet --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot")
-    until(f"{host} to boot", lambda: boot_id() not in ("", old_boot))
-    old_report = reported_at()
-    until(f"Nova on {host}", lambda: reported_at() != old_report)
+def service(host):
+    return nova("GET", f"os-services?host={host}")["services"][0]
 
 
 def prepare():
@@ -83,12 +74,24 @@ def prepare():
     made = glance("POST", "images", {"name": "guest", "visibility": "public", **formats})
     data = Path("/shared/guest/boot.raw").read_bytes()
     glance("PUT", f"images/{made['id']}/file", headers={"Content-Type": "application/octet-stream"}, data=data)
-    for name, memory in ("small", 192), ("large", 256):
-        nova("POST", "flavors", {"flavor": {"id": name, "name": name, "ram": memory, "vcpus": 1, "disk": 1}})
+    for name, memory, disk in ("small", 192, 1), ("large", 256, 1), ("restless", 192, 3):
+        nova("POST", "flavors", {"flavor": {"id": name, "name": name, "ram": memory, "vcpus": 1, "disk": disk}})
 
 
 def image():
     return glance("GET", "images?name=guest")["images"][0]["id"]
+
+
+def give_trait(host, trait):
+    placement("PUT", f"traits/{trait}")
+    (provider,) = placement("GET", f"resource_providers?name={host}")["resource_providers"]
+    path = f"resource_providers/{provider['uuid']}/traits"
+    present = placement("GET", path)
+    placement("PUT", path, present | {"traits": list({trait, *present["traits"]})})
+
+
+def server_group(policy):
+    return nova("POST", "os-server-groups", {"server_group": {"name": "group", "policy": policy}})["server_group"]["id"]
 
 
 def volume_type(extra_specs=None, qos=None):
@@ -108,6 +111,10 @@ class Volume:
     def show(self):
         return cinder("GET", f"volumes/{self.id}")["volume"]
 
+    def attachments(self):
+        """These include any that is only reserved."""
+        return cinder("GET", f"attachments?volume_id={self.id}")["attachments"]
+
     def disk(self):
         return tidewater("disk", "show", self.id)
 
@@ -122,16 +129,17 @@ class Volume:
 class Server:
     """A guest that boots from `root` or, without one, from a local disk."""
 
-    def __init__(self, root, host="ash"):
+    def __init__(self, root, host="ash", flavor="small", group=None):
         self.volumes = {"vda": root} if root else {}
         self.reports = {}
-        request = {"name": "guest", "flavorRef": "small", "networks": "none", "host": host}
+        request = {"name": "guest", "flavorRef": flavor, "networks": "none", "host": host}
         if root:
             mapping = {"boot_index": 0, "uuid": root.id, "source_type": "volume", "destination_type": "volume"}
             request["block_device_mapping_v2"] = [mapping]
         else:
             request["imageRef"] = image()
-        self.id = nova("POST", "servers", {"server": request})["server"]["id"]
+        hints = {"group": group} if group else {}
+        self.id = nova("POST", "servers", {"server": request, "os:scheduler_hints": hints})["server"]["id"]
         self.wait()
 
     def show(self):
@@ -159,6 +167,9 @@ class Server:
         self.start_migration(host)
         self.wait(status)
         assert self.host() == host, "the migration has failed"
+
+    def migrations(self):
+        return nova("GET", f"os-migrations?instance_uuid={self.id}")["migrations"]
 
     def plug(self, volume):
         nova("POST", f"servers/{self.id}/os-volume_attachments", {"volumeAttachment": {"volumeId": volume.id}})
@@ -192,8 +203,9 @@ class Server:
 
     def _check_place(self, volume):
         host = self.host()
-        assert [it["host_name"] for it in volume.show()["attachments"]] == [host], volume.show()
-        assert volume.disk()["attached"] == [host], volume.disk()
+        until(f"Cinder to have only {host}", lambda: [it["host_name"] for it in volume.show()["attachments"]] == [host])
+        until(f"Tidewater to have only {host}", lambda: volume.disk()["attached"] == [host])
+        until("one attachment", lambda: len(volume.attachments()) == 1 and volume.show()["status"] == "in-use")
         until(f"{volume.id} to follow to {host}", lambda: volume.disk()["owner"] == host)
 
 

@@ -1,7 +1,11 @@
 """What `scripts/test-openstack` plays. Each test uses only the interfaces of OpenStack's users and operators."""
 
 import contextlib
+import itertools
+import re
+import statistics
 import subprocess
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -21,14 +25,16 @@ from cloud import (
     volume_type,
 )
 
+CONTROLLERS = "tidewater-controller-1 tidewater-controller-2"
+
 
 def setUpModule():
     cloud.prepare()
 
 
 class Scenario(unittest.TestCase):
-    def boot(self, **fields):
-        server = Server(Volume(imageRef=image(), **fields))
+    def boot(self, host="ash", flavor="small", group=None, **fields):
+        server = Server(Volume(imageRef=image(), **fields), host, flavor, group)
         self.addCleanup(server.delete)
         server.check()
         return server, server.volumes["vda"]
@@ -145,6 +151,10 @@ def killed(host, *services):
         until("Tidewater's hosts", are_hosts_up)
 
 
+def signal(host, services, name):
+    on(host, f"systemctl kill --signal {name} {services}")
+
+
 def are_hosts_up():
     with contextlib.suppress(subprocess.CalledProcessError):
         return tidewater("status")["hosts_up"] == len(HOSTS)
@@ -176,32 +186,47 @@ class Evacuations(Scenario):
         self.evacuate("nova-compute")
 
 
-class Kills(Scenario):
-    """Each kills one service while the memory is on its way, and keeps it down until the guest has arrived."""
-
-    @contextlib.contextmanager
-    def migration_without(self, host, service, signal_for_new_qemu="CONT"):
-        self.server, self.root = self.boot()
+class Interrupted(Scenario):
+    def begin_copy(self):
+        """Starts a migration whose copy stands still, because the new QEMU is stopped. Returns that process."""
         self.server.start_migration("birch")
-        # The copy stands still while the new QEMU is stopped.
         qemu = f"$(cat /run/libvirt/qemu/{self.server.show()['OS-EXT-SRV-ATTR:instance_name']}.pid)"
         copying = "ss -Htn state established '( sport >= 49152 and sport <= 49215 )' -p | grep -q qemu"
         on("birch", f'timeout {cloud.TIMEOUT_SECONDS} sh -c "until {copying}; do :; done" && kill -STOP {qemu}')
-        with killed(host, service):
-            on("birch", f"kill -{signal_for_new_qemu} {qemu}")
-            until("libvirt's migration", lambda: len(self.hosts_with_qemu()) == 1)
-            yield
+        return qemu
 
     def hosts_with_qemu(self):
         return [host for host in ("ash", "birch") if self.server.id in on(host, "virsh list --uuid")]
 
     def check(self):
         self.server.wait()
-        self.assertEqual(self.hosts_with_qemu(), [self.server.host()])
+        until("Nova to name the guest's host", lambda: self.hosts_with_qemu() == [self.server.host()])
         self.server.check()
+        self.server.wait()
+        self.assertEqual(self.hosts_with_qemu(), [self.server.host()])
+
+
+class Kills(Interrupted):
+    """Each kills one service while the memory is on its way, and keeps it down until the guest has arrived."""
+
+    @contextlib.contextmanager
+    def migration_without(self, host, service, signal_for_new_qemu="CONT"):
+        self.server, self.root = self.boot()
+        qemu = self.begin_copy()
+        with killed(host, service):
+            on("birch", f"kill -{signal_for_new_qemu} {qemu}")
+            until("libvirt's migration", lambda: len(self.hosts_with_qemu()) == 1)
+            yield
+
+    def test_either_controller_for_good(self):
+        self.server, self.root = self.boot()
+        for controller, host in zip(CONTROLLERS.split(), ("birch", "ash")):
+            with killed("control", controller):
+                self.server.migrate(host)
+                self.check()
 
     def test_the_controller(self):
-        with self.migration_without("control", "tidewater-controller"):
+        with self.migration_without("control", CONTROLLERS):
             pass
         self.check()
 
@@ -241,25 +266,211 @@ class Kills(Scenario):
         self.check()
 
 
-class Rollouts(Scenario):
-    def test_every_host_reboots_while_an_operator_migrates_the_guest(self):
-        server, _ = self.boot()
-        rollout = tidewater("rollout", "start", "--all", "--max-out", "1")["id"]
+class KillAtOneStep:
+    """Each kills and restarts one service while a migration stands still at a subclass's step."""
 
-        def host_that_is(*states):
-            hosts = tidewater("rollout", "show", rollout)["hosts"]
-            return next((it["name"] for it in hosts if it["state"] in states), None)
+    def play(self, host, services):
+        self.server, self.root = self.boot()
+        stopped = self.reach_step()
+        signal(host, services, "KILL")
+        if stopped != (host, services):
+            signal(*stopped, "CONT")
+        on(host, f"systemctl restart {services}")
+        until("Tidewater's hosts", are_hosts_up)
+        self.check()
+        # This fails if anything has been left behind.
+        self.server.migrate("birch" if self.server.host() == "ash" else "ash")
+        self.check()
 
-        for _ in HOSTS:
-            host = until("a host's turn", lambda: host_that_is("draining", "ready"))
-            if server.host() == host:
-                server.migrate(next(it for it in HOSTS if it != host))
-            until("the host to be empty", lambda: host_that_is("ready"))
-            tidewater("rollout", "take", rollout, "--host", host)
-            cloud.reboot(host)
-            tidewater("rollout", "done", rollout, "--host", host)
-        until("the rollout's end", lambda: tidewater("rollout", "show", rollout).get("ended_at"))
+    def test_the_sources_nova(self):
+        self.play("ash", "nova-compute")
+
+    def test_the_destinations_nova(self):
+        self.play("birch", "nova-compute")
+
+    def test_cinder_volume(self):
+        self.play("control", "cinder-volume")
+
+    def test_the_sources_agent(self):
+        self.play("ash", "tidewater-agent")
+
+    def test_the_destinations_agent(self):
+        self.play("birch", "tidewater-agent")
+
+    def test_the_controllers(self):
+        self.play("control", CONTROLLERS)
+
+
+class KillsWhileAttaching(KillAtOneStep, Interrupted):
+    def reach_step(self):
+        """Tidewater has made the successor, and Cinder and both of Nova's hosts wait for its socket."""
+        signal("control", "cinder-volume", "STOP")
+        self.server.start_migration("birch")
+        until("the request to Cinder", lambda: len(self.root.attachments()) == 2)
+        signal("birch", "tidewater-agent", "STOP")
+        signal("control", "cinder-volume", "CONT")
+        until("the successor", lambda: self.root.disk().get("successor"))
+        return "birch", "tidewater-agent"
+
+
+class KillsWhileHandingOver(KillAtOneStep, Interrupted):
+    def reach_step(self):
+        """The guest has arrived, and the source waits for a controller."""
+        qemu = self.begin_copy()
+        signal("control", CONTROLLERS, "STOP")
+        on("birch", f"kill -CONT {qemu}")
+        until("libvirt's migration", lambda: len(self.hosts_with_qemu()) == 1)
+        return "control", CONTROLLERS
+
+
+class KillsWhileDetaching(KillAtOneStep, Interrupted):
+    def reach_step(self):
+        """The guest has its volume, and the source waits for Cinder."""
+        qemu = self.begin_copy()
+        signal("control", "cinder-volume", "STOP")
+        on("birch", f"kill -CONT {qemu}")
+        until("the handover", lambda: self.root.disk()["holder"]["host"] == "birch")
+        # Nothing shows when the request has been sent. Nova notices the migration's end within half a second.
+        time.sleep(3)
+        return "control", "cinder-volume"
+
+
+class Waits(Scenario):
+    def test_how_long_a_guest_waits_after_a_migration(self):
+        """Prints the longest round of a read and a flushed write after each arrival, by the guest's clock."""
+        for name, root in ("a volume", Volume(imageRef=image(), size=3)), ("a local disk", None):
+            server = Server(root, flavor="restless")
+            until("the boot", lambda server=server: server.report("vda"))
+            rounds = [self.migrate(server, host) for host in ("birch", "cedar", "ash") * 3]
+            server.delete()
+            usual = statistics.median(itertools.chain(*rounds))
+            print(f"\nOn {name}, a round usually takes {usual} ms. The longest: {sorted(map(max, rounds))}")
+
+    def migrate(self, server, host):
+        """Returns how many milliseconds each of the rounds around the switch has taken."""
+        source, console = server.host(), f"/srv/instances/{server.id}/console.log"
+        # The link outlasts the old host's folder.
+        on(source, f"ln -f {console} /srv/console")
+        server.migrate(host)
         server.check()
+        before, after = on(source, "tail -n 10 /srv/console"), on(host, f"head -n 10 {console}")
+        starts = map(float, re.findall(r" \. (\d+\.\d\d)", before + after))
+        return [round(1000 * (end - start)) for start, end in itertools.pairwise(starts)]
+
+
+class Draining(Scenario):
+    """No test here asks Nova for a migration."""
+
+    def setUp(self):
+        # Volumes that earlier tests have left would only take time to move.
+        for volume in cinder("GET", "volumes?status=available")["volumes"]:
+            cinder("DELETE", f"volumes/{volume['id']}?cascade=true")
+
+    def evacuate(self, *hosts):
+        flags = [word for host in hosts for word in ("--host", host)]
+        evacuation = tidewater("evacuate", *flags)["id"]
+        for host in hosts:
+            self.addCleanup(self.reopen, host)
+        return evacuation
+
+    def reopen(self, host):
+        tidewater("host", "uncordon", host)
+        until(f"Nova to enable {host}", lambda: cloud.service(host)["status"] == "enabled")
+
+    def finish(self, evacuation):
+        until("the evacuation's end", lambda: tidewater("evacuation", "show", evacuation)["state"] == "completed")
+
+    def moves(self, server):
+        """The ids and the details of all moves of the server's volumes."""
+        names = [it.id for it in server.volumes.values()]
+        return {it["id"]: it for it in tidewater("move", "list", "--all") if it["disk"] in names}
+
+    def check_sent_once(self, server, earlier):
+        """Each volume has gone only where the server has, and no block of it has been sent twice on one trip."""
+        trips = [it["dest_compute"] for it in server.migrations()]
+        moves = [it for key, it in self.moves(server).items() if key not in earlier]
+        self.assertCountEqual([(it["to"], it["state"]) for it in moves], [(it, "completed") for it in trips] * len(server.volumes))
+        for move in moves:
+            self.assertLess(move["bytes_sent"], tidewater("disk", "show", move["disk"])["allocated_bytes"] + (2 << 20))
+
+    def test_an_evacuation_and_its_return(self):
+        group = cloud.server_group("anti-affinity")
+        (running, _), (stopped, _), _ = self.boot(group=group), self.boot(), self.boot("birch", group=group)
+        running.plug(Volume())
+        running.check()
+        stopped.act("os-stop", status="SHUTOFF")
+        earlier = self.moves(running) | self.moves(stopped)
+        evacuation = self.evacuate("ash")
+        self.finish(evacuation)
+        tidewater("host", "wait", "ash", "--safe")
+        self.assertEqual((cloud.service("ash")["status"], running.host()), ("disabled", "cedar"))
+        self.assertNotEqual(stopped.host(), "ash")
+        stopped.wait("SHUTOFF")
+        running.check()
+        for server in running, stopped:
+            self.check_sent_once(server, earlier)
+        stopped.act("os-start")
+        stopped.check(rebooted=True)
+        self.finish(tidewater("evacuation", "return", evacuation)["id"])
+        for server in running, stopped:
+            self.assertEqual(server.host(), "ash")
+            server.check()
+
+    def test_a_host_that_an_operator_has_disabled_is_left_alone(self):
+        server, _ = self.boot()
+        path = f"os-services/{cloud.service('birch')['id']}"
+        nova("PUT", path, {"status": "disabled", "disabled_reason": "a fan is broken"})
+        self.addCleanup(nova, "PUT", path, {"status": "enabled"})
+        self.finish(self.evacuate("ash"))
+        self.assertEqual((server.host(), cloud.service("birch")["status"]), ("cedar", "disabled"))
+        server.check()
+
+    def test_a_rule_that_only_the_scheduler_knows(self):
+        root = Volume(imageRef=image())
+        root.act("os-set_image_metadata", metadata={"trait:CUSTOM_RARE": "required"})
+        cloud.give_trait("ash", "CUSTOM_RARE")
+        server = Server(root)
+        self.addCleanup(server.delete)
+        server.check()
+        # The preparation shows which host Tidewater will try first.
+        evacuation = tidewater("evacuate", "--host", "ash", "--prepare", "--wait")["id"]
+        self.addCleanup(self.reopen, "ash")
+        (first,) = (it["to"] for it in self.moves(server).values() if it["from"] == "ash")
+        (second,) = {"birch", "cedar"} - {first}
+        cloud.give_trait(second, "CUSTOM_RARE")
+        tidewater("evacuation", "start", evacuation)
+        self.finish(evacuation)
+        self.assertEqual(server.host(), second)
+        self.assertEqual([it["status"] for it in server.migrations()][1:], ["error"])
+        server.check()
+
+    def test_the_bridge_and_the_controllers_die_during_a_migration(self):
+        server, _ = self.boot()
+        earlier = self.moves(server)
+        evacuation = self.evacuate("ash")
+        until("the migration", server.migrations)
+        with killed("control", "tidewater-bridge", CONTROLLERS):
+            pass
+        self.finish(evacuation)
+        server.check()
+        self.check_sent_once(server, earlier)
+
+    def test_one_rollout_reboots_every_host(self):
+        group, protected = cloud.server_group("anti-affinity"), volume_type({"tidewater:standby": "sync"})
+        booted = self.boot(group=group), self.boot("birch", group=group), self.boot("cedar", volume_type=protected)
+        servers = [server for server, _ in booted]
+        boots, earlier = set(map(cloud.boot_id, HOSTS)), [self.moves(it) for it in servers[:2]]
+        reboot = 'ssh "$TIDEWATER_HOST" systemd-run -q --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot'
+        rollout = tidewater("rollout", "start", "--all", "--max-out", "1", "--expect-reboot", "--exec", reboot)
+        self.assertEqual([it["state"] for it in rollout["hosts"]], ["done"] * len(HOSTS))
+        self.assertFalse(boots & set(map(cloud.boot_id, HOSTS)))
+        until("Nova to enable every host", lambda: all(cloud.service(it)["status"] == "enabled" for it in HOSTS))
+        for server in servers:
+            server.check()
+            self.assertEqual({it["status"] for it in server.migrations()}, {"completed"})
+        self.assertNotEqual(servers[0].host(), servers[1].host())
+        for server, moves in zip(servers, earlier):
+            self.check_sent_once(server, moves)
 
 
 class Tempest(unittest.TestCase):

@@ -24,9 +24,6 @@ pub struct AttachOptions {
     /// The host or the run that a `successor` migrates from. The request is refused unless that is the holder's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
-    /// Whether the disks with this disk's VM label move to the host, if that becomes or stays the holder.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub follow: bool,
 }
 
 /// The query of a request to detach a disk.
@@ -94,9 +91,6 @@ pub struct AttachmentState {
 pub struct Handover {
     /// One entry for each disk.
     pub disks: Vec<DiskHandover>,
-    /// Whether the disks with these disks' VM labels then move to the new holder's host.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub follow: bool,
 }
 
 /// One disk's part in a handover. It names both sides, so it does no harm if it arrives late or twice.

@@ -1,8 +1,6 @@
 //! Decides operators' requests to attach, hand over and detach disks. The record has the rules that keep
 //! guests apart. These are further reasons to refuse, which catch a script's mistakes before they stop a guest.
 
-use std::collections::BTreeSet;
-
 use tidewater_api::{AttachOptions, Handover};
 use tidewater_ownership::{AttachMode, Attachment, Change, DiskRecord, HostName, Refusal};
 
@@ -10,7 +8,6 @@ use super::revise::revise_within;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::RegistryUpdate;
-use crate::vms;
 
 /// The changes that a request to attach a disk to `host` asks for.
 pub(crate) fn attaching(host: &HostName, options: &AttachOptions) -> ApiResult<Vec<Change>> {
@@ -62,7 +59,6 @@ pub(crate) fn expect_source(
 /// The one transaction that hands every disk of `request` over.
 pub(crate) fn hand_over(cluster: &Cluster, request: &Handover) -> ApiResult<RegistryUpdate> {
     let mut disks = request.disks.iter();
-    let mut followed = BTreeSet::new();
     disks.try_fold(cluster.new_update(), |update, part| {
         let record = cluster.record(&part.disk)?;
         if (part.from).is_some_and(|from| from != record.run_name(from.run)) {
@@ -73,14 +69,7 @@ pub(crate) fn hand_over(cluster: &Cluster, request: &Handover) -> ApiResult<Regi
             from: part.from.map(|from| from.run),
             to: part.to,
         };
-        let update = revise_within(cluster, update, record, &[change], None)?;
-        let successor = record.attachments.get(part.to).filter(|it| !it.is_holder());
-        Ok(match record.vm.as_ref().zip(successor) {
-            Some((vm, to)) if request.follow && followed.insert(vm) => {
-                vms::follow_holder(cluster, update, vm, &to.host)
-            }
-            _ => update,
-        })
+        revise_within(cluster, update, record, &[change], None)
     })
 }
 

@@ -36,8 +36,13 @@ pub(super) fn is_undecided(cluster: &Cluster, host: &HostName, group: &FailoverG
     })
 }
 
+/// The group's machine, unless it is for Nova to restart that.
 fn machine<'a>(cluster: &Cluster<'a>, group: &FailoverGroup) -> Option<NamedMachine<'a>> {
-    cluster.catalog.machines.named(group.vm.as_ref()?)
+    cluster
+        .catalog
+        .machines
+        .named(group.vm.as_ref()?)
+        .filter(|(_, it)| !it.is_novas())
 }
 
 fn is_coming(machine: &VmEntry, host: &HostName) -> bool {

@@ -121,6 +121,8 @@ pub(crate) struct Fleet {
     pub unmarked: BTreeSet<DiskId>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
+    /// What the bridge has reported of OpenStack's Nova.
+    pub cloud: crate::nova::Cloud,
     /// What each host's libvirt service has last reported.
     pub libvirt: HashMap<HostName, LibvirtStatus>,
     /// What the domains in those reports need of their destinations.
@@ -264,6 +266,7 @@ impl Fleet {
             seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
+            cloud: Default::default(),
             libvirt: HashMap::new(),
             questions: Default::default(),
             refused: HashMap::new(),

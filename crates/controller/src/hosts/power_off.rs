@@ -6,7 +6,7 @@ use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostNa
 use super::retiring::has_retiring_copies;
 use crate::cluster::Cluster;
 use crate::store::Versioned;
-use crate::{roll_call, standbys};
+use crate::{nova, roll_call, standbys};
 
 /// One reason why a host must stay on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +39,12 @@ pub(crate) enum Obstacle {
     Domain,
     /// The host has a libvirt service, which does not say what runs there.
     UnknownDomains,
+    /// Nova runs a server on the host, whose disks need not be Tidewater's.
+    Server,
+    /// The host may be one of Nova's, and the bridge does not say what runs there.
+    UnknownServers,
+    /// Nova may start a server on the host at any moment.
+    EnabledInNova,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
     /// A run has not ended, although its process is not connected. QEMU's NBD client stays away while it is idle.
@@ -111,6 +117,7 @@ pub(super) fn local_obstacles<'a>(
         .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+        .chain(nova::power_off_obstacles(cluster, host))
         .chain(forgotten_guests(cluster, host))
         .chain(left_behind(cluster, host))
 }

@@ -122,6 +122,14 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
                  agent again)",
                 vms::libvirt_problem(cluster, host)
             ),
+            Obstacle::Server => format!("Nova runs {disks} there"),
+            Obstacle::UnknownServers => {
+                format!("{}, so servers may be running there", crate::nova::SILENCE)
+            }
+            Obstacle::EnabledInNova => {
+                "Nova may start servers there until it is disabled, which follows a cordon"
+                    .to_owned()
+            }
             Obstacle::AbsentGuest => format!(
                 "guests there have used {disks}, and may be idle (if one on TCP has stopped, run \
                  `tidewater disk detach DISK --host {host}`)"

@@ -56,7 +56,11 @@ pub(super) fn reporting_host<'a>(method: &Method, path: &'a str) -> Option<&'a s
 
 /// Whether the request is an operator's change, as opposed to a read or a call from an agent.
 pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
-    !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents" | "relayed", ..])
+    !method.is_safe()
+        && !matches!(
+            segments(path)[..],
+            ["v1", "agents" | "bridge" | "relayed", ..]
+        )
 }
 
 /// Whether carrying the request out twice does no more than carrying it out once, even if the
@@ -83,12 +87,13 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
         (_, ["v1", "agents", host, "libvirt", ..]) => role == Role::Libvirt && *host == name,
         (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
         (_, ["v1", "relayed", ..]) => role == Role::Controller,
+        (_, ["v1", "bridge", ..]) => role == Role::Bridge,
         (Role::Operator | Role::Controller, _) => true,
         (Role::Cinder | Role::Nova, path) => openstack::allows(role, name, method, path),
         (_, ["v1", "registry", ..]) => false,
         (Role::Viewer, _)
-        | (Role::Host | Role::Libvirt, ["healthz"])
+        | (Role::Host | Role::Libvirt | Role::Bridge, ["healthz"])
         | (Role::Host, ["v1", "disks", _, "location"]) => method == Method::GET,
-        (Role::Host | Role::Libvirt, _) => false,
+        (Role::Host | Role::Libvirt | Role::Bridge, _) => false,
     }
 }

@@ -11,6 +11,7 @@
 
 mod access;
 mod agents;
+mod bridge;
 mod compare_and_swap;
 mod dashboard;
 mod destination;
@@ -111,6 +112,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(upgrades::routes())
         .merge(agents::routes())
         .merge(libvirt::routes())
+        .merge(bridge::routes())
         .merge(compare_and_swap::routes())
 }
 

@@ -4,7 +4,7 @@
 //! may not hand over. Nova runs beside tenants on every host, so it may change only the volumes that its host holds.
 
 use axum::http::Method;
-use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord};
+use tidewater_ownership::{AttachmentNumber, Change, DiskName, DiskRecord};
 use tidewater_transport::{Role, is_volume_name};
 
 use crate::controller::Caller;
@@ -19,9 +19,9 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> 
         ("POST", ["v1", "handovers"]) => !is_cinder,
         (method, ["v1", "disks", disk, rest @ ..]) if is_volume_name(disk) => {
             match (method, rest) {
-                ("GET", []) => true,
+                ("GET", []) | ("DELETE", ["attachments", _]) => true,
                 ("PUT", ["attachments", host]) => is_cinder || *host == name,
-                ("DELETE", [] | ["attachments", _] | ["standby"])
+                ("DELETE", [] | ["standby"])
                 | ("PUT", ["size" | "vm"])
                 | ("POST", ["limits" | "standby"] | ["standby", "promote"]) => is_cinder,
                 _ => false,
@@ -34,6 +34,22 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> 
 /// The name in the caller's certificate, if that has this role.
 fn name_as(caller: &Caller, role: Role) -> Option<&str> {
     caller.name.strip_prefix(role.as_str())?.strip_prefix(' ')
+}
+
+pub(super) fn is_cinder(caller: &Caller) -> bool {
+    name_as(caller, Role::Cinder).is_some()
+}
+
+/// The change that lets Cinder grow a disk or give it another VM label, which is refused during a move. A tenant
+/// knows of no moves and cannot wait for one. An intent that still wants the disk elsewhere makes another.
+pub(super) fn make_way(caller: &Caller, record: &DiskRecord) -> Option<Change> {
+    let job = record
+        .foreground_move()
+        .filter(|it| it.evacuation.is_some())?;
+    is_cinder(caller).then(|| Change::Withdraw {
+        id: job.id,
+        reason: "Cinder has changed the volume".to_owned(),
+    })
 }
 
 /// Refuses OpenStack's services a disk that is no volume.

@@ -6,8 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Page, Paging, Revocation, Revoke};
 use tidewater_ownership::{DiskName, HostName};
-use tidewater_transport::{Identity, Role};
-use tidewater_version::Version;
+use tidewater_transport::{Identity, Role, filed_under};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -16,7 +15,6 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, RegistryUpdate, revocation_id};
-use crate::upgrades::expect_version;
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
 const NAME_BYTES_MAX: usize = 256;
@@ -125,14 +123,8 @@ fn decide(
     leader: Option<&Identity>,
 ) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
-    if matches!(role, Role::Cinder | Role::Nova) {
-        expect_version(
-            cluster,
-            Version::OPENSTACK,
-            "revoking a certificate of that role",
-        )?;
-    }
-    let id = revocation_id(*role, name);
+    let (filed_role, filed_name) = filed_under(*role, name);
+    let id = revocation_id(filed_role, &filed_name);
     let earlier = cluster.catalog.revocations.get(&id);
     let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();
     let is_in_use = [caller, leader]
@@ -152,8 +144,8 @@ fn decide(
 
     let mut revocation = earlier.map_or_else(
         || Revocation {
-            role: *role,
-            name: name.clone(),
+            role: filed_role,
+            name: filed_name.to_string(),
             at_unix_seconds: 0,
             serials: Default::default(),
             proof: None,
@@ -223,6 +215,6 @@ fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
         Role::Guest => name
             .parse::<DiskName>()
             .is_ok_and(|disk| catalog.names.contains_key(&disk)),
-        Role::Controller | Role::Operator | Role::Viewer | Role::Cinder => false,
+        Role::Controller | Role::Operator | Role::Viewer | Role::Cinder | Role::Bridge => false,
     }
 }

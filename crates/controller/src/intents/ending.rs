@@ -8,8 +8,8 @@ use super::is_done;
 use super::progress::{bytes_seeded, remaining_work};
 use super::storing::{now_but_after, store};
 use crate::cluster::Cluster;
-use crate::health;
 use crate::store::{Intent, Producer, Put, RegistryUpdate};
+use crate::{health, nova};
 
 /// The move of one VM gives up after this many migrations, which take at least half a minute. The value is
 /// a judgement.
@@ -67,6 +67,11 @@ fn why_put_fails(cluster: &Cluster, intent: &Intent, put: &Put) -> Option<String
     }
     if let Some(moved) = records().find(|it| is_overtaken(cluster, intent, it.id)) {
         return Some(format!("another order has moved {}", moved.name));
+    }
+    if let Some((vm, to)) = intent.moved_vm().filter(|_| !put.leaves_machine)
+        && let Some(why) = nova::refusal(cluster, vm, to)
+    {
+        return Some(format!("{to} {why}"));
     }
     // A rebalancing is not worth a slow host. Other producers choose another themselves.
     if let (Producer::Rebalance(_), Some(to)) = (&intent.producer, &put.owner)

@@ -110,9 +110,20 @@ fn check_handover(cluster: &Cluster, record: &DiskRecord, firing: &mut Firing) -
 /// Checks the machines of the VMs on `host`. A host that is down has an alert of its own.
 pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     let catalog = cluster.catalog;
-    let mut machines = catalog.machines.concerning(host).peekable();
-    if machines.peek().is_some() && cluster.is_up(host) && cluster.is_libvirt_down(host) {
-        let problem = vms::libvirt_problem(cluster, host);
+    let machines = catalog.machines.concerning(host);
+    let has = |is_novas| {
+        catalog
+            .machines
+            .concerning(host)
+            .any(|(_, it)| it.is_novas() == is_novas)
+    };
+    // One bridge serves every host, so only those that wait for it are named.
+    let problem = if cluster.is_bridge_down() && catalog.emptying(host).is_some() && has(true) {
+        Some(crate::nova::SILENCE.to_owned())
+    } else {
+        (cluster.is_libvirt_down(host) && has(false)).then(|| vms::libvirt_problem(cluster, host))
+    };
+    if let Some(problem) = problem.filter(|_| cluster.is_up(host)) {
         let message = format!("the VMs on {host} cannot be migrated, because {problem}");
         return firing.about_host(AlertKind::VmStuck, Some(host), message);
     }

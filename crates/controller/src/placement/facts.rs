@@ -7,9 +7,9 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use super::rule::{Compute, MachineNeeds, Member, Needs, Share, Traits};
 use crate::cluster::Cluster;
-use crate::health;
 use crate::planner::Wants;
 use crate::store::VmEntry;
+use crate::{health, nova};
 
 pub(crate) fn traits(cluster: &Cluster, host: &HostName) -> Traits {
     let entry = cluster.catalog.hosts.get(host);
@@ -23,6 +23,9 @@ pub(crate) fn traits(cluster: &Cluster, host: &HostName) -> Traits {
 
 /// What `host` has for machines, with what is promised to those that are migrating there.
 pub(crate) fn compute(cluster: &Cluster, host: &HostName) -> Option<Compute> {
+    if cluster.nova_host(host).is_some() {
+        return nova::compute(cluster, host);
+    }
     let report = &cluster.libvirt(host)?.report;
     let coming = (cluster.catalog.machines.in_transit(host))
         .filter(|(vm, entry)| next_host(entry) == host && !cluster.is_domain_active(host, vm));
@@ -33,6 +36,7 @@ pub(crate) fn compute(cluster: &Cluster, host: &HostName) -> Option<Compute> {
     let active = report.domains.values().filter(|it| it.state.is_active());
     let unmet = report.answers.iter().filter(|(_, is_met)| !**is_met);
     Some(Compute {
+        is_novas: false,
         free: active.map(share_of).fold(whole, Share::less),
         promised: (coming.map(|(vm, it)| (vm.clone(), share(cluster, vm, it)))).collect(),
         processors: report.processors,
@@ -54,10 +58,12 @@ pub(crate) fn needs(cluster: &Cluster, record: &DiskRecord) -> Needs {
 
 pub(crate) fn needs_of_vm(cluster: &Cluster, vm: &str) -> Needs {
     let sizes = cluster.catalog.of_vm(vm).map(|record| record.size_bytes);
+    let rules = rules_of(cluster, vm);
     Needs {
+        apart: rules.apart.or_else(|| nova::apart(cluster, vm)),
         largest_disk_bytes: sizes.max().unwrap_or(0),
         machine: (cluster.catalog.machines.get(vm)).map(|it| machine_needs(cluster, vm, it)),
-        ..rules_of(cluster, vm)
+        ..rules
     }
 }
 
@@ -85,7 +91,13 @@ pub(crate) fn wants(cluster: &Cluster, needs: Needs) -> Wants {
 /// Where the members of the group in `needs` are, and where they are going.
 pub(crate) fn members(cluster: &Cluster, needs: &Needs) -> Vec<Member> {
     let catalog = cluster.catalog;
-    let vms = (needs.apart.iter()).flat_map(|apart| catalog.rules.members(&apart.group));
+    let vms = (needs.apart.iter()).flat_map(|apart| {
+        let peers = needs
+            .vm
+            .iter()
+            .flat_map(|vm| nova::peers(cluster, vm, &apart.group));
+        catalog.rules.members(&apart.group).chain(peers)
+    });
     let places = vms.flat_map(|vm| hosts_of(cluster, vm).into_iter().map(move |it| (vm, it)));
     let member = |(vm, host): (&String, &HostName)| {
         Some(Member {
@@ -131,6 +143,9 @@ fn share(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Share {
 }
 
 fn machine_needs(cluster: &Cluster, vm: &str, entry: &VmEntry) -> MachineNeeds {
+    if entry.is_novas() {
+        return nova::machine_needs(cluster, vm, entry);
+    }
     let mut needs = MachineNeeds {
         share: share(cluster, vm, entry),
         ..MachineNeeds::default()

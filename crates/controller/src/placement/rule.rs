@@ -84,6 +84,8 @@ pub struct Share {
 /// What one host has for machines.
 #[derive(Clone, Debug, Default)]
 pub struct Compute {
+    /// Whether Nova runs the host's machines, and not the libvirt service.
+    pub is_novas: bool,
     /// What no active domain uses.
     pub free: Share,
     /// What is promised to each VM that is yet to come.
@@ -121,6 +123,10 @@ pub struct Needs {
 /// What a machine asks of its next host.
 #[derive(Clone, Debug, Default)]
 pub struct MachineNeeds {
+    /// Whether Nova runs it, and not the libvirt service.
+    pub is_novas: bool,
+    /// The hosts that Nova would refuse, each with a clause that follows the host's name.
+    pub barred: BTreeMap<String, String>,
     /// What it uses, which is nothing while it is shut off.
     pub share: Share,
     /// How many logical processors the host must have.
@@ -184,6 +190,12 @@ pub enum Unfit {
     /// No machine can go to the host.
     #[error("has no libvirt service that reports")]
     NoLibvirt,
+    /// No server of Nova can go to the host.
+    #[error("is not a compute host that Nova has up and enabled")]
+    NoNova,
+    /// The text is from the machine's [`MachineNeeds::barred`].
+    #[error("{0}")]
+    Barred(String),
     /// libvirt would take another domain for this VM.
     #[error("has another domain that is named {0}")]
     Namesake(String),
@@ -203,7 +215,7 @@ impl Unfit {
     pub fn is_tie(&self) -> bool {
         matches!(
             self,
-            Self::Immobile(_) | Self::Lacks(_) | Self::Processors(_)
+            Self::Immobile(_) | Self::Barred(_) | Self::Lacks(_) | Self::Processors(_)
         )
     }
 }
@@ -231,6 +243,8 @@ pub fn may_take<'a>(
         return Err(Unfit::Down);
     } else if host.is_closed {
         return Err(Unfit::Closed);
+    } else if let Some(why) = machine.and_then(|(_, it)| it.barred.get(host.name.as_str())) {
+        return Err(Unfit::Barred(why.clone()));
     } else if !is_there {
         keeps_rules(
             host.name,
@@ -250,7 +264,9 @@ pub fn may_take<'a>(
         return Err(Unfit::Full);
     }
     machine.map_or(Ok(()), |(vm, machine)| {
-        host.compute.ok_or(Unfit::NoLibvirt)?.can_run(vm, machine)
+        host.compute
+            .ok_or(machine.lack_of_manager())?
+            .can_run(vm, machine)
     })
 }
 
@@ -303,6 +319,16 @@ impl Needs {
     }
 }
 
+impl MachineNeeds {
+    /// Why a host will not do on which nothing could run this machine.
+    fn lack_of_manager(&self) -> Unfit {
+        match self.is_novas {
+            true => Unfit::NoNova,
+            false => Unfit::NoLibvirt,
+        }
+    }
+}
+
 impl Share {
     /// What is left of this after `other` has been taken from it.
     #[must_use]
@@ -336,7 +362,9 @@ impl Compute {
         let (room, wanted) = (self.room_for(vm), machine.share);
         let is_short = |count| count < machine.processors || room.vcpus < wanted.vcpus;
         let mut prerequisites = machine.prerequisites.iter();
-        if self.namesakes.contains(vm) {
+        if self.is_novas != machine.is_novas {
+            Err(machine.lack_of_manager())
+        } else if self.namesakes.contains(vm) {
             Err(Unfit::Namesake(vm.to_owned()))
         } else if let Some((_, what)) = prerequisites.find(|(id, _)| self.unmet.contains(id)) {
             Err(Unfit::Lacks(what.clone()))

@@ -12,7 +12,7 @@ use crate::fleet::{Seconds, UP_SECONDS};
 use crate::intents::{self, DiskGoal, Fate};
 use crate::standbys::{self, mending};
 use crate::store::{Group, RegistryUpdate, Versioned};
-use crate::{disks, hosts, moves, vms};
+use crate::{disks, hosts, moves, nova, vms};
 
 /// About how many queued moves are looked at in a second, when nothing about them changes.
 const QUEUED_LOOKS_PER_SECOND: usize = 500;
@@ -114,6 +114,8 @@ fn step_group(cluster: &Cluster, group: &Group, next: &mut Next) {
         step_replacement(cluster, &goal, next);
         step_mending(cluster, &goal, next);
     }
+    next.updates
+        .extend(group.vm().and_then(|vm| nova::advance(cluster, vm)));
     if let Some(vm) = group.vm().filter(|vm| cluster.catalog.machines.is_busy(vm)) {
         next.updates.extend(vms::advance_machine(cluster, vm));
         next.wait = Some(Wait::Machine);

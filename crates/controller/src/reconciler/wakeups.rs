@@ -3,6 +3,7 @@
 //! A subject that waits has a deadline, so a wake-up only makes its step prompt. One that is at rest depends on it.
 
 use tidewater_api::agent::{CopyReport, Report, StandbyReport};
+use tidewater_api::nova::NovaReport;
 use tidewater_ownership::{DiskRecord, HostName};
 
 use super::agenda::Subject;
@@ -93,6 +94,25 @@ pub(crate) fn of_libvirt_report(cluster: &Cluster, host: &HostName) -> Vec<Subje
     let machines = cluster.catalog.machines.concerning(host);
     let groups = machines.map(|(vm, _)| Subject::Group(Group::Vm(vm.clone())));
     groups.chain([Subject::Host(host.clone())]).collect()
+}
+
+/// The subjects that a report of the bridge to Nova affects.
+pub(crate) fn of_nova_report(cluster: &Cluster, report: &NovaReport) -> Vec<Subject> {
+    let listed = report
+        .hosts
+        .values()
+        .flatten()
+        .flat_map(|it| it.servers.keys());
+    let ended = cluster.catalog.machines.busy().filter_map(|(vm, entry)| {
+        report
+            .ended
+            .contains_key(&entry.migration.as_ref()?.id)
+            .then_some(vm)
+    });
+    listed
+        .chain(ended)
+        .map(|vm| Subject::Group(Group::Vm(vm.clone())))
+        .collect()
 }
 
 /// The subjects that are affected when a drive or a path of `host` has been found slow, or well again.

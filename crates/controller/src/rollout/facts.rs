@@ -72,6 +72,6 @@ fn lack(
     } else if hosts::has_libvirt(cluster, host) && cluster.libvirt(host).is_none() {
         Some("its libvirt service does not report, or cannot ask libvirt")
     } else {
-        None
+        crate::nova::lack(cluster, host)
     }
 }

@@ -149,7 +149,13 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
                 facts.is_safe || (facts.is_empty && !super::standbys::are_due(rollout, turn));
             let mut reasons = (!is_clear).then(|| hosts::unsafe_reasons(cluster, host))?;
             let has = |it| hosts::power_off_obstacles(cluster, host).any(|(kind, _)| kind == it);
-            if has(Obstacle::Guest) && !has(Obstacle::Domain) {
+            if has(Obstacle::Server) {
+                let advice = "migrate any server that has no volume in Tidewater yourself";
+                reasons.push(advice.to_owned());
+            } else if !has(Obstacle::UnknownServers)
+                && has(Obstacle::Guest)
+                && !has(Obstacle::Domain)
+            {
                 let advice =
                     "a rollout migrates only libvirt's VMs, so move or disconnect those guests";
                 reasons.push(advice.to_owned());

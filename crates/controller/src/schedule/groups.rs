@@ -160,7 +160,7 @@ impl Context<'_> {
             facts.runs_on = self.indices(
                 entry
                     .hosts()
-                    .filter(|host| cluster.is_domain_active(host, vm)),
+                    .filter(|host| entry.is_novas() || cluster.is_domain_active(host, vm)),
             );
             let obstacle = facts
                 .needs

@@ -10,7 +10,11 @@ use tidewater_version::Ignored;
 
 use super::entries::Versioned;
 
-/// The machine of one VM, which is a libvirt domain. A VM that is only a label has no entry.
+/// What a server of Nova has as its [`VmEntry::uuid`]. No domain has this, so a libvirt service of any version
+/// takes the server's domain for a namesake, and leaves it alone.
+const NOVA: &str = "nova";
+
+/// The machine of one VM, which is a libvirt domain or a server of OpenStack's Nova. A VM that is only a label has no entry.
 ///
 /// The disks' attachments decide which guest may write. The entry only keeps outdated domains from starting,
 /// and is corrected from the hosts' reports if the registry has been rolled back.
@@ -194,6 +198,32 @@ impl VmEntry {
         }
     }
 
+    /// The entry of a server that Nova has just brought to `host`.
+    pub(crate) fn of_nova(host: &HostName) -> Self {
+        Self {
+            uuid: Some(NOVA.to_owned()),
+            wants_disks: true,
+            ..Self::on(host)
+        }
+    }
+
+    /// Whether Nova runs the machine, so that no libvirt service may be given a task for it.
+    pub(crate) fn is_novas(&self) -> bool {
+        self.uuid.as_deref() == Some(NOVA)
+    }
+
+    /// What [`VmEntry::failure`] becomes if `migration` fails.
+    pub(crate) fn next_failure(&self, migration: &Migration, reason: &str) -> Failure {
+        let earlier = (self.failure.as_ref()).filter(|it| it.evacuation == migration.evacuation);
+        Failure {
+            to: migration.to.clone(),
+            reason: reason.to_owned(),
+            at: Timestamp::now(),
+            evacuation: migration.evacuation.clone(),
+            count: earlier.map_or(1, |earlier| earlier.count.saturating_add(1)),
+        }
+    }
+
     /// The hosts whose orders depend on this entry.
     pub(crate) fn hosts(&self) -> impl Iterator<Item = &HostName> {
         let destination = self.migration.iter().map(|migration| &migration.to);
@@ -279,6 +309,8 @@ pub(crate) struct Machines {
     in_transit: HashMap<HostName, BTreeSet<String>>,
     /// The machines for which the leader has a next step to take.
     busy: BTreeSet<String>,
+    /// How many of the machines are Nova's.
+    novas: usize,
 }
 
 /// A VM's name, and the entry of its machine.
@@ -296,7 +328,9 @@ impl Machines {
             }
         }
         self.busy.remove(vm);
+        self.novas -= usize::from(before.as_ref().is_some_and(VmEntry::is_novas));
         if let Some(after) = after {
+            self.novas += usize::from(after.is_novas());
             for host in after.hosts() {
                 let names = self.by_host.entry(host.clone()).or_default();
                 names.insert(vm.to_owned());
@@ -339,6 +373,19 @@ impl Machines {
     ) -> impl Iterator<Item = NamedMachine<'_>> + use<'_> {
         let names = self.by_host.get(host).into_iter().flatten();
         names.filter_map(|vm| self.entries.get_key_value(vm))
+    }
+
+    /// Those of [`Machines::concerning`] that the host's libvirt service looks after.
+    pub(crate) fn of_libvirt(
+        &self,
+        host: &HostName,
+    ) -> impl Iterator<Item = NamedMachine<'_>> + use<'_> {
+        self.concerning(host).filter(|(_, it)| !it.is_novas())
+    }
+
+    /// Whether Nova runs any machine.
+    pub(crate) fn has_novas(&self) -> bool {
+        self.novas > 0
     }
 
     /// Those of [`Machines::concerning`] that are in transit.

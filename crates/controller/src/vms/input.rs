@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::intents::Aim;
 use crate::planner::{Disk, Machine, Transit};
 use crate::store::VmEntry;
-use crate::{placement, reconciler, vms};
+use crate::{nova, placement, reconciler, vms};
 
 /// A failed migration is tried again after this long. The delay doubles with each further failure, up to
 /// [`RETRY_DELAY_MAX`]. Both are judgements.
@@ -82,8 +82,13 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, aim: &Aim) -> Machine {
             _ => Some(format!("its old domain on {host} is being removed")),
         }
     });
-    let obstacle = if cluster.libvirt(&entry.host).is_none() {
-        Some(vms::libvirt_problem(cluster, &entry.host))
+    let hindrance = match entry.is_novas() {
+        true => nova::hindrance(cluster, vm, entry),
+        false => (cluster.libvirt(&entry.host).is_none())
+            .then(|| vms::libvirt_problem(cluster, &entry.host)),
+    };
+    let obstacle = if hindrance.is_some() {
+        hindrance
     } else if cluster.catalog.cluster_version() < Version::HANDOVERS {
         Some("no VM migrates until `tidewater upgrade finish` has been run".to_owned())
     } else if entry.adopting().is_some() {
@@ -103,11 +108,14 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, aim: &Aim) -> Machine {
             .filter(|it| !cluster.is_serving(it));
         (unserved.next()).map(|record| format!("its disk {} is not being served", record.name))
     };
+    let running = cluster
+        .nova_server(&entry.host, vm)
+        .filter(|it| it.state.is_active());
     let largest = cluster.catalog.of_vm(vm).max_by_key(|it| it.size_bytes);
     Machine {
         vm: vm.to_owned(),
         host: entry.host.clone(),
-        memory_bytes: entry.memory_needed(),
+        memory_bytes: running.map_or(entry.memory_needed(), |it| it.memory_bytes),
         order: reconciler::order(evacuation),
         home: home.cloned(),
         only_to: evacuation.only_to(),

@@ -23,7 +23,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         questions: cluster.fleet.questions.asked(),
         ..Orders::default()
     };
-    for (vm, entry) in cluster.catalog.machines.concerning(host) {
+    for (vm, entry) in cluster.catalog.machines.of_libvirt(host) {
         (vm, entry.version.0).hash(&mut hasher);
         let identity = cluster.identity(host, vm);
         orders

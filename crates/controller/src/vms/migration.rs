@@ -152,7 +152,8 @@ fn correct_entry(
     (corrected != *entry).then(|| store(cluster, vm, &corrected))
 }
 
-fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
+/// Whether the intent that has ordered `migration` has ended.
+pub(crate) fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
     let evacuations = &cluster.catalog.intents;
     let evacuation = migration
         .evacuation
@@ -297,12 +298,5 @@ fn failure(entry: &VmEntry, migration: &Migration) -> Failure {
         Some(Ok(())) => "the domain did not keep running there",
         None => "libvirt gave it up, and told whoever had asked for it why",
     };
-    let earlier = (entry.failure.as_ref()).filter(|it| it.evacuation == migration.evacuation);
-    Failure {
-        to: migration.to.clone(),
-        reason: reason.to_owned(),
-        at: Timestamp::now(),
-        evacuation: migration.evacuation.clone(),
-        count: earlier.map_or(1, |earlier| earlier.count.saturating_add(1)),
-    }
+    entry.next_failure(migration, reason)
 }

@@ -11,6 +11,7 @@
 //!
 //! `succession` has the rules by which a guest that brings its memory gets the disks.
 //! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
+//! Those two also serve the machines that OpenStack runs, whose entries [`crate::nova`] keeps.
 
 mod admission;
 mod adoption;
@@ -32,7 +33,7 @@ pub(crate) use adoption::{
 };
 pub(crate) use input::MachineInput;
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};
-pub(crate) use migration::start_migration;
+pub(crate) use migration::{is_called_off, start_migration};
 pub(crate) use observation::{forget_machine, note_service, note_unwatched, observe, watched_on};
 pub(crate) use restart::{has_usable_definition, order_restart, restart_machine};
 pub(crate) use state::{
@@ -41,16 +42,20 @@ pub(crate) use state::{
 pub(crate) use succession::hand_over;
 use tidewater_ownership::{Change, DiskRecord, HostName};
 pub(crate) use view::{machine_error, vm};
-pub(crate) use vm_move::{choose_host, follow_holder, order_vm_move};
+pub(crate) use vm_move::{choose_host, follow, order_vm_move};
 
 use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
 
-/// The next step for a machine that is in transit, is being adopted, or has left its disks behind.
+/// The next step for a domain that is in transit, is being adopted, or has left its disks behind.
 pub(crate) fn advance_machine(cluster: &Cluster, vm: &str) -> Option<RegistryUpdate> {
-    let entry = cluster.catalog.machines.stored(vm)?;
+    let entry = cluster
+        .catalog
+        .machines
+        .stored(vm)
+        .filter(|it| !it.is_novas())?;
     match (&entry.migration, entry.restart) {
         (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
         (None, Some(task)) => restart::finish(cluster, vm, entry, task),
@@ -61,7 +66,7 @@ pub(crate) fn advance_machine(cluster: &Cluster, vm: &str) -> Option<RegistryUpd
 
 /// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged. A
 /// machine that takes the place of an absent one inherits its leftovers.
-fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
+pub(crate) fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
     let present = cluster.catalog.machines.stored(vm);
     let mut new = new.clone();
     if let Some(absent) = present.filter(|present| present.is_absent && !new.is_absent) {

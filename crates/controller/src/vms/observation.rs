@@ -16,7 +16,7 @@ pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate>
     let Some(status) = cluster.libvirt(host) else {
         return Vec::new();
     };
-    let known = cluster.catalog.machines.concerning(host);
+    let known = cluster.catalog.machines.of_libvirt(host);
     let changed = known.filter_map(|(vm, entry)| match entry.host == *host {
         true => refresh(cluster, status, vm, entry),
         false => clear_leftover(cluster, host, status, vm, entry),
@@ -228,7 +228,9 @@ fn discover(
 ) -> Option<RegistryUpdate> {
     let entry = cluster.catalog.machines.get(vm);
     let stored = cluster.catalog.machines.stored(vm);
-    if stored.is_some_and(|entry| entry.is_in_transit() || entry.hosts().any(|it| it == host)) {
+    if stored.is_some_and(|entry| {
+        entry.is_novas() || entry.is_in_transit() || entry.hosts().any(|it| it == host)
+    }) {
         return None;
     }
     let disks = || (cluster.catalog.of_vm(vm)).filter(|it| domain.disks.contains(&it.name));

@@ -82,7 +82,11 @@ pub(crate) fn order_restart(
         return refuse("no host's libvirt has reported a domain of that name".to_owned());
     };
     let host = &entry.host;
-    if host == to && entry.restart.is_some() {
+    if entry.is_novas() {
+        return refuse(format!(
+            "Nova runs it. Use `openstack server evacuate {vm}`"
+        ));
+    } else if host == to && entry.restart.is_some() {
         return Ok(cluster.new_update());
     } else if entry.is_absent {
         expect_unused(cluster, vm, entry)?;

@@ -7,7 +7,7 @@ use tidewater_api::{Adoption, AdoptionState, Machine, MachineState, Vm};
 
 use crate::cluster::Cluster;
 use crate::store::{Migration, Stage, VmEntry};
-use crate::{standbys, vms};
+use crate::{nova, standbys, vms};
 
 /// The VM with this name as the API shows it.
 pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
@@ -63,7 +63,11 @@ fn adoption(cluster: &Cluster, vm: &str) -> Option<Adoption> {
 
 fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
     let status = cluster.libvirt(&entry.host);
-    let state = match cluster.domain_state(&entry.host, vm) {
+    let server = entry.hosts().find_map(|host| cluster.nova_server(host, vm));
+    let state = match server
+        .map(|it| it.state)
+        .or(cluster.domain_state(&entry.host, vm))
+    {
         _ if entry.is_absent => MachineState::Undefined,
         _ if entry.migration.is_some() => MachineState::Migrating,
         _ if entry.restart.is_some() => MachineState::Restarting,
@@ -73,17 +77,21 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
         None => MachineState::Unknown,
     };
     let note = match &entry.migration {
+        _ if entry.is_novas() && !cluster.hears_nova() => Some(nova::SILENCE.to_owned()),
+        Some(_) if entry.is_novas() => None,
         Some(migration) => migration_note(cluster, entry, migration),
         None if entry.is_absent => Some(format!(
             "libvirt on {} no longer has its domain. `tidewater vm restart {vm} --host HOST` defines it again",
             entry.host
         )),
-        None if status.is_none() => Some(vms::libvirt_problem(cluster, &entry.host)),
+        None if status.is_none() && !entry.is_novas() => {
+            Some(vms::libvirt_problem(cluster, &entry.host))
+        }
         None => cluster.fleet.waiting_machines.get(vm).cloned(),
     };
     Machine {
         state,
-        memory_bytes: entry.memory_bytes,
+        memory_bytes: server.map_or(entry.memory_bytes, |it| it.memory_bytes),
         migrating_to: entry.migration.as_ref().map(|it| it.to.clone()),
         note,
         error: machine_error(cluster, entry),

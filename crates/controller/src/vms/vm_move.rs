@@ -140,9 +140,9 @@ pub(crate) fn order_vm_move(
 }
 
 /// The update that has the disks of a machine follow it, or notes that they need not.
-pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<RegistryUpdate> {
+pub(crate) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<RegistryUpdate> {
     let host = &entry.host;
-    let status = cluster.libvirt(host)?;
+    let disks_follow = entry.is_novas() || cluster.libvirt(host)?.report.disks_follow;
     if let Some(earlier) = cluster.catalog.move_of_vm(vm) {
         let leads_here = earlier.moved_vm().is_some_and(|(_, to)| to == host);
         let is_outdated = !leads_here && moves_only_disks(earlier);
@@ -153,7 +153,9 @@ pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Reg
     let is_busy = disks().any(|record| {
         record.foreground_move().is_some() || cluster.catalog.emptying(&record.owner.host).is_some()
     });
-    if is_busy || !vms::are_disks_settled(cluster, vm) {
+    // Nova may bring a server to a host that is being emptied, and it stays there if that is cancelled.
+    let may_leave = entry.is_novas() && cluster.catalog.emptying(host).is_some();
+    if is_busy || may_leave || !vms::are_disks_settled(cluster, vm) {
         return None;
     }
     let told = VmEntry {
@@ -161,57 +163,18 @@ pub(super) fn follow(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Reg
         ..entry.clone()
     };
     let update = store(cluster, vm, &told);
-    let is_due = status.report.disks_follow
+    let is_due = disks_follow
         && cluster.catalog.emptying(host).is_none()
         && disks().any(|record| record.owner.host != *host);
     if !is_due {
         return Some(update);
     }
-    Some(order_following(cluster, update, vm, host))
-}
-
-fn order_following(
-    cluster: &Cluster,
-    update: RegistryUpdate,
-    vm: &str,
-    host: &HostName,
-) -> RegistryUpdate {
     let moving = new_move(cluster, vm, host, true);
     let note = format!(
         "the disks of {vm} follow it to {host}, as evacuation {}",
         moving.id
     );
-    intents::store(cluster, update, &moving).note(note)
-}
-
-/// Makes `update`, which gives `host` a disk of `vm` to hold, also send the VM's disks there. This is for a VM that
-/// another system runs. It yields to evacuations, and to whatever else has already ordered those disks somewhere.
-pub(crate) fn follow_holder(
-    cluster: &Cluster,
-    mut update: RegistryUpdate,
-    vm: &str,
-    host: &HostName,
-) -> RegistryUpdate {
-    let earlier = cluster.catalog.move_of_vm(vm);
-    let is_ordered_by_others = cluster.catalog.of_vm(vm).any(|record| {
-        let job = intents::move_in_the_way(cluster, record);
-        job.is_some_and(|job| earlier.is_none_or(|it| job.evacuation.as_ref() != Some(&it.id)))
-    });
-    if is_ordered_by_others || cluster.catalog.machines.get(vm).is_some() {
-        return update;
-    }
-    match earlier {
-        // Storing it again voids a conclusion that was drawn before this disk had joined the VM.
-        Some(earlier) if earlier.moved_vm().is_some_and(|(_, to)| to == host) => {
-            return intents::store(cluster, update, earlier);
-        }
-        Some(earlier) => update = update.and(cancel(cluster, earlier)),
-        None => {}
-    }
-    if cluster.is_closed(host) || cluster.catalog.of_vm(vm).all(|it| it.owner.host == *host) {
-        return update;
-    }
-    order_following(cluster, update, vm, host)
+    Some(intents::store(cluster, update, &moving).note(note))
 }
 
 /// A new intent that moves every disk of `vm` to `to`.

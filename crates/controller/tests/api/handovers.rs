@@ -83,10 +83,7 @@ async fn post(cluster: &Cluster, disks: &[DiskHandover]) -> StatusCode {
     let disks = disks.to_vec();
     let request = cluster.request(Method::POST, "/v1/handovers");
     request
-        .json(&Handover {
-            disks,
-            follow: false,
-        })
+        .json(&Handover { disks })
         .send()
         .await
         .unwrap()
@@ -165,7 +162,6 @@ async fn a_successor_needs_a_source_that_holds_the_disk_and_runs(cluster: Cluste
             mode,
             resume: None,
             from,
-            follow: false,
         };
         cluster.client.attach_with(&db, &beech, options).await
     };

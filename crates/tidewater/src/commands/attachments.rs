@@ -67,7 +67,6 @@ impl Attach {
             mode,
             resume: self.resume,
             from: self.from,
-            follow: false,
         };
         output.show(&client.attach_with(&self.disk, &self.host, options).await?)
     }
@@ -110,12 +109,7 @@ impl Handover {
             "nothing was handed over, because no disk of that VM has a successor on {to}. `tidewater disk attach \
              --successor` makes one, before the migration"
         );
-        let disks = client
-            .hand_over(&tidewater_api::Handover {
-                disks,
-                follow: false,
-            })
-            .await?;
+        let disks = client.hand_over(&tidewater_api::Handover { disks }).await?;
         let names = Vec::from_iter(disks.iter().map(|disk| disk.name.as_str()));
         let text = format!("The guest on {to} now holds {}.", names.join(", "));
         match (self.vm, disks.as_slice()) {

@@ -19,7 +19,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::Versioned;
-use crate::{checks, vms};
+use crate::{checks, nova, vms};
 
 /// The most disks that one transaction of the registry can hand over.
 const HANDOVER_DISKS_MAX: usize = 100;
@@ -74,8 +74,8 @@ async fn attach_disk(
         let made = after.attachments.on(&host);
         let made = made.expect("a host that is attached has an attachment");
         let edit = match &record.vm {
-            Some(vm) if options.follow && made.is_holder() => {
-                vms::follow_holder(cluster, edit, vm, &host)
+            Some(vm) if openstack::is_cinder(&caller) && made.is_holder() => {
+                edit.and(nova::note_attachment(cluster, vm, &host))
             }
             _ => edit,
         };
@@ -274,6 +274,7 @@ async fn detach_disk(
     // The refusal is part of the decision, so that a retry gets the result of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
+        openstack::expect_held(&caller, record, None)?;
         if !force {
             expect_vacant(cluster, record)?;
         }

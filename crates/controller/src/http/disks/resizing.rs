@@ -45,7 +45,8 @@ async fn resize_disk(
         false => Ok(()),
     };
     let grow = |cluster: &Cluster| {
-        let edit = revise_within_room(cluster, &disk, Change::Grow { size_bytes })?;
+        let first = crate::http::openstack::make_way(&caller, cluster.record(&disk)?);
+        let edit = revise_within_room(cluster, &disk, first, Change::Grow { size_bytes })?;
         fit.clone().map(|()| (edit, ()))
     };
     let planning = controller.planning.lock().await;
@@ -113,7 +114,7 @@ async fn provision_disk(
     let change = |cluster: &Cluster| {
         upgrades::expect_version(cluster, Version::CAPACITY, "`disk provision`")?;
         Ok((
-            revise_within_room(cluster, &disk, Change::Provision(provisioning))?,
+            revise_within_room(cluster, &disk, None, Change::Provision(provisioning))?,
             (),
         ))
     };
@@ -132,17 +133,20 @@ async fn provision_disk(
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 
-/// The update that makes `change` to `disk`, if its hosts have room for the result.
+/// The update that makes any `first` change and then `change` to `disk`, if its hosts have room for the result.
 fn revise_within_room(
     cluster: &Cluster,
     disk: &DiskName,
+    first: Option<Change>,
     change: Change,
 ) -> ApiResult<crate::store::RegistryUpdate> {
     let record = cluster.record(disk)?;
-    if let Ok(after) = record.apply(&change, 0) {
-        capacity::expect_room_to_become(cluster, record, &after.record)?;
+    let changes = Vec::from_iter(first.into_iter().chain([change]));
+    let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
+    if let Ok(after) = changes.iter().try_fold(record.value.clone(), apply) {
+        capacity::expect_room_to_become(cluster, record, &after)?;
     }
-    disks::revise(cluster, record, &[change])
+    disks::revise(cluster, record, &changes)
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {

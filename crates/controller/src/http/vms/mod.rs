@@ -131,7 +131,11 @@ async fn set_vm(
         let record = cluster.record(&disk)?;
         let update = match record.vm == vm {
             true => cluster.new_update(),
-            false => disks::revise(cluster, record, &[Change::SetVm(vm.clone())])?,
+            false => {
+                let mut changes = Vec::from_iter(super::openstack::make_way(&caller, record));
+                changes.push(Change::SetVm(vm.clone()));
+                disks::revise(cluster, record, &changes)?
+            }
         };
         Ok((update, ()))
     });

@@ -111,7 +111,7 @@ fn a_machine_gets_only_what_is_not_promised_to_others() {
                 share,
                 processors,
                 prerequisites: vec![(prerequisite, "an ISO".into())],
-                obstacle: None,
+                ..MachineNeeds::default()
             }),
             ..member("b", ApartScope::Host)
         };

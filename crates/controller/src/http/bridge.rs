@@ -1,0 +1,32 @@
+//! The call of the bridge to OpenStack's Nova.
+
+use axum::Json;
+use axum::extract::State;
+use tidewater_api::nova::{NovaOrders, NovaReport};
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::nova;
+use crate::reconciler::wakeups;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(report_cloud))
+}
+
+/// The heartbeat of the bridge to Nova. The answer is all that the bridge should be doing.
+#[utoipa::path(post, path = "/v1/bridge/report", tag = "agents", request_body = Object,
+    responses((status = OK, body = Object)))]
+async fn report_cloud(
+    State(controller): Shared,
+    Json(report): Json<NovaReport>,
+) -> Reply<NovaOrders> {
+    controller.reach(Default::default()).await?;
+    {
+        let state = &mut *controller.state.write();
+        let affected = wakeups::of_nova_report(&state.current(), &report);
+        state.fleet.absorb_nova_report(report);
+        controller.agenda.wake(affected);
+    }
+    let orders = controller.read_current(|cluster| Ok(nova::orders(cluster)));
+    orders.await.map(Json)
+}

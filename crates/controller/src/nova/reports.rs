@@ -1,0 +1,142 @@
+//! What the bridge has reported, what that says about a host, and the bridge's orders.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewater_api::libvirt::TaskId;
+use tidewater_api::nova::{NovaHost, NovaMigration, NovaOrders, NovaReport, NovaServer};
+use tidewater_ownership::HostName;
+
+use crate::cluster::Cluster;
+use crate::fleet::{Fleet, Seconds};
+use crate::hosts::Obstacle;
+use crate::vms;
+
+/// A report is believed for this long. The bridge sends none while it waits for Nova, whose API may take many
+/// seconds in a large cloud. The value is a judgement.
+const BRIDGE_UP_SECONDS: Seconds = 60.0;
+
+/// Why nothing is known of Nova, as a clause for an operator.
+pub(crate) const SILENCE: &str = "tidewater-bridge does not report, or cannot ask Nova";
+
+/// The sum of the bridge's reports to this leader.
+#[derive(Debug, Default)]
+pub(crate) struct Cloud {
+    hosts: HashMap<String, NovaHost>,
+    /// For each closed host, the boot that its agent was in when its nova-compute's latest heartbeat arrived.
+    alive_in_boot: HashMap<String, u64>,
+    pub(super) ended: BTreeMap<TaskId, Option<String>>,
+    /// When the latest complete report arrived.
+    received: Option<Seconds>,
+}
+
+impl Fleet {
+    pub(crate) fn absorb_nova_report(&mut self, report: NovaReport) {
+        for (name, after) in report.hosts {
+            let before = self.cloud.hosts.remove(&name).and_then(|it| it.heartbeat);
+            let boot = name.parse().ok().and_then(|host| self.boot_of(&host));
+            match (
+                before,
+                after.as_ref().and_then(|it| it.heartbeat.as_ref()),
+                boot,
+            ) {
+                (Some(old), Some(new), _) if old == *new => None,
+                (Some(_), Some(_), Some(boot)) => {
+                    self.cloud.alive_in_boot.insert(name.clone(), boot)
+                }
+                _ => self.cloud.alive_in_boot.remove(&name),
+            };
+            self.cloud.hosts.extend(after.map(|host| (name, host)));
+        }
+        if report.hosts_in_all == Some(self.cloud.hosts.len()) {
+            (self.cloud.ended, self.cloud.received) = (report.ended, Some(self.now()));
+        }
+    }
+
+    fn boot_of(&self, host: &HostName) -> Option<u64> {
+        Some(self.hosts.get(host)?.agent.as_ref().map_or(0, |it| it.boot))
+    }
+}
+
+impl<'a> Cluster<'a> {
+    /// Whether the bridge has reported recently.
+    pub(crate) fn hears_nova(&self) -> bool {
+        (self.fleet.cloud.received).is_some_and(|at| self.now - at < BRIDGE_UP_SECONDS)
+    }
+
+    /// Whether the bridge has had time to report to this leader, and has not done so recently.
+    pub(crate) fn is_bridge_down(&self) -> bool {
+        self.seconds_in_generation() >= BRIDGE_UP_SECONDS && !self.hears_nova()
+    }
+
+    /// The compute host as the bridge has last reported it, however long ago.
+    pub(crate) fn nova_host(&self, host: &HostName) -> Option<&'a NovaHost> {
+        self.fleet.cloud.hosts.get(host.as_str())
+    }
+
+    /// The server `vm`, if the bridge reports it on `host`.
+    pub(crate) fn nova_server(&self, host: &HostName, vm: &str) -> Option<&'a NovaServer> {
+        (self.nova_host(host)?.servers.get(vm)).filter(|_| self.hears_nova())
+    }
+
+    /// Whether `host` may be a compute host, and nothing recent is known of it.
+    fn misses_nova(&self, host: &HostName) -> bool {
+        let may_be_listed =
+            self.fleet.cloud.received.is_none() && self.catalog.machines.has_novas();
+        !self.hears_nova() && (may_be_listed || self.nova_host(host).is_some())
+    }
+}
+
+pub(crate) fn orders(cluster: &Cluster) -> NovaOrders {
+    let catalog = cluster.catalog;
+    let is_closed =
+        |host: &&HostName| cluster.is_closed(host) || catalog.rollouts.is_patching(host);
+    let servers = catalog.machines.busy().filter(|(_, it)| it.is_novas());
+    let migrations = servers.filter_map(|(vm, entry)| {
+        let migration = entry.migration.as_ref()?;
+        let order = NovaMigration {
+            server: vm.clone(),
+            from: entry.host.clone(),
+            to: migration.to.clone(),
+            is_called_off: vms::is_called_off(cluster, migration),
+        };
+        Some((migration.id, order))
+    });
+    let known = cluster.fleet.cloud.hosts.iter();
+    NovaOrders {
+        digests: known
+            .map(|(name, it)| (name.clone(), it.digest.clone()))
+            .collect(),
+        closed: catalog.hosts.keys().filter(is_closed).cloned().collect(),
+        migrations: migrations.collect(),
+    }
+}
+
+/// Nova's reasons why `host` must stay on. Its servers need not have any of Tidewater's disks.
+pub(crate) fn power_off_obstacles<'a>(
+    cluster: &Cluster<'a>,
+    host: &HostName,
+) -> Vec<(Obstacle, Option<&'a str>)> {
+    if cluster.misses_nova(host) {
+        return vec![(Obstacle::UnknownServers, None)];
+    }
+    let Some(status) = cluster.nova_host(host) else {
+        return Vec::new();
+    };
+    let is_enabled = status.disabled_by.is_none();
+    (status.servers.iter())
+        .filter(|(_, it)| it.state.is_active() || it.task.is_some())
+        .map(|(id, _)| (Obstacle::Server, Some(id.as_str())))
+        .chain(is_enabled.then_some((Obstacle::EnabledInNova, None)))
+        .collect()
+}
+
+/// What keeps a patched host from counting as back in Nova. A reboot can be too short for Nova to notice.
+pub(crate) fn lack(cluster: &Cluster, host: &HostName) -> Option<&'static str> {
+    if cluster.misses_nova(host) {
+        return Some(SILENCE);
+    }
+    let alive_in = cluster.fleet.cloud.alive_in_boot.get(host.as_str());
+    let is_back =
+        cluster.nova_host(host)?.is_up && alive_in.copied() == cluster.fleet.boot_of(host);
+    (!is_back).then_some("its nova-compute does not report")
+}

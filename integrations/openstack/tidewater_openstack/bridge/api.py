@@ -1,0 +1,64 @@
+"""The calls to Nova and Placement."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from keystoneauth1.adapter import Adapter
+
+from ..client import Json
+
+# The first that shows the zone to which a server is pinned.
+NOVA_VERSION = "2.96"
+PLACEMENT_VERSION = "1.36"
+# By this reason the bridge knows the hosts that it may enable again.
+REASON = "Tidewater has closed this host"
+DISABLED_TRAIT = "COMPUTE_STATUS_DISABLED"
+
+
+class OpenStack:
+    """Each method may raise keystoneauth's `ClientException`."""
+
+    def __init__(self, nova: Adapter, placement: Adapter) -> None:
+        self._nova, self._placement = nova, placement
+
+    def nova(self, method: str, path: str, body: Json | None = None, query: Json | None = None) -> Any:
+        reply = self._nova.request(path, method, json=body, params=query, microversion=NOVA_VERSION)
+        return reply.json() if reply.content else None
+
+    def services(self) -> dict[str, Json]:
+        """The nova-compute of each host."""
+        listed = self.nova("GET", "os-services", query={"binary": "nova-compute"})["services"]
+        return {it["host"]: it for it in listed}
+
+    def servers(self, changed_since: str | None) -> Iterator[Json]:
+        """All servers, or those that have changed or been deleted since a time."""
+        return self._pages("servers/detail", "servers", {"all_tenants": 1, "changes-since": changed_since})
+
+    def groups(self) -> list[Json]:
+        found: list[Json] = []
+        while page := self.nova("GET", f"os-server-groups?all_projects=1&offset={len(found)}")["server_groups"]:
+            found += page
+        return found
+
+    def providers(self) -> dict[str, Json]:
+        """Placement's resources and traits for each host that has any memory left."""
+        reply = self._placement.get("allocation_candidates?resources=MEMORY_MB:1", microversion=PLACEMENT_VERSION)
+        summaries = reply.json()["provider_summaries"]
+        nodes = self._pages("os-hypervisors/detail", "hypervisors", {})
+        return {it["service"]["host"]: summaries[it["id"]] for it in nodes if it["id"] in summaries}
+
+    def close_only(self, closed: set[str]) -> None:
+        """Disables the `closed` hosts, and enables any other that the bridge has disabled."""
+        for host, service in self.services().items():
+            if host in closed and service["status"] == "enabled":
+                self.nova("PUT", f"os-services/{service['id']}", {"status": "disabled", "disabled_reason": REASON})
+            elif host not in closed and service.get("disabled_reason") == REASON:
+                self.nova("PUT", f"os-services/{service['id']}", {"status": "enabled"})
+
+    def _pages(self, path: str, key: str, query: Json) -> Iterator[Json]:
+        while True:
+            page = self.nova("GET", path, query=query)
+            yield from page[key]
+            if not page.get(f"{key}_links"):
+                return
+            query = query | {"marker": page[key][-1]["id"]}

@@ -1,0 +1,130 @@
+"""Describes the cloud's hosts and servers, with the rules by which Nova's scheduler will judge a migration."""
+
+import hashlib
+import json
+import time
+from datetime import datetime, timedelta
+
+from oslo_utils import units
+
+from ..client import Json
+from .api import REASON, OpenStack
+
+HOST, TASK = "OS-EXT-SRV-ATTR:host", "OS-EXT-STS:task_state"
+# Each listing repeats the changes of this period, which allows for slow transactions and for skew between clocks.
+OVERLAP = timedelta(seconds=60)
+# A deleted server may be archived, and is then missing from the changes. So all are listed again after such a gap.
+GAP_SECONDS_MAX = 600
+MOVABLE = ("ACTIVE", "PAUSED", "SHUTOFF")
+
+
+class Survey:
+    """Keeps the servers between two surveys, because a large cloud takes minutes to list them all."""
+
+    def __init__(self, api: OpenStack) -> None:
+        self._api = api
+        self._servers: dict[str, Json] = {}
+        self._latest_change = ""
+        self._listed_at = time.monotonic()
+
+    def take(self, closed: set[str], refusals: dict[str, dict[str, str]]) -> dict[str, Json]:
+        """The report on each host."""
+        # The servers are read later, so a host that is reported as disabled has got none since.
+        services = self._api.services()
+        self._list_servers()
+        return describe(services, self._api.providers(), self._servers, self._api.groups(), closed, refusals)
+
+    def _list_servers(self) -> None:
+        since, servers = None, {}
+        if self._latest_change and time.monotonic() - self._listed_at < GAP_SECONDS_MAX:
+            since, servers = (datetime.fromisoformat(self._latest_change) - OVERLAP).isoformat(), self._servers
+        servers = servers | {it["id"]: it for it in self._api.servers(since)}
+        self._latest_change = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
+        self._servers = {key: it for key, it in servers.items() if it.get(HOST) and it["status"] != "DELETED"}
+        self._listed_at = time.monotonic()
+
+
+def describe(
+    services: dict[str, Json],
+    providers: dict[str, Json],
+    servers: dict[str, Json],
+    groups: list[Json],
+    closed: set[str],
+    refusals: dict[str, dict[str, str]],
+) -> dict[str, Json]:
+    """`refusals` has, for some servers, the hosts that the scheduler has lately turned down."""
+    described = {key: _server(it, refusals.get(key, {})) for key, it in servers.items()}
+    for group in groups:
+        _apply_group(group, {it: servers[it][HOST] for it in group["members"] if it in servers}, described)
+    asked = {need for server in servers.values() for need in _prerequisites(server)}
+    hosts = {name: _host(it, providers.get(name), asked, name in closed) for name, it in services.items()}
+    for key, server in servers.items():
+        if server[HOST] in hosts:
+            hosts[server[HOST]]["servers"][key] = described[key]
+    return {name: host | {"digest": f"{_hash(host):x}"} for name, host in hosts.items()}
+
+
+def _host(service: Json, provider: Json | None, asked: set[tuple[str, str]], is_closed: bool) -> Json:
+    def free(resource: str) -> int:
+        amounts = provider and provider["resources"].get(resource)
+        return max(0, amounts["capacity"] - amounts["used"]) if amounts else 0
+
+    def meets(kind: str, name: str) -> bool:
+        if kind == "zone":
+            return service.get("zone") == name
+        return provider is None or (name in provider["traits"]) == (kind == "required")
+
+    disabler = "Tidewater" if service.get("disabled_reason") == REASON else "Operator"
+    return {
+        # Of a host whose cell is down, Nova gives only the name.
+        "is_up": service.get("state") == "up",
+        "heartbeat": service.get("updated_at") if is_closed else None,
+        "disabled_by": disabler if service["status"] == "disabled" else None,
+        "free_memory_bytes": free("MEMORY_MB") * units.Mi,
+        "free_vcpus": free("VCPU") + free("PCPU"),
+        "unmet": sorted(_hash(need) for need in asked if not meets(*need)),
+        "servers": {},
+    }
+
+
+def _server(server: Json, refusals: dict[str, str]) -> Json:
+    status, task = server["status"], server[TASK]
+    is_running = server["OS-EXT-STS:power_state"] == 1 or status in ("ACTIVE", "BUILD")
+    words = {"zone": "the availability zone", "required": "the trait", "forbidden": "the absence of the trait"}
+    return {
+        "state": "Paused" if status == "PAUSED" else "Running" if is_running else "ShutOff",
+        "task": task,
+        "memory_bytes": server["flavor"]["ram"] * units.Mi,
+        "vcpus": server["flavor"]["vcpus"],
+        "tie": None if task or status in MOVABLE else f"it is {status} in Nova. Make it active or shut it off",
+        "prerequisites": {_hash((kind, name)): f"{words[kind]} {name}" for kind, name in _prerequisites(server)},
+        "barred": dict(refusals),
+        "group": None,
+        "peers": {},
+    }
+
+
+def _prerequisites(server: Json) -> list[tuple[str, str]]:
+    specs = server["flavor"].get("extra_specs", {}).items()
+    traits = [(kind, key.removeprefix("trait:")) for key, kind in specs if key.startswith("trait:")]
+    zone = server.get("pinned_availability_zone")
+    return [it for it in traits if it[0] in ("required", "forbidden")] + ([("zone", zone)] if zone else [])
+
+
+def _apply_group(group: Json, places: dict[str, str], described: dict[str, Json]) -> None:
+    """Adds a server group's policy to its members, which are at these `places`. A soft policy rules nothing out."""
+    limit = int(group["rules"].get("max_server_per_host", 1))
+    for member in places:
+        server, peers = described[member], {key: host for key, host in places.items() if key != member}
+        if group["policy"] == "affinity" and peers:
+            server["tie"] = f"Nova keeps it beside the other members of the server group {group['id']}. Shelve them"
+        elif group["policy"] == "anti-affinity" and limit == 1:
+            server |= {"group": group["id"], "peers": peers}
+        elif group["policy"] == "anti-affinity":
+            hosts = list(peers.values())
+            full = [it for it in hosts if hosts.count(it) >= limit]
+            server["barred"] |= dict.fromkeys(full, f"has {limit} members of the server group {group['id']}")
+
+
+def _hash(value: object) -> int:
+    return int.from_bytes(hashlib.blake2b(json.dumps(value, sort_keys=True).encode(), digest_size=8).digest())
