@@ -83,6 +83,8 @@ def configure(project: str, own: Sections, file: str | None = None) -> None:
         "DEFAULT": {
             "transport_url": "rabbit://lab:lab@control/",
             "state_path": state,
+            # On a busy machine, a service that is only starved must not count as down.
+            "service_down_time": 180,
             "my_ip": socket.gethostbyname(HOST),
         },
         "oslo_concurrency": {"lock_path": state},
@@ -179,7 +181,14 @@ def configure_control() -> None:
     }
     configure("nova", NOVA | nova)
     cinder: Sections = {
-        "DEFAULT": {"enabled_backends": "tidewater", "glance_api_servers": "http://control:9292"},
+        "DEFAULT": {
+            "enabled_backends": "tidewater",
+            "glance_api_servers": "http://control:9292",
+            # The scheduler would otherwise learn only after two minutes that the agents have joined.
+            "backend_stats_polling_interval": 5,
+            "periodic_interval": 5,
+            "periodic_fuzzy_delay": 0,
+        },
         "nova": LOGIN,
         "tidewater": {
             "volume_driver": "tidewater_openstack.volume.Driver",
@@ -220,7 +229,7 @@ def install_control() -> None:
     start_api("cinder-api", 8776, "cinder.wsgi.api")
     for name in "nova-conductor", "nova-scheduler", "cinder-scheduler", "cinder-volume":
         start(name, f"{VENV}/bin/{name}")
-    start("tidewater-bridge", f"{VENV}/bin/tidewater-bridge --config-file /etc/bridge/bridge.conf")
+    start("tidewater-bridge", f"{VENV}/bin/python {VENV}/bin/tidewater-bridge --config-file /etc/bridge/bridge.conf")
 
 
 def install_compute() -> None:

@@ -1,5 +1,6 @@
 """The cloud as its users and operators see it. This runs on the control host."""
 
+import contextlib
 import json
 import re
 import subprocess
@@ -61,12 +62,25 @@ def service(host):
     return nova("GET", f"os-services?host={host}")["services"][0]
 
 
+def are_hosts_up():
+    with contextlib.suppress(subprocess.CalledProcessError):
+        return tidewater("status")["hosts_up"] == len(HOSTS)
+
+
+def pools():
+    return cinder("GET", "scheduler-stats/get_pools?detail=true")["pools"]
+
+
 def prepare():
     """Waits for the services, and makes the image and the flavors unless they exist."""
     # Neutron fails if its first query is for ports, as Nova's is.
     neutron("GET", "networks")
     until("the compute hosts", lambda: len(nova("GET", "os-hypervisors")["hypervisors"]) == len(HOSTS))
-    until("Cinder's back end", lambda: cinder("GET", "scheduler-stats/get_pools")["pools"])
+    until("Cinder's back end", lambda: any(it["capabilities"]["free_capacity_gb"] for it in pools()))
+    until("Tidewater's hosts", are_hosts_up)
+    # A hypervisor is listed before Placement has its resources.
+    candidates = "allocation_candidates?resources=VCPU:1&required=COMPUTE_NODE"
+    until("Placement", lambda: len(placement("GET", candidates)["provider_summaries"]) == len(HOSTS))
     cinder("PUT", "os-quota-class-sets/default", {"quota_class_set": {"volumes": 100}})
     if glance("GET", "images?name=guest")["images"]:
         return

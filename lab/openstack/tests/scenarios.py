@@ -15,6 +15,7 @@ from cloud import (
     HOSTS,
     Server,
     Volume,
+    are_hosts_up,
     cinder,
     glance,
     image,
@@ -153,11 +154,6 @@ def killed(host, *services):
 
 def signal(host, services, name):
     on(host, f"systemctl kill --signal {name} {services}")
-
-
-def are_hosts_up():
-    with contextlib.suppress(subprocess.CalledProcessError):
-        return tidewater("status")["hosts_up"] == len(HOSTS)
 
 
 class Evacuations(Scenario):
@@ -383,7 +379,7 @@ class Draining(Scenario):
     def moves(self, server):
         """The ids and the details of all moves of the server's volumes."""
         names = [it.id for it in server.volumes.values()]
-        return {it["id"]: it for it in tidewater("move", "list", "--all") if it["disk"] in names}
+        return {it["id"]: it for it in tidewater("move", "list") if it["disk"] in names}
 
     def check_sent_once(self, server, earlier):
         """Each volume has gone only where the server has, and no block of it has been sent twice on one trip."""

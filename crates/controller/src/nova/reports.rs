@@ -86,10 +86,12 @@ impl<'a> Cluster<'a> {
     }
 }
 
+fn is_closed(cluster: &Cluster, host: &HostName) -> bool {
+    cluster.is_closed(host) || cluster.catalog.rollouts.is_patching(host)
+}
+
 pub(crate) fn orders(cluster: &Cluster) -> NovaOrders {
     let catalog = cluster.catalog;
-    let is_closed =
-        |host: &&HostName| cluster.is_closed(host) || catalog.rollouts.is_patching(host);
     let servers = catalog.machines.busy().filter(|(_, it)| it.is_novas());
     let migrations = servers.filter_map(|(vm, entry)| {
         let migration = entry.migration.as_ref()?;
@@ -106,7 +108,12 @@ pub(crate) fn orders(cluster: &Cluster) -> NovaOrders {
         digests: known
             .map(|(name, it)| (name.clone(), it.digest.clone()))
             .collect(),
-        closed: catalog.hosts.keys().filter(is_closed).cloned().collect(),
+        closed: catalog
+            .hosts
+            .keys()
+            .filter(|it| is_closed(cluster, it))
+            .cloned()
+            .collect(),
         migrations: migrations.collect(),
     }
 }
@@ -136,7 +143,7 @@ pub(crate) fn lack(cluster: &Cluster, host: &HostName) -> Option<&'static str> {
         return Some(SILENCE);
     }
     let alive_in = cluster.fleet.cloud.alive_in_boot.get(host.as_str());
-    let is_back =
-        cluster.nova_host(host)?.is_up && alive_in.copied() == cluster.fleet.boot_of(host);
+    let is_back = cluster.nova_host(host)?.is_up
+        && (!is_closed(cluster, host) || alive_in.copied() == cluster.fleet.boot_of(host));
     (!is_back).then_some("its nova-compute does not report")
 }

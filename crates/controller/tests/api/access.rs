@@ -105,6 +105,7 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
     let volume = "0b5e1c52-7d0a-4c57-9a41-3f6f0d2e8a19";
     patiently(cluster.create(volume, "ash")).await;
     let handover = r#"{"disks": [{"disk": "VOLUME", "to": 2}]}"#;
+    let report = r#"{"hosts": {}, "ended": {}}"#;
     for (role, request, body, expected) in [
         (Role::Cinder, "GET disks/VOLUME", "", 200),
         (Role::Cinder, "GET hosts", "", 200),
@@ -137,6 +138,17 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
             409,
         ),
         (Role::Nova, "POST handovers", handover, 409),
+        (
+            Role::Nova,
+            "DELETE disks/VOLUME/attachments/birch?force=true",
+            "",
+            409,
+        ),
+        (Role::Nova, "POST bridge/report", report, 403),
+        (Role::Operator, "POST bridge/report", report, 403),
+        (Role::Bridge, "POST bridge/report", report, 200),
+        (Role::Bridge, "GET disks/VOLUME", "", 403),
+        (Role::Bridge, "POST handovers", handover, 403),
     ] {
         let (method, path) = request.split_once(' ').unwrap();
         let url = format!("https://{}/v1/{path}", cluster.addresses[0]);
@@ -153,6 +165,47 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
         let text = answer.text().await.unwrap();
         assert_eq!(text.contains("may not"), expected != 200, "{text}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn openstacks_roles_are_revoked_in_a_form_that_every_daemon_reads() {
+    let directory = tempfile::tempdir().unwrap();
+    patiently(async {
+        let cluster = start(directory.path()).await;
+        for role in [Role::Cinder, Role::Nova, Role::Bridge] {
+            let holder = wire::http_client(&issue(directory.path(), role, "ash"));
+            let until_served = async |is_served| {
+                let ask = || {
+                    holder
+                        .get(format!("https://{}/healthz", cluster.addresses[0]))
+                        .send()
+                };
+                until(async || {
+                    (ask()
+                        .await
+                        .is_ok_and(|it| it.status() != StatusCode::FORBIDDEN)
+                        == is_served)
+                        .then_some(())
+                })
+                .await
+            };
+            until_served(true).await;
+            let revoke = Revoke {
+                role,
+                name: "ash".into(),
+                every_certificate: true,
+                serials: Default::default(),
+                allow_unknown_name: true,
+            };
+            let stored = cluster.client.revoke(&revoke).await.unwrap();
+            assert_eq!(
+                (stored.role, stored.name),
+                (Role::Guest, format!("{role}:ash"))
+            );
+            until_served(false).await;
+        }
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

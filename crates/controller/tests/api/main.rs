@@ -41,6 +41,7 @@ mod lost_owners;
 mod monitoring;
 mod moves;
 mod namesakes;
+mod nova;
 mod placement;
 mod power_off;
 mod precedence;

@@ -1,0 +1,279 @@
+//! Draining through OpenStack's Nova. Each test plays the bridge, and moves the disks' holders as Cinder would.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqwest::Method;
+use tidewater_api::libvirt::{DomainState, TaskId};
+use tidewater_api::nova::{Disabler, NovaHost, NovaOrders, NovaReport, NovaServer};
+use tidewater_api::*;
+use tokio::task::JoinSet;
+
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
+use crate::evacuations::{evacuation_until, of};
+
+/// A cluster whose four hosts are Nova's. Each server has one disk of its own name.
+struct Cloud {
+    cluster: Cluster,
+    report: Arc<Mutex<NovaReport>>,
+    orders: Arc<Mutex<NovaOrders>>,
+    _bridge: JoinSet<()>,
+}
+
+fn server() -> NovaServer {
+    NovaServer {
+        state: DomainState::Running,
+        task: None,
+        memory_bytes: 1 << 30,
+        vcpus: 1,
+        tie: None,
+        prerequisites: [(7, "the availability zone east".into())].into(),
+        barred: BTreeMap::new(),
+        group: None,
+        peers: BTreeMap::new(),
+    }
+}
+
+impl Cloud {
+    /// Only the hosts in `east` can take a server.
+    async fn start(east: &[&str]) -> Self {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let host = |name: &&str| NovaHost {
+            is_up: true,
+            free_memory_bytes: 8 << 30,
+            free_vcpus: 8,
+            unmet: (!east.contains(name)).then_some(7).into_iter().collect(),
+            ..NovaHost::default()
+        };
+        let report = Arc::new(Mutex::new(NovaReport {
+            hosts: cluster
+                .agents
+                .keys()
+                .map(|it| (it.to_string(), Some(host(it))))
+                .collect(),
+            hosts_in_all: Some(cluster.agents.len()),
+            ended: BTreeMap::new(),
+        }));
+        let (orders, mut bridge) = (Arc::<Mutex<NovaOrders>>::default(), JoinSet::new());
+        let request = cluster.request(Method::POST, "/v1/bridge/report");
+        let (sent, received) = (report.clone(), orders.clone());
+        bridge.spawn(async move {
+            loop {
+                let request = request.try_clone().unwrap().json(&*sent.lock());
+                if let Ok(answer) = async { request.send().await?.json().await }.await {
+                    *received.lock() = answer;
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+        Self {
+            cluster,
+            report,
+            orders,
+            _bridge: bridge,
+        }
+    }
+
+    fn edit<T>(&self, host: &str, edit: impl FnOnce(&mut NovaHost) -> T) -> T {
+        edit(
+            self.report
+                .lock()
+                .hosts
+                .get_mut(host)
+                .unwrap()
+                .as_mut()
+                .unwrap(),
+        )
+    }
+
+    /// A scripted agent makes no socket, so the request itself never succeeds.
+    async fn attach(&self, vm: &str, host: &str) {
+        let path = format!("/v1/disks/{vm}/attachments/{host}?mode=force");
+        let is_held = async || {
+            let record = self.cluster.record(vm).await;
+            (record.attachments.holder()?.host.as_str() == host).then_some(())
+        };
+        let keep_asking = until(async || {
+            self.cluster
+                .request(Method::PUT, &path)
+                .send()
+                .await
+                .ok()
+                .and(None)
+        });
+        tokio::select! {
+            () = keep_asking => {}
+            () = until(is_held) => {}
+        }
+    }
+
+    async fn boot(&self, vm: &str, host: &str, server: NovaServer) {
+        self.cluster.create_for(Some(vm), vm, host).await;
+        self.attach(vm, host).await;
+        self.edit(host, |it| it.servers.insert(vm.into(), server));
+        until(async || self.cluster.client.vm(vm).await.ok()?.machine).await;
+    }
+
+    /// The id and the destination of the next migration of `vm`.
+    async fn ordered(&self, vm: &str) -> (TaskId, String) {
+        until(async || {
+            let (orders, ended) = (self.orders.lock().clone(), self.report.lock().ended.clone());
+            let mut all = orders.migrations.into_iter();
+            let (id, order) = all.find(|(id, it)| it.server == vm && !ended.contains_key(id))?;
+            Some((id, order.to.to_string()))
+        })
+        .await
+    }
+
+    /// Carries the next migration of `vm` out, and returns its destination.
+    async fn migrate(&self, vm: &str, from: &str) -> String {
+        let (id, to) = self.ordered(vm).await;
+        let record = self.cluster.record(vm).await;
+        let job = record.moving.unwrap();
+        assert_eq!(
+            (record.owner.host, job.to.host, job.held),
+            (name(from), name(&to), true)
+        );
+        self.attach(vm, &to).await;
+        let server = self.edit(from, |it| it.servers.remove(vm).unwrap());
+        self.edit(&to, |it| it.servers.insert(vm.into(), server));
+        self.report.lock().ended.insert(id, None);
+        to
+    }
+
+    /// Has the scheduler refuse the next migration of `vm`, and returns its destination.
+    async fn refuse(&self, vm: &str, from: &str) -> String {
+        let (id, to) = self.ordered(vm).await;
+        self.edit(from, |it| {
+            it.servers
+                .get_mut(vm)
+                .unwrap()
+                .barred
+                .insert(to.clone(), "was refused".into())
+        });
+        self.report
+            .lock()
+            .ended
+            .insert(id, Some("no valid host".into()));
+        to
+    }
+
+    async fn until_turn(&self, rollout: &str, is_so: impl Fn(&RolloutHost) -> bool) {
+        until(async || {
+            self.cluster
+                .client
+                .rollout(rollout)
+                .await
+                .ok()?
+                .hosts
+                .pop()
+                .filter(&is_so)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_evacuation_copies_first_and_keeps_to_zones_and_server_groups() {
+    patiently(async {
+        let cloud = Cloud::start(&["ash", "birch", "beech"]).await;
+        for (vm, host, peer) in [("a", "ash", ("b", "beech")), ("b", "beech", ("a", "ash"))] {
+            let member = NovaServer {
+                group: Some("db".into()),
+                peers: [(peer.0.into(), peer.1.into())].into(),
+                ..server()
+            };
+            cloud.boot(vm, host, member).await;
+        }
+        // Birch would otherwise be the worst choice.
+        let cluster = &cloud.cluster;
+        for disk in ["x", "y", "z"] {
+            cluster.create(disk, "birch").await;
+        }
+        let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+        assert_eq!(cloud.migrate("a", "ash").await, "birch");
+        evacuation_until(cluster, &id, |it| it.state == EvacuationState::Completed).await;
+        assert_eq!(cloud.orders.lock().closed, [name("ash")].into());
+        let restart = RestartVm {
+            host: name("aspen"),
+        };
+        assert_refused(
+            cluster.client.restart_vm("a", &restart).await,
+            "Nova runs it",
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rollout_yields_to_the_scheduler_and_waits_for_nova_before_and_after_a_patch() {
+    patiently(async {
+        let cloud = Cloud::start(&["ash", "aspen", "birch", "beech"]).await;
+        cloud.boot("a", "ash", server()).await;
+        let (client, ash) = (&cloud.cluster.client, name("ash"));
+        let request = StartRollout {
+            hosts: vec![name("ash")],
+            ..StartRollout::default()
+        };
+        let id = client.start_rollout(&request).await.unwrap().id;
+        let refused = cloud.refuse("a", "ash").await;
+        assert_ne!(cloud.migrate("a", "ash").await, refused);
+
+        let says =
+            |it: &RolloutHost, text| it.blocked_by.as_ref().is_some_and(|it| it.contains(text));
+        cloud
+            .until_turn(&id, |it| says(it, "until it is disabled"))
+            .await;
+        cloud.edit("ash", |it| {
+            (it.disabled_by, it.heartbeat) = (Some(Disabler::Tidewater), Some("1".into()))
+        });
+        cloud
+            .until_turn(&id, |it| it.state == RolloutHostState::Ready)
+            .await;
+        client
+            .finish_host(&id, &ash, &Default::default())
+            .await
+            .unwrap();
+        cloud
+            .until_turn(&id, |it| says(it, "nova-compute does not report"))
+            .await;
+        cloud.edit("ash", |it| it.heartbeat = Some("2".into()));
+        cloud
+            .until_turn(&id, |it| it.state == RolloutHostState::Done)
+            .await;
+        until(async || cloud.orders.lock().closed.is_empty().then_some(())).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_follows_its_server_once_another_move_has_ended_even_to_a_cordoned_host() {
+    patiently(async {
+        let cloud = Cloud::start(&[]).await;
+        cloud.boot("a", "ash", server()).await;
+        let cluster = &cloud.cluster;
+        let held = StartMove {
+            hold: true,
+            ..move_to("a", "aspen")
+        };
+        let id = cluster.client.start_move(&held).await.unwrap().id;
+        cluster.move_until(id, MoveState::Ready).await;
+        cluster.client.cordon_host(&name("birch")).await.unwrap();
+        cloud.attach("a", "birch").await;
+        until(async || {
+            cluster
+                .client
+                .vm("a")
+                .await
+                .ok()?
+                .host
+                .filter(|it| it.as_str() == "birch")
+        })
+        .await;
+        cluster.client.complete_move(id).await.unwrap();
+        cluster.until_served_by("a", "birch").await;
+    })
+    .await;
+}
