@@ -190,6 +190,7 @@ def configure_control() -> None:
             "periodic_fuzzy_delay": 0,
         },
         "nova": LOGIN,
+        "key_manager": {"backend": "cinder.keymgr.conf_key_mgr.ConfKeyManager", "fixed_key": "00" * 32},
         "tidewater": {
             "volume_driver": "tidewater_openstack.volume.Driver",
             "tidewater_controllers": CONTROLLERS,

@@ -33,6 +33,15 @@ def setUpModule():
     cloud.prepare()
 
 
+def moves():
+    return tidewater("move", "list")
+
+
+def reopen(host):
+    tidewater("host", "uncordon", host)
+    until(f"Nova to enable {host}", lambda: cloud.service(host)["status"] == "enabled")
+
+
 class Scenario(unittest.TestCase):
     def boot(self, host="ash", flavor="small", group=None, **fields):
         server = Server(Volume(imageRef=image(), **fields), host, flavor, group)
@@ -61,6 +70,17 @@ class Short(Scenario):
         for replacement, complaint in (None, "is gone"), (lambda self, xml: None, "no longer begins with"):
             with mock.patch.object(LibvirtDriver, "_create_guest", replacement):
                 self.assertRaisesRegex(exception.InvalidConfiguration, f"_create_guest {complaint}", Driver, None)
+
+    def test_what_qemu_cannot_do_with_a_volume_is_refused(self):
+        from nova import exception, objects
+
+        objects.register_all()
+        from tidewater_openstack.compute import CONF, Driver
+
+        with self.assertRaisesRegex(NotImplementedError, "cannot copy"):
+            Driver.swap_volume(None, None, {"driver_volume_type": "rbd"}, {"driver_volume_type": "tidewater"})
+        CONF.set_override("live_migration_permit_post_copy", True, "libvirt")
+        self.assertRaisesRegex(exception.InvalidConfiguration, "post-copy", Driver, None)
 
 
 class Servers(Scenario):
@@ -98,6 +118,13 @@ class Servers(Scenario):
         server.check()
         server.migrate("birch")
         server.check()
+        # Nova saves and restores a paused guest in order to copy its root disk.
+        server.act("pause", status="PAUSED")
+        copy = server.order("createImage", {"name": "root"})["image_id"]
+        server.wait("PAUSED")
+        self.assertEqual(glance("GET", f"images/{copy}")["status"], "active")
+        server.act("unpause")
+        server.check()
         nova("DELETE", f"servers/{server.id}/os-volume_attachments/{volume.id}")
         volume.wait("available")
         self.assertFalse(volume.disk().get("attached") or volume.disk().get("vm"))
@@ -132,10 +159,42 @@ class Volumes(Scenario):
         self.assertEqual(volume.disk()["standby"]["mode"], "sync")
         self.assertIsNone(volume.disk().get("limits", {}).get("iops"))
 
+    def test_a_read_only_volume_is_not_attached(self):
+        (server, _), volume = self.boot(), Volume()
+        volume.act("os-update_readonly_flag", readonly=True)
+        nova("POST", f"servers/{server.id}/os-volume_attachments", {"volumeAttachment": {"volumeId": volume.id}})
+        until("the refusal", lambda: not volume.attachments())
+        self.assertFalse(volume.disk().get("attached") or volume.disk().get("vm"))
+        server.check()
+
+    def test_a_tenant_is_not_held_up_by_a_move(self):
+        (server, _), volume = self.boot(), Volume()
+        server.plug(volume)
+        server.check()
+        self.addCleanup(reopen, "ash")
+        self.addCleanup(tidewater, "evacuation", "cancel", tidewater("evacuate", "--host", "ash", "--hold")["id"])
+
+        def await_move():
+            until("a move", lambda: any(it["disk"] == volume.id and it["state"] == "ready" for it in moves()))
+
+        await_move()
+        volume.act("os-extend", new_size=2)
+        until("the guest to see the size", lambda: server.report("vdb").sectors == 4 << 20)
+        volume.wait("in-use")
+        await_move()
+        nova("DELETE", f"servers/{server.id}/os-volume_attachments/{volume.id}")
+        volume.wait("available")
+        self.assertIsNone(volume.disk().get("vm"))
+
     def test_what_is_not_supported_is_refused(self):
         Volume("error", volume_type=volume_type({"multiattach": "<is> True"}))
         Volume("error", volume_type=volume_type({"tidewater:standby": "yes"}))
         Volume("error", volume_type=volume_type(qos={"read_iops_sec": "5"}))
+        encrypted = volume_type()
+        (kind,) = (it["id"] for it in cinder("GET", "types")["volume_types"] if it["name"] == encrypted)
+        cipher = {"provider": "luks", "cipher": "aes-xts-plain64", "key_size": 256, "control_location": "front-end"}
+        cinder("POST", f"types/{kind}/encryption", {"encryption": cipher})
+        Volume("error", volume_type=encrypted)
         path = "snapshots/" + cinder("POST", "snapshots", {"snapshot": {"volume_id": Volume().id}})["snapshot"]["id"]
         until("the refusal", lambda: cinder("GET", path)["snapshot"]["status"] == "error")
         cinder("DELETE", path)
@@ -159,11 +218,15 @@ def signal(host, services, name):
 class Evacuations(Scenario):
     """The old guest runs on in both cases, so only the fence keeps it out."""
 
-    def evacuate(self, *services):
+    def evacuate(self, *services, fails_over=False):
         server, root = self.boot(volume_type=volume_type({"tidewater:standby": "sync"}))
         until("the standby", lambda: root.disk()["standby"]["can_promote"])
         service = "os-services/" + nova("GET", "os-services?host=ash")["services"][0]["id"]
         with killed("ash", *services):
+            if fails_over:
+                until("ash to be missed", lambda: not are_hosts_up())
+                tidewater("failover", "--host", "ash")
+                until("the promotion", lambda: root.disk()["owner"] != "ash")
             nova("PUT", service, {"forced_down": True})
             server.act("evacuate", {})
             server.check(rebooted=True)
@@ -177,6 +240,9 @@ class Evacuations(Scenario):
 
     def test_from_a_host_whose_agent_is_dead_too(self):
         self.evacuate("nova-compute", "tidewater-agent")
+
+    def test_after_a_failover(self):
+        self.evacuate("nova-compute", "tidewater-agent", fails_over=True)
 
     def test_from_a_host_that_still_serves(self):
         self.evacuate("nova-compute")
@@ -366,12 +432,8 @@ class Draining(Scenario):
         flags = [word for host in hosts for word in ("--host", host)]
         evacuation = tidewater("evacuate", *flags)["id"]
         for host in hosts:
-            self.addCleanup(self.reopen, host)
+            self.addCleanup(reopen, host)
         return evacuation
-
-    def reopen(self, host):
-        tidewater("host", "uncordon", host)
-        until(f"Nova to enable {host}", lambda: cloud.service(host)["status"] == "enabled")
 
     def finish(self, evacuation):
         until("the evacuation's end", lambda: tidewater("evacuation", "show", evacuation)["state"] == "completed")
@@ -379,13 +441,14 @@ class Draining(Scenario):
     def moves(self, server):
         """The ids and the details of all moves of the server's volumes."""
         names = [it.id for it in server.volumes.values()]
-        return {it["id"]: it for it in tidewater("move", "list") if it["disk"] in names}
+        return {it["id"]: it for it in moves() if it["disk"] in names}
 
     def check_sent_once(self, server, earlier):
         """Each volume has gone only where the server has, and no block of it has been sent twice on one trip."""
-        trips = [it["dest_compute"] for it in server.migrations()]
+        trips = [it["dest_compute"] for it in server.migrations() if it["dest_node"]]
         moves = [it for key, it in self.moves(server).items() if key not in earlier]
-        self.assertCountEqual([(it["to"], it["state"]) for it in moves], [(it, "completed") for it in trips] * len(server.volumes))
+        expected = [(it, "completed") for it in trips] * len(server.volumes)
+        self.assertCountEqual([(it["to"], it["state"]) for it in moves], expected)
         for move in moves:
             self.assertLess(move["bytes_sent"], tidewater("disk", "show", move["disk"])["allocated_bytes"] + (2 << 20))
 
@@ -430,7 +493,7 @@ class Draining(Scenario):
         server.check()
         # The preparation shows which host Tidewater will try first.
         evacuation = tidewater("evacuate", "--host", "ash", "--prepare", "--wait")["id"]
-        self.addCleanup(self.reopen, "ash")
+        self.addCleanup(reopen, "ash")
         (first,) = (it["to"] for it in self.moves(server).values() if it["from"] == "ash")
         (second,) = {"birch", "cedar"} - {first}
         cloud.give_trait(second, "CUSTOM_RARE")
@@ -463,7 +526,8 @@ class Draining(Scenario):
         until("Nova to enable every host", lambda: all(cloud.service(it)["status"] == "enabled" for it in HOSTS))
         for server in servers:
             server.check()
-            self.assertEqual({it["status"] for it in server.migrations()}, {"completed"})
+            # A request that the scheduler has refused has no node, and has not touched the guest.
+            self.assertEqual({it["status"] for it in server.migrations() if it["dest_node"]}, {"completed"})
         self.assertNotEqual(servers[0].host(), servers[1].host())
         for server, moves in zip(servers, earlier):
             self.check_sent_once(server, moves)

@@ -9,6 +9,7 @@ use reqwest::Method;
 use tidewater_api::libvirt::{DomainState, TaskId};
 use tidewater_api::nova::{Disabler, NovaHost, NovaOrders, NovaReport, NovaServer};
 use tidewater_api::*;
+use tidewater_ownership::DiskRecord;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
@@ -88,25 +89,24 @@ impl Cloud {
         )
     }
 
-    /// A scripted agent makes no socket, so the request itself never succeeds.
+    /// Repeats a request about a disk until its record shows the effect. A scripted agent confirms no attachment.
+    async fn ask_until(&self, method: Method, path: &str, is_so: impl Fn(DiskRecord) -> bool) {
+        let disk = path.split('/').nth(3).unwrap();
+        let ask = || self.cluster.request(method.clone(), path).send();
+        tokio::select! {
+            () = until(async || ask().await.ok().and(None)) => {}
+            () = until(async || is_so(self.cluster.record(disk).await).then_some(())) => {}
+        }
+    }
+
     async fn attach(&self, vm: &str, host: &str) {
         let path = format!("/v1/disks/{vm}/attachments/{host}?mode=force");
-        let is_held = async || {
-            let record = self.cluster.record(vm).await;
-            (record.attachments.holder()?.host.as_str() == host).then_some(())
+        let is_held = |it: DiskRecord| {
+            it.attachments
+                .holder()
+                .is_some_and(|it| it.host.as_str() == host)
         };
-        let keep_asking = until(async || {
-            self.cluster
-                .request(Method::PUT, &path)
-                .send()
-                .await
-                .ok()
-                .and(None)
-        });
-        tokio::select! {
-            () = keep_asking => {}
-            () = until(is_held) => {}
-        }
+        self.ask_until(Method::PUT, &path, is_held).await;
     }
 
     async fn boot(&self, vm: &str, host: &str, server: NovaServer) {
@@ -137,6 +137,9 @@ impl Cloud {
             (name(from), name(&to), true)
         );
         self.attach(vm, &to).await;
+        let path = format!("/v1/disks/{vm}/attachments/{from}");
+        let is_detached = |it: DiskRecord| !it.attached.contains(&name(from));
+        self.ask_until(Method::DELETE, &path, is_detached).await;
         let server = self.edit(from, |it| it.servers.remove(vm).unwrap());
         self.edit(&to, |it| it.servers.insert(vm.into(), server));
         self.report.lock().ended.insert(id, None);

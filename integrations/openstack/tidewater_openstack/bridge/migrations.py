@@ -5,6 +5,7 @@ Each step follows from the server's present state, so a bridge that has restarte
 
 import time
 from dataclasses import dataclass
+from datetime import datetime, timedelta
 
 from keystoneauth1 import exceptions
 from oslo_log import log
@@ -19,6 +20,10 @@ REFUSAL_SECONDS = 600
 # How long a migration waits for Placement to learn that its destination has been enabled. If Nova's message is lost,
 # nova-compute says so itself within a minute.
 ENABLING_SECONDS = 90
+# After a live migration, the scheduler also counts a server on its old host until that next lists its servers, which
+# by default takes up to three minutes. A refusal in that time is tried again, so that the disks' copies are kept.
+SCHEDULER_LAG = timedelta(minutes=5)
+RETRY_SECONDS = 20
 
 
 @dataclass
@@ -28,6 +33,7 @@ class Attempt:
     ordered_at: float
     # The ids of the server's earlier migrations, from the moment at which Nova is asked.
     earlier: set[str] | None = None
+    not_before: float = 0.0
     has_ended: bool = False
     error: str | None = None
 
@@ -46,7 +52,7 @@ class Migrations:
         self._attempts = {key: self._attempts.get(key) or Attempt(time.monotonic()) for key in orders}
         for key, attempt in self._attempts.items():
             try:
-                if not attempt.has_ended:
+                if not attempt.has_ended and time.monotonic() >= attempt.not_before:
                     self._step(orders[key], attempt, closed)
             except exceptions.HttpError as error:
                 LOG.warning("Nova has failed a request about %s: %s", orders[key]["server"], error)
@@ -82,7 +88,8 @@ class Migrations:
         elif order["is_called_off"]:
             attempt.end("it was called off")
         elif attempt.earlier is not None:
-            attempt.end(attempt.error or self._explain(order, attempt.earlier))
+            made = next((it for it in self._history(order) if it["uuid"] not in attempt.earlier), None)
+            self._after_failure(order, attempt, server, made)
         elif to in closed:
             attempt.end(f"{to} is cordoned, and therefore disabled in Nova")
         elif time.monotonic() - attempt.ordered_at > ENABLING_SECONDS or self._is_enabled(to):
@@ -102,14 +109,24 @@ class Migrations:
         except exceptions.HttpError as error:
             attempt.error = f"Nova has refused: {error}"
 
-    def _explain(self, order: Json, earlier: set[str]) -> str:
-        made = next((it for it in self._history(order) if it["uuid"] not in earlier), None)
+    def _after_failure(self, order: Json, attempt: Attempt, server: Json, made: Json | None) -> None:
         if made is None:
-            return "Nova has not begun it"
+            return attempt.end(attempt.error or "Nova has not begun it")
         # Nova fills the destination's node in once the scheduler and both hosts have agreed.
         if made["status"] == "error" and not made["dest_node"]:
-            self._refused_at[order["server"], order["to"]] = time.monotonic()
-        return f"Nova has it as {made['status']}. `openstack server event list {order['server']}` leads to the reason"
+            if self._has_peer_left(server, order["to"], datetime.fromisoformat(made["created_at"]) - SCHEDULER_LAG):
+                attempt.earlier, attempt.error, attempt.not_before = None, None, time.monotonic() + RETRY_SECONDS
+                return None
+            self._refused_at[server["id"], order["to"]] = time.monotonic()
+        advice = f"`openstack server event list {server['id']}` leads to the reason"
+        return attempt.end(attempt.error or f"Nova has it as {made['status']}. {advice}")
+
+    def _has_peer_left(self, server: Json, host: str, since: datetime) -> bool:
+        groups = [self._api.nova("GET", f"os-server-groups/{it}")["server_group"] for it in server["server_groups"]]
+        peers = {member for group in groups for member in group["members"]} - {server["id"]}
+        query = {"source_compute": host, "status": "completed", "changes-since": since.isoformat()}
+        departures = self._api.nova("GET", "os-migrations", query=query)["migrations"]
+        return any(it["instance_uuid"] in peers for it in departures)
 
     def _history(self, order: Json) -> list[Json]:
         """The server's migrations, from the latest."""
