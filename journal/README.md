@@ -179,7 +179,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
-| [openstack](openstack.md) | who hands over under Nova, the roles, and how draining is to work |
+| [openstack](openstack.md) | who hands over under Nova, the roles, and what kills leave behind |
+| [openstack-draining](openstack-draining.md) | how evacuations and rollouts migrate Nova's VMs |
 | [hypervisors](hypervisors.md) | what to take from production systems |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
