@@ -19,6 +19,8 @@ const NOVA_NAMESPACE: &str = "http://openstack.org/xmlns/libvirt/nova/";
 /// What Tidewater needs to know of a domain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct DomainXml {
+    /// Whether Nova has defined the domain.
+    pub is_novas: bool,
     pub text: String,
     pub uuid: Option<String>,
     pub memory_bytes: u64,
@@ -67,10 +69,10 @@ impl DomainXml {
             Document::parse(text).map_err(|why| format!("its XML is unreadable: {why}"))?;
         let domain = document.root_element();
         let devices = || children(domain, "devices");
-        let is_ours = !is_novas(domain);
+        let is_novas = is_novas(domain);
         let disks = || {
             devices()
-                .filter(|_| is_ours)
+                .filter(|_| !is_novas)
                 .flat_map(|devices| children(devices, "disk"))
         };
         let nvram = children(domain, "os").find_map(|os| children(os, "nvram").next().map(nvram));
@@ -81,6 +83,7 @@ impl DomainXml {
         // libvirt always prints memory in KiB.
         let kib = children(domain, "memory").find_map(|it| it.text()?.trim().parse::<u64>().ok());
         Ok(Self {
+            is_novas,
             text: text.to_owned(),
             uuid: children(domain, "uuid").find_map(|it| Some(it.text()?.trim().to_owned())),
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
@@ -238,14 +241,14 @@ mod tests {
 
     #[test]
     fn a_domain_of_novas_is_left_alone() {
-        let disks = |namespace: &str| {
+        let parse = |namespace: &str| {
             let note =
                 format!("<metadata><n:instance xmlns:n='{namespace}1.1'/></metadata></domain>");
             let xml = DomainXml::parse(&XML.replace("</domain>", &note), Path::new("/sockets/"));
-            xml.unwrap().disks
+            xml.map(|it| (it.is_novas, it.disks.is_empty())).unwrap()
         };
-        assert!(disks(NOVA_NAMESPACE).is_empty());
-        assert!(!disks("urn:other:").is_empty());
+        assert_eq!(parse(NOVA_NAMESPACE), (true, true));
+        assert_eq!(parse("urn:other:"), (false, false));
     }
 
     #[test]

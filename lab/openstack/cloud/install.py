@@ -153,7 +153,8 @@ def start_controllers() -> None:
     for number, port in enumerate((7400, 7410), 1):
         start(
             f"tidewater-controller-{number}",
-            f"/usr/bin/tidewater controller --tls {tls} --store etcd://{address}:2379 --listen {address}:{port}",
+            f"/usr/bin/tidewater controller --tls {tls} --store etcd://{address}:2379 --listen {address}:{port}"
+            " --avoid-slow-after never",
         )
 
 

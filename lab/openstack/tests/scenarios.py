@@ -49,15 +49,24 @@ class Scenario(unittest.TestCase):
         server.check()
         return server, server.volumes["vda"]
 
+    def drain(self, host):
+        self.addCleanup(reopen, host)
+        return tidewater("evacuate", "--host", host)["id"]
+
+    def finish(self, evacuation):
+        until("the evacuation's end", lambda: tidewater("evacuation", "show", evacuation)["state"] == "completed")
+
 
 class Short(Scenario):
-    def test_a_guest_with_two_volumes_migrates_around_the_cloud(self):
+    def test_a_guest_with_two_volumes_is_migrated_by_nova_and_by_an_evacuation(self):
         server, _ = self.boot()
         server.plug(Volume(volume_type=volume_type({"tidewater:standby": "sync"})))
         server.check()
-        for host in "birch", "cedar", "ash":
-            server.migrate(host)
-            server.check()
+        server.migrate("birch")
+        server.check()
+        self.finish(self.drain("birch"))
+        self.assertNotEqual(server.host(), "birch")
+        server.check()
         server.act("reboot", {"type": "HARD"})
         server.check(rebooted=True)
 
@@ -428,16 +437,6 @@ class Draining(Scenario):
         for volume in cinder("GET", "volumes?status=available")["volumes"]:
             cinder("DELETE", f"volumes/{volume['id']}?cascade=true")
 
-    def evacuate(self, *hosts):
-        flags = [word for host in hosts for word in ("--host", host)]
-        evacuation = tidewater("evacuate", *flags)["id"]
-        for host in hosts:
-            self.addCleanup(reopen, host)
-        return evacuation
-
-    def finish(self, evacuation):
-        until("the evacuation's end", lambda: tidewater("evacuation", "show", evacuation)["state"] == "completed")
-
     def moves(self, server):
         """The ids and the details of all moves of the server's volumes."""
         names = [it.id for it in server.volumes.values()]
@@ -459,7 +458,7 @@ class Draining(Scenario):
         running.check()
         stopped.act("os-stop", status="SHUTOFF")
         earlier = self.moves(running) | self.moves(stopped)
-        evacuation = self.evacuate("ash")
+        evacuation = self.drain("ash")
         self.finish(evacuation)
         tidewater("host", "wait", "ash", "--safe")
         self.assertEqual((cloud.service("ash")["status"], running.host()), ("disabled", "cedar"))
@@ -480,7 +479,7 @@ class Draining(Scenario):
         path = f"os-services/{cloud.service('birch')['id']}"
         nova("PUT", path, {"status": "disabled", "disabled_reason": "a fan is broken"})
         self.addCleanup(nova, "PUT", path, {"status": "enabled"})
-        self.finish(self.evacuate("ash"))
+        self.finish(self.drain("ash"))
         self.assertEqual((server.host(), cloud.service("birch")["status"]), ("cedar", "disabled"))
         server.check()
 
@@ -506,7 +505,7 @@ class Draining(Scenario):
     def test_the_bridge_and_the_controllers_die_during_a_migration(self):
         server, _ = self.boot()
         earlier = self.moves(server)
-        evacuation = self.evacuate("ash")
+        evacuation = self.drain("ash")
         until("the migration", server.migrations)
         with killed("control", "tidewater-bridge", CONTROLLERS):
             pass

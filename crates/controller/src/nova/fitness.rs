@@ -106,6 +106,8 @@ pub(crate) fn hindrance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<
     };
     if let Some(task) = &server.task {
         return Some(format!("Nova is busy with it ({task})"));
+    } else if cluster.nova_host(&entry.host).is_some_and(|it| !it.is_up) {
+        return Some(format!("nova-compute on {} is down", entry.host));
     }
     // A nova-compute that restarts clears the task, although libvirt carries its migration on.
     let successor = (cluster.catalog.of_vm(vm)).find_map(|it| it.attachments.successor())?;
@@ -128,7 +130,7 @@ pub(crate) fn refusal(cluster: &Cluster, vm: &str, host: &HostName) -> Option<Un
 fn absence(cluster: &Cluster, entry: &VmEntry) -> String {
     match cluster.hears_nova() {
         true => format!(
-            "Nova does not list it on {}, which holds its volumes",
+            "Nova does not list it on {}, which holds its volumes (if it has been deleted, delete its attachments in Cinder)",
             entry.host
         ),
         false => SILENCE.to_owned(),

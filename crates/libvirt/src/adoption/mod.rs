@@ -57,7 +57,11 @@ pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcom
     }
     expect_reconnection(&virsh.run(&["version", "--daemon"]).await?)?;
     let mut disks = BTreeMap::new();
-    for target in Definition::parse(&running_xml(virsh, vm).await?)?.local_disks() {
+    let xml = running_xml(virsh, vm).await?;
+    if crate::xml::DomainXml::parse(&xml, vhost_dir)?.is_novas {
+        return Err("Nova runs it, and would boot it from its old disks next time".into());
+    }
+    for target in Definition::parse(&xml)?.local_disks() {
         switch::check(virsh, vm, &target, &vhost_dir.join("any.sock")).await?;
         let sizes = virsh.on(vm, "domblkinfo", &[&target]).await?;
         let bytes = |name| field(&sizes, name).and_then(|value| value.parse().ok());

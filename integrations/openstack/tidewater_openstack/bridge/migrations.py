@@ -95,6 +95,9 @@ class Migrations:
         elif time.monotonic() - attempt.ordered_at > ENABLING_SECONDS or self._is_enabled(to):
             self._begin(order, attempt, is_live=server["status"] != "SHUTOFF")
 
+    def _is_up(self, host: str) -> bool:
+        return self._api.services().get(host, {}).get("state") == "up"
+
     def _is_enabled(self, host: str) -> bool:
         return DISABLED_TRAIT not in self._api.providers().get(host, {}).get("traits", [])
 
@@ -113,7 +116,7 @@ class Migrations:
         if made is None:
             return attempt.end(attempt.error or "Nova has not begun it")
         # Nova fills the destination's node in once the scheduler and both hosts have agreed.
-        if made["status"] == "error" and not made["dest_node"]:
+        if made["status"] == "error" and not made["dest_node"] and self._is_up(order["from"]):
             if self._has_peer_left(server, order["to"], datetime.fromisoformat(made["created_at"]) - SCHEDULER_LAG):
                 attempt.earlier, attempt.error, attempt.not_before = None, None, time.monotonic() + RETRY_SECONDS
                 return None
