@@ -73,7 +73,7 @@ class Leftovers:
         if instance.host != self._manager.host:
             for old in _volumes(noted):
                 if old.attachment_id in self._attachments(context, old):
-                    self._manager.volume_api.attachment_delete(context, old.attachment_id)
+                    self._delete(context, old.attachment_id)
             return True
         # Nova may have lost track of a migration that libvirt has carried on.
         if not self._handovers.has_stayed(server):
@@ -111,10 +111,14 @@ class Leftovers:
                 mapping.attachment_id, mapping.connection_info = old.attachment_id, old.connection_info
                 mapping.save()
             for attachment in attachments - {old.attachment_id}:
-                self._manager.volume_api.attachment_delete(context, attachment)
+                self._delete(context, attachment)
             # Cinder does not tell its driver of an attachment that it has never seen completed.
             if successor not in (None, holder):
                 self._client.call("DELETE", f"disks/{old.volume_id}/attachments/{successor}")
+
+    def _delete(self, context: Context, attachment: str) -> None:
+        LOG.info("Deleting the attachment %s, which a migration has left behind", attachment)
+        self._manager.volume_api.attachment_delete(context, attachment)
 
     def _attachments(self, context: Context, mapping: objects.BlockDeviceMapping) -> set[str]:
         search = {"all_tenants": True, "instance_id": mapping.instance_uuid, "volume_id": mapping.volume_id}

@@ -311,6 +311,14 @@ class Kills(Interrupted):
             until("the handover", lambda: self.root.disk()["holder"]["host"] == "birch")
         self.check()
 
+    def test_cinders_api_until_nova_has_given_up(self):
+        for signal_for_new_qemu in "CONT", "KILL":
+            with self.migration_without("control", "cinder-api", signal_for_new_qemu):
+                self.server.wait()
+            self.check()
+            self.server.migrate("cedar")
+            self.server.check()
+
     def test_the_destinations_nova(self):
         with self.migration_without("birch", "nova-compute"):
             until("the handover", lambda: self.root.disk()["holder"]["host"] == "birch")
