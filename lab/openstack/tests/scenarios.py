@@ -521,6 +521,18 @@ class Draining(Scenario):
         server.check()
         self.check_sent_once(server, earlier)
 
+    def test_the_sources_nova_dies_before_the_copy_of_the_memory(self):
+        server, root = self.boot()
+        earlier = self.moves(server)
+        signal("control", "cinder-volume", "STOP")
+        evacuation = self.drain("ash")
+        until("the request to Cinder", lambda: len(root.attachments()) == 2)
+        with killed("ash", "nova-compute"):
+            signal("control", "cinder-volume", "CONT")
+        self.finish(evacuation)
+        server.check()
+        self.assertEqual(len(self.moves(server)), len(earlier) + 1)
+
     def test_one_rollout_reboots_every_host(self):
         group, protected = cloud.server_group("anti-affinity"), volume_type({"tidewater:standby": "sync"})
         booted = self.boot(group=group), self.boot("birch", group=group), self.boot("cedar", volume_type=protected)

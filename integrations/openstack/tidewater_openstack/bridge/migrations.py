@@ -115,6 +115,9 @@ class Migrations:
     def _after_failure(self, order: Json, attempt: Attempt, server: Json, made: Json | None) -> None:
         if made is None:
             return attempt.end(attempt.error or "Nova has not begun it")
+        # The source's nova-compute has restarted, and its driver is about to roll this back.
+        if made["status"] in ("queued", "preparing"):
+            return None
         # Nova fills the destination's node in once the scheduler and both hosts have agreed.
         if made["status"] == "error" and not made["dest_node"] and self._is_up(order["from"]):
             if self._has_peer_left(server, order["to"], datetime.fromisoformat(made["created_at"]) - SCHEDULER_LAG):
