@@ -43,6 +43,12 @@ def reopen(host):
 
 
 class Scenario(unittest.TestCase):
+    def setUp(self):
+        # An evacuation or a failover would also concern the volumes that earlier tests have left.
+        for volume in cinder("GET", "volumes?status=available")["volumes"]:
+            cinder("DELETE", f"volumes/{volume['id']}?cascade=true")
+        until("the deletions", lambda: not cinder("GET", "volumes?status=deleting")["volumes"])
+
     def boot(self, host="ash", flavor="small", group=None, **fields):
         server = Server(Volume(imageRef=image(), **fields), host, flavor, group)
         self.addCleanup(server.delete)
@@ -225,7 +231,7 @@ def signal(host, services, name):
 
 
 class Evacuations(Scenario):
-    """The old guest runs on in both cases, so only the fence keeps it out."""
+    """The old guest runs on in each case, so only the fence keeps it out."""
 
     def evacuate(self, *services, fails_over=False):
         server, root = self.boot(volume_type=volume_type({"tidewater:standby": "sync"}))
@@ -439,11 +445,6 @@ class Waits(Scenario):
 
 class Draining(Scenario):
     """No test here asks Nova for a migration."""
-
-    def setUp(self):
-        # Volumes that earlier tests have left would only take time to move.
-        for volume in cinder("GET", "volumes?status=available")["volumes"]:
-            cinder("DELETE", f"volumes/{volume['id']}?cascade=true")
 
     def moves(self, server):
         """The ids and the details of all moves of the server's volumes."""
