@@ -111,8 +111,9 @@ class Driver(LibvirtDriver):
         migrate_data: objects.LibvirtLiveMigrateData | None = None,
     ) -> None:
         arguments = {"dest": dest, "block_migration": block_migration, "migrate_data": migrate_data}
+        recover = recovery.patient(recover_method)
         with recovery.unfinished(self._notes, instance.uuid, arguments | post_method.keywords):
-            super().live_migration(context, instance, dest, post_method, recover_method, block_migration, migrate_data)
+            super().live_migration(context, instance, dest, post_method, recover, block_migration, migrate_data)
 
     def _live_migration_operation(
         self,

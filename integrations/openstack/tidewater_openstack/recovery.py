@@ -8,7 +8,8 @@ from __future__ import annotations
 
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import Any
 
 from nova import context as nova_context
 from nova import exception, objects
@@ -23,6 +24,8 @@ from .handovers import WATCH_SECONDS, Handovers
 from .notes import Note, Notes
 
 LOG = log.getLogger(__name__)
+# Nova stores a fault for each try.
+ROLLBACK_RETRY_SECONDS = 10
 
 
 def pack(arguments: Json) -> Json:
@@ -49,6 +52,18 @@ def unfinished(notes: Notes, server: str, arguments: Json) -> Iterator[None]:
         raise
     # Anything else that ends the thread, such as the process's exit, leaves the note.
     notes.write(server, Note.UNFINISHED, None)
+
+
+def patient(roll_back: Callable[..., None]) -> Callable[..., None]:
+    """Makes a rollback outlast an outage of Cinder's API. Nova would give up halfway, and leave the server in error."""
+
+    def insist(*args: Any, **kwargs: Any) -> None:
+        while True:
+            with contextlib.suppress(exception.CinderConnectionFailed):
+                return roll_back(*args, **kwargs)
+            time.sleep(ROLLBACK_RETRY_SECONDS)
+
+    return insist
 
 
 def conclude(manager: ComputeManager, handovers: Handovers, notes: Notes, server: str) -> None:

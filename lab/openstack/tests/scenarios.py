@@ -318,12 +318,19 @@ class Kills(Interrupted):
         self.check()
 
     def test_cinders_api_until_nova_has_given_up(self):
-        for signal_for_new_qemu in "CONT", "KILL":
-            with self.migration_without("control", "cinder-api", signal_for_new_qemu):
-                self.server.wait()
-            self.check()
-            self.server.migrate("cedar")
-            self.server.check()
+        with self.migration_without("control", "cinder-api"):
+            self.server.wait()
+        self.check()
+        self.server.migrate("cedar")
+        self.server.check()
+
+    def test_cinders_api_and_the_new_qemu(self):
+        with self.migration_without("control", "cinder-api", "KILL"):
+            log = Path("/var/log/sandbox/ash-nova-compute.log")
+            until("the rollback to fail", lambda: f"rollback BDM for volume {self.root.id}" in log.read_text())
+        self.check()
+        self.server.migrate("cedar")
+        self.server.check()
 
     def test_the_destinations_nova(self):
         with self.migration_without("birch", "nova-compute"):
