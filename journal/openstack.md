@@ -1,7 +1,7 @@
 # OpenStack
 
 `integrations/openstack` has a driver for Cinder and a subclass of Nova's libvirt driver. `scripts/test-openstack` tests them on a real cloud.
-This entry has the decisions, what has been shown, and what is left.
+This entry has the decisions, what has been shown, and what is left. [Draining](openstack-draining.md) has an entry of its own.
 
 ## Who hands over
 
@@ -26,6 +26,20 @@ With the source's nova-compute killed during the copy, libvirt finished the migr
 Nova only clears the task when it starts, whatever the storage is. The first plan was to document that. Instead `recovery.py` notes the arguments of Nova's own last step, and takes that step after the restart,
 or the rollback if the old QEMU has outlived its job. The price is three more private names.
 
+## What a migration leaves behind
+
+Nova asks Cinder once to delete the losing host's attachment. A source that dies before libvirt has begun never asks, and a cinder-volume that dies in its call leaves a successor that Cinder does not know.
+One remedy for each would miss the next. So `leftovers.py` notes the attachments in the source's first check, before anything is attached, and afterwards insists on one for each volume.
+Deleting the wrong one would fence the only guest. So it leaves the destination's alone unless libvirt has the domain at rest on the source, and Tidewater has the source as the holder.
+
+With Cinder's API down during a rollback, Nova gave up halfway and left a running guest in `ERROR`. The driver now repeats that rollback. The test had waited for Nova's task to end before it restarted the API,
+which can no longer happen. It now waits until the rollback has failed once, and checks the same things afterwards.
+
+## A tenant meets a move
+
+A disk can neither grow nor change its VM label during a move. By reading, a tenant could therefore not detach or grow a volume that was still following its VM, or attach one that a rollout was moving.
+The lab's volumes move in under a second, so no test had seen it. Waiting would run into OpenStack's timeouts. So such a request of Cinder's withdraws an intent's move, and the intent makes another.
+
 ## Roles
 
 One role for all of OpenStack would put a key that can delete every volume on each compute host. So there are two. `cinder` cannot hand over. `nova` can change only a disk that its host holds, which is checked in the
@@ -33,31 +47,40 @@ transaction that makes the change. Both reach only disks that are named by a UUI
 
 ## Following
 
-The driver could start a move after each attachment. That is lost if the driver dies in between, and refused if the VM moves on before its disks have arrived. So `follow` stores an intent in the transaction of the attachment or the handover, and cancels an outdated one.
+The driver could start a move after each attachment. That is lost if the driver dies in between, and refused if the VM moves on before its disks have arrived. So Cinder's attachment gives the VM [a machine's entry](openstack-draining.md#a-server-is-a-machine), and the disks follow that as they do under libvirt.
 An empty volume is so placed at its first attachment without any data to send. One from an image is sent twice, since Cinder fills it before it learns of a host.
 
 ## The libvirt service
 
 Its hook and the drivers would both attach and hand over, and it would restart VMs without Nova's knowledge. So it treats a domain with Nova's metadata as having none of Tidewater's disks. Its guards against a start on the wrong host and against outdated memory
-are in the Nova driver, and rest on the registry's checks. Nothing replaces its watch for guests that are stuck. A unit test covers the rule, but the service has not run beside Nova.
+are in the Nova driver, and rest on the registry's checks. Nothing replaces its watch for guests that are stuck. `vm adopt` refuses such a domain, because Nova writes its XML anew at each hard reboot, and would boot the stale original. A unit test covers the rule, but the service has not run beside Nova.
 
 ## What has been shown
 
-The cloud had three cores of a busy machine, a debug build, TLS, the embedded store and volumes of 1 GiB. It starts in about a minute.
+Two clouds at a time shared five cores of a machine with a load of 40 to 330. They had a debug build, TLS, two controllers on etcd, and volumes with 16 MiB of data. Each scenario but the first has passed only once or twice.
 
-| tests | result |
+| tests | what they cover |
 | --- | --- |
-| `Short`: two volumes, three live migrations and a hard reboot | passes, in 69 s |
-| `Servers`, `Volumes` and `Evacuations` | Each passed once, before `recovery.py` was added. |
-| `Kills`: either nova-compute, either agent, cinder-volume or the controller, from the memory's copy until the guest has arrived | pass |
-| `Rollouts`: all three hosts reboot, and the test orders the migrations from Nova | passed once |
-| Tempest 47, once and before `recovery.py` | Of 206, 180 passed and none failed, in 272 s. |
+| `Short` | two volumes, a migration by Nova, an evacuation by Tidewater, and a hard reboot; once from an empty cache |
+| `Servers`, `Volumes`, `Evacuations` | the other operations, and the refusals |
+| `Kills` and `KillsWhile...` | either nova-compute, either agent, cinder-volume or both controllers, at the attachment, the copy, the handover and the detachment |
+| `Draining` | server groups, a cold migration, a return, a refusal by the scheduler, kills, and a rollout that reboots every host |
+| Tempest 47 | Of 206, 180 passed and none failed, in 351 s. |
 
 Tempest skipped 26. They need snapshots (11), backups (3), multi-attach (2), a second back end (2), or else encryption, managing an existing volume, a TPM, a serial console or Nova's manager role (one each).
 Three need trunk ports, which this Neutron lacks. They fail, and Tempest turns that into a skip because it marks them as unstable.
 
-The driver logs how long each handover's request takes. Of 44, which include resumes and the tests with kills, the median took 73 ms. Forty took 23 to 224 ms, and four took 1.1 to 2.2 s.
-That is only a part of the guest's wait, which begins before libvirt's call returns.
+## The guest's wait
+
+In `Waits` an emulated guest reads, writes and flushes without a rest, and prints its own clock, which stands still during QEMU's pause. These are the longest rounds around each of nine switches, in milliseconds.
+
+| disk | usual round | least | median | most |
+| --- | --- | --- | --- | --- |
+| a volume | 50 | 340 | 390 | 530 |
+| Nova's local disk, with block migration | 40 | 150 | 220 | 390 |
+
+So the handover costs a guest about 170 ms there. The two series ran one after the other, on a load that varied. The request itself takes about 70 ms, with a new TLS connection and two round trips.
+With a service killed at that step, it took 1.8 to 4.5 s. A connection that is opened before the switch would save some of the 70 ms, and has not been tried.
 
 ## Wrong guesses
 
@@ -65,26 +88,9 @@ That is only a part of the guest's wait, which begins before libvirt's call retu
 - Glance refused the rig's boot disk as a damaged partition table, until its FAT had a hard disk's media byte.
 - No function of Nova needs replacing at run time. A wrapper around the guest puts back the shared memory that Nova takes out of a migration's XML.
 
-## A design for draining through Nova
-
-None of this is built. Today an evacuation moves disks and leaves Nova's VMs, and a rollout waits until somebody has migrated them.
-
-The reconciler already copies a VM's disks, orders its machine to migrate, and hands the disks off. Only the executor of that order and the choice of the destination must differ.
-
-1. A bridge, which is one more program in the package, holds Nova's credentials and a role of its own. It long-polls for orders as the libvirt service does, and reports each server as a machine whose manager is Nova. It keeps no state.
-2. When an intent closes a host, the bridge disables the host in Nova with the intent's id as the reason. It enables only hosts with such a reason.
-3. The scheduler cannot be asked without starting a migration, and copying inside `pre_live_migration` would run into Nova's timeouts. So the bridge reports each server's possible hosts, from Placement's candidates, its zone and its server group, and the placement rule takes those as one more need.
-4. Once the disks are ready, the bridge asks for a live migration to that host. Since microversion 2.68 the scheduler checks a named host. If it refuses, the host is struck off for that VM and the planner chooses again. Only then is a byte sent twice.
-5. The handover's `follow` already yields to those moves. A server that is shut off takes a cold migration and its confirmation. One that is suspended blocks its host, and says so.
-6. A rollout counts a host as back only once the bridge reports its nova-compute up. A failover only promotes, and leaves the restart to Nova.
-
 ## Left to do
 
-- The draining above, after which `Rollouts` must order no migration itself.
-- `scripts/test` starts the short scenario, but has not been run with it. Nor has `scripts/test-openstack` been run with an empty cache.
-- Kills at the other steps: in `pre_live_migration`, and within Cinder's calls. A source that dies before `live_migration` has written its note leaves the destination's attachment in Cinder.
-- The guest's own wait for a handover, beside the same migration on a local disk.
-- `follow` is dropped if another move is under way or the host is cordoned, and nothing takes it up later. It has no test below the cloud, and none with disks so large that the VM outruns them.
-- The client has not been tried with several controllers. The refusals of encryption, read-only attachments, swapping and post-copy have no test, nor has the cold snapshot of a local root disk beside a volume.
+- Nothing has run with large volumes, heavy writes, KVM, guest networks, several cells or more than three hosts.
 - Cinder promotes a VM's volumes one at a time, so an evacuation can promote one and then fail on another.
-- The new roles need samples in `lab/formats`, and `docs/openapi.json` and `docs/commands.md` must be generated again.
+- Cinder believes the server's id in an attachment. A tenant who names another's server adds a volume to that VM, and can hold up its draining.
+- A rollback before libvirt has begun is not repeated if Cinder's API is down, and a destination's nova-compute that dies within its last step may leave the server in `ERROR`. Neither has been played.
