@@ -34,6 +34,7 @@ Deleting the wrong one would fence the only guest. So it leaves the destination'
 
 With Cinder's API down during a rollback, Nova gave up halfway and left a running guest in `ERROR`. The driver now repeats that rollback. The test had waited for Nova's task to end before it restarted the API,
 which can no longer happen. It now waits until the rollback has failed once, and checks the same things afterwards.
+It then failed again, because Nova 34 raises libvirt's error even after a whole rollback. So any failed migration ended in `ERROR`, and would have held up a rollout. The driver drops that error if the guest runs on at the source.
 
 ## A tenant meets a move
 

@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
+import libvirt
 from nova import exception, objects
 from nova.context import RequestContext as Context
 from nova.virt.libvirt.driver import LibvirtDriver
@@ -113,7 +114,12 @@ class Driver(LibvirtDriver):
         arguments = {"dest": dest, "block_migration": block_migration, "migrate_data": migrate_data}
         recover = recovery.patient(recover_method)
         with recovery.unfinished(self._notes, instance.uuid, arguments | post_method.keywords):
-            super().live_migration(context, instance, dest, post_method, recover, block_migration, migrate_data)
+            try:
+                super().live_migration(context, instance, dest, post_method, recover, block_migration, migrate_data)
+            except libvirt.libvirtError:
+                # Nova would put the server in error even after a whole rollback, and it could not be migrated again.
+                if instance.task_state is not None or self._handovers.has_migrated(instance.uuid) is not False:
+                    raise
 
     def _live_migration_operation(
         self,
