@@ -17,7 +17,7 @@ pub(crate) use elsewhere::{may_go_elsewhere, redirect_move, redirect_vm};
 pub(crate) use giving_up::{why_fail, why_promotion_fails};
 pub(crate) use grants::rack_grant;
 pub(crate) use state::{
-    bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
+    awaits_source, bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
     is_waiting_for_room, measured_bytes_per_second, move_state, move_stats, pace, silent_seconds,
     source_problem,
 };

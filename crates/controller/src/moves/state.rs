@@ -64,6 +64,11 @@ pub(crate) fn is_copied(cluster: &Cluster, record: &DiskRecord, job: &ownership:
     (cluster.move_report(record, job)).is_some_and(|report| report.is_copied)
 }
 
+/// Whether the move is admitted, and its source is up but does not report it. Its orders may be late.
+pub(crate) fn awaits_source(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> bool {
+    job.admitted && cluster.is_up(&record.owner.host) && cluster.move_report(record, job).is_none()
+}
+
 /// How long the move has been without contact, either between its source and its destination or
 /// between its source and this leader.
 pub(crate) fn silent_seconds(

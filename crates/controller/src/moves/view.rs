@@ -83,10 +83,12 @@ fn why_waiting(
     } else if moves::is_waiting_for_room(cluster, record, job) {
         Some("a drive is full, and the move carries on once that has room".to_owned())
     } else if cluster.leading && silent_seconds >= NO_CONTACT_SECONDS {
-        Some(format!(
-            "no contact with {} for {silent_seconds:.0} s",
-            job.to.host
-        ))
+        let (from, to) = (&record.owner.host, &job.to.host);
+        let silence = format!("no contact with {to} for {silent_seconds:.0} s");
+        Some(match moves::awaits_source(cluster, record, job) {
+            true => format!("{silence}, because {from} has not taken up the move"),
+            false => silence,
+        })
     } else if record.queued_promotion().is_some() {
         Some(why_promotion_waits(cluster, record, job))
     } else if job.background && moves::is_copied(cluster, record, job) {

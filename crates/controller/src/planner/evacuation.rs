@@ -256,7 +256,10 @@ impl Round {
                 None if job.background => bytes_done / ASSUMED_UPLINK as f64,
                 None => job.seconds_admitted - job.silent_seconds,
             };
-            let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
+            // A source whose orders are late would be no quicker with another destination.
+            let is_overdue = |seconds_min| {
+                !job.awaits_source && job.silent_seconds >= redo_seconds.max(seconds_min)
+            };
             is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
                 || disk.home.as_ref().is_some_and(|home| *home != job.to)
                 || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
@@ -564,6 +567,7 @@ impl Round {
             bytes_per_second: 0,
             seconds_admitted: 0.0,
             silent_seconds: 0.0,
+            awaits_source: false,
             waits_for_space: false,
         };
         match (&step, &mut disk.job) {

@@ -173,6 +173,8 @@ pub struct Job {
     pub seconds_admitted: f64,
     /// How long the move has been without contact with its destination.
     pub silent_seconds: f64,
+    /// Whether the source's reports lack the move, so that it may never have tried this destination.
+    pub awaits_source: bool,
     /// Whether the move's stream keeps failing while its destination is short of space.
     pub waits_for_space: bool,
 }

@@ -110,6 +110,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         // While there was no leader, the destination may have had no orders.
         silent_seconds: moves::silent_seconds(cluster, record, job)
             .min(cluster.seconds_listening()),
+        awaits_source: moves::awaits_source(cluster, record, job),
         waits_for_space: capacity::is_short_of_space(cluster, &job.to)
             && cluster
                 .move_report(record, job)

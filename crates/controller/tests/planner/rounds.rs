@@ -166,6 +166,20 @@ fn a_silent_move_waits_longer_for_a_destination_that_is_up_while_other_moves_fil
 }
 
 #[test]
+fn a_move_that_its_source_has_not_begun_keeps_its_destination() {
+    let is_redirected = |awaits_source: bool| {
+        let sites = sites(["s", "a", "b"]);
+        let mut all = plan(sites.clone(), disks("s", 0..1)).disks;
+        let job = all[0].job.as_mut().unwrap();
+        (job.silent_seconds, job.awaits_source) = (500.0, awaits_source);
+        let before = job.to.clone();
+        plan(sites, all).disks.remove(0).job.unwrap().to != before
+    };
+    assert!(is_redirected(false));
+    assert!(!is_redirected(true));
+}
+
+#[test]
 fn no_host_is_promised_more_than_it_has_room_for() {
     let mut sites = sites(["s", "a"]);
     sites.hosts.get_mut(&host("a")).unwrap().space =
