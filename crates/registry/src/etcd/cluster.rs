@@ -61,7 +61,21 @@ pub(super) struct Cluster {
 
 impl Cluster {
     pub(super) fn new(addresses: &[SocketAddr], tls: Option<ClientConfig>) -> Self {
-        let members = Arc::new(Members::new(addresses, Connector::new(tls)));
+        Self::with_connector(addresses, Connector::new(tls))
+    }
+
+    /// Another client of the same members. It has its own connections, which the caller's runtime serves.
+    pub(super) fn apart(&self) -> Self {
+        Self::with_connector(&self.addresses(), self.members.connector.clone())
+    }
+
+    /// The addresses that requests may go to.
+    pub(super) fn addresses(&self) -> Vec<SocketAddr> {
+        self.members.usable().iter().map(|it| it.address).collect()
+    }
+
+    fn with_connector(addresses: &[SocketAddr], connector: Arc<Connector>) -> Self {
+        let members = Arc::new(Members::new(addresses, connector));
         Self {
             run: RunMonitor::new(members.clone()),
             members,

@@ -2,10 +2,15 @@
 //!
 //! The leader is the candidate whose lease is attached to the leader key. Every candidate polls
 //! that key. The leader renews its lease, and the others try to create the key once it has expired.
+//!
+//! A candidate has a thread and connections of its own. On its caller's runtime, each renewal would queue about ten
+//! times behind the fleet's requests. A busy leader would then lose its lease, and leave the next one even more to do.
+//! Each poll still waits for one *pulse* from that runtime, so a leader that hangs is replaced as soon as a dead one.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use tokio::{
+    runtime,
     sync::watch,
     time::{Instant, sleep, timeout_at},
 };
@@ -27,32 +32,48 @@ const TERM: Duration = Duration::from_millis(2800);
 /// The pause between polls, which gives a leader about ten chances to renew in each term.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Starts the task that campaigns. It revokes its lease when the [`Campaign`] is dropped.
+/// Starts the thread that campaigns. It revokes its lease when the [`Campaign`] is dropped.
 pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
     let (leadership, leading) = watch::channel(false);
-    let mut candidate = Candidate {
-        cluster: cluster.clone(),
-        advertised,
-        lease: None,
-        newly_started: true,
+    let (heart, pulse) = watch::channel(());
+    let (shared, led) = (cluster.clone(), leadership.clone());
+    let stand = async move {
+        let candidate = Candidate {
+            cluster: shared.apart(),
+            shared,
+            pulse,
+            advertised,
+            lease: None,
+            newly_started: true,
+        };
+        candidate.stand(&led).await;
     };
+    let thread = thread::Builder::new().name("election".into()).spawn(|| {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build();
+        (runtime.expect("the election needs a runtime")).block_on(stand);
+    });
+    thread.expect("the election needs a thread");
     tokio::spawn(async move {
+        let beat = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                heart.send_replace(());
+            }
+        };
         tokio::select! {
             () = leadership.closed() => {}
-            () = candidate.run(&leadership) => {}
+            () = beat => {}
             () = compaction::run(&cluster, &leadership) => {}
-        }
-        if let Some(lease) = candidate.lease
-            && let Err(error) = candidate.cluster.ask(LeaseRevoke { lease }).await
-        {
-            tracing::debug!(%error, "cannot revoke the leader's lease, so it is left to expire");
         }
     });
     Campaign(leading)
 }
 
 struct Candidate {
-    cluster: Arc<Cluster>,
+    /// The registry's own client, which learns of new members.
+    shared: Arc<Cluster>,
+    cluster: Cluster,
+    pulse: watch::Receiver<()>,
     advertised: String,
     /// The lease that this candidate was granted last.
     lease: Option<u64>,
@@ -63,6 +84,25 @@ struct Candidate {
 }
 
 impl Candidate {
+    async fn stand(mut self, leadership: &watch::Sender<bool>) {
+        tokio::select! {
+            () = leadership.closed() => {}
+            () = self.run(leadership) => {}
+        }
+        if let Some(lease) = self.lease
+            && let Err(error) = self.cluster.ask(LeaseRevoke { lease }).await
+        {
+            tracing::debug!(%error, "cannot revoke the leader's lease, so it is left to expire");
+        }
+    }
+
+    /// Waits until the next poll is due, which it never is once the caller's runtime has ended.
+    async fn await_pulse(&mut self) {
+        if self.pulse.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     async fn run(&mut self, leadership: &watch::Sender<bool>) {
         let mut term_end = None;
         loop {
@@ -81,7 +121,7 @@ impl Candidate {
             let leading = term_end.is_some();
             leadership.send_if_modified(|led| std::mem::replace(led, leading) != leading);
             if !leading {
-                sleep(POLL_INTERVAL).await;
+                self.await_pulse().await;
             }
         }
     }
@@ -89,7 +129,7 @@ impl Candidate {
     /// Polls until etcd responds. Returns the end of the new term, or `None` if leadership is lost.
     async fn renew(&mut self) -> Option<Instant> {
         loop {
-            sleep(POLL_INTERVAL).await;
+            self.await_pulse().await;
             match self.poll().await {
                 Ok(term_end) => return term_end,
                 Err(error) => tracing::debug!(%error, "cannot renew the leader's lease"),
@@ -100,6 +140,9 @@ impl Candidate {
     /// Renews or acquires the leadership if possible. Returns the end of the term if this candidate
     /// now leads.
     async fn poll(&mut self) -> Result<Option<Instant>, Error> {
+        if self.cluster.addresses() != self.shared.addresses() {
+            self.cluster = self.shared.apart();
+        }
         let holder = self.cluster.ask(leader_request()).await?.entries.pop();
         let term_end = Instant::now() + TERM;
         let leading = match holder {
