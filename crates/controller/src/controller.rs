@@ -6,7 +6,6 @@
 //! - To change the registry, they give [`Controller::decide`] a function that builds the update.
 //! - To wait for a condition, they call [`Controller::until`].
 
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::{DiskName, DiskRecord, HostName, MoveId};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
 use tidewater_version::Version;
@@ -32,8 +31,10 @@ use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
 use crate::moves::{self, LAST_REPORT_TIMEOUT};
+use crate::order_watchers::{OrderWatchers, Subscription};
 use crate::reconciler::Agenda;
 use crate::relay::Relay;
+use crate::shared_check::SharedCheck;
 use crate::state_lock::StateLock;
 use crate::store::{
     COMMITS_AT_ONCE, Generation, Incompatible, RegistryUpdate, RequestEntry, Store,
@@ -76,8 +77,8 @@ pub(crate) struct Controller {
     /// The HTTP client for other controllers and for Alertmanagers.
     pub peers: reqwest::Client,
     pub relay: Relay,
-    /// When the latest check of [`Controller::catch_up_together`] began, and its result.
-    pub last_catch_up: tokio::sync::Mutex<Option<(Instant, ApiResult<()>)>>,
+    /// The checks of [`Controller::catch_up_together`].
+    pub catch_ups: SharedCheck<ApiResult<()>>,
     pub state: StateLock,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
@@ -92,8 +93,7 @@ pub(crate) struct Controller {
     pub stranded_hosts: StrandedHosts,
     /// Set by the registry watch once it has found that this version must not use the registry.
     pub incompatible: watch::Sender<Option<Incompatible>>,
-    /// For each host, a channel that is notified when its orders may have changed.
-    order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
+    order_watchers: OrderWatchers,
     /// Each call of [`Controller::until`] holds a clone, so that they can be counted.
     pollers: Arc<()>,
     /// Makes the registry watch check at once whether the store has started cold.
@@ -118,6 +118,8 @@ pub(crate) struct Controller {
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
     pub claim_permits: Semaphore,
+    /// The same, for the hosts that are being registered.
+    pub registration_permits: Semaphore,
 }
 
 /// Which controller leads, as far as this one knows.
@@ -217,7 +219,7 @@ impl Controller {
         Self {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
-            last_catch_up: tokio::sync::Mutex::default(),
+            catch_ups: SharedCheck::new(),
             rebalancing: tokio::sync::Mutex::default(),
             state: StateLock::new(state),
             config,
@@ -231,7 +233,7 @@ impl Controller {
             followers: Followers::default(),
             stranded_hosts: StrandedHosts::default(),
             incompatible: watch::Sender::new(None),
-            order_watchers: Mutex::default(),
+            order_watchers: OrderWatchers::default(),
             pollers: Arc::default(),
             suspect_restart: Notify::new(),
             agenda: Agenda::default(),
@@ -245,6 +247,7 @@ impl Controller {
             inbox: Inbox::default(),
             may_lack_space: Default::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),
+            registration_permits: Semaphore::new(COMMITS_AT_ONCE),
         }
     }
 
@@ -469,11 +472,16 @@ impl Controller {
     /// Gives the hosts time to report to a new leader, before their silence counts against them,
     /// and gives a new generation time to settle the records.
     pub(crate) async fn await_hosts(&self) {
-        let are_in = |cluster: &Cluster| {
-            let mut hosts = cluster.catalog.hosts.keys();
-            hosts.all(|host| cluster.is_up(host) || cluster.is_known_down(host))
+        let is_awaited = |cluster: &Cluster, host: &HostName| {
+            !cluster.is_up(host)
+                && !cluster.is_known_down(host)
+                && cluster.catalog.hosts.contains_key(host)
         };
-        self.await_reports(are_in).await;
+        let find = |cluster: &Cluster| {
+            let mut hosts = cluster.catalog.hosts.keys();
+            hosts.find(|host| is_awaited(cluster, host)).cloned()
+        };
+        self.await_reports(none_left(find, is_awaited)).await;
         let is_settling = |cluster: &Cluster| {
             let mut unsettled = cluster.catalog.records(cluster.catalog.unsettled());
             cluster.leading
@@ -505,16 +513,18 @@ impl Controller {
     /// Gives the hosts time to tell a new leader about their moves and standbys, before progress
     /// and lag are shown.
     pub(crate) async fn await_figures(&self) {
-        self.await_reports(|cluster| {
-            let busy = cluster
-                .catalog
-                .index
-                .moving
-                .iter()
-                .chain(&cluster.catalog.index.protected);
-            (cluster.catalog.records(busy)).all(|record| has_figures(cluster, record))
-        })
-        .await;
+        let is_awaited = |cluster: &Cluster, disk: &DiskId| {
+            cluster.catalog.disks.get(disk).is_some_and(|record| {
+                (record.moving.is_some() || record.standby.is_some())
+                    && !has_figures(cluster, record)
+            })
+        };
+        let find = |cluster: &Cluster| {
+            let index = &cluster.catalog.index;
+            let mut busy = index.moving.iter().chain(&index.protected);
+            busy.find(|disk| is_awaited(cluster, disk)).copied()
+        };
+        self.await_reports(none_left(find, is_awaited)).await;
     }
 
     /// Like [`Controller::await_figures`], for one disk.
@@ -570,45 +580,46 @@ impl Controller {
 
     /// Waits until `are_in` holds, or until this leader has listened for long enough that every
     /// host which is up must have reported.
-    async fn await_reports(&self, are_in: impl Fn(&Cluster) -> bool) {
+    async fn await_reports(&self, mut are_in: impl FnMut(&Cluster) -> bool) {
         // This is nearly always true. Checking it first avoids the write lock below, which would
         // have to wait for every other reader.
         if self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
             return;
         }
         self.state.write().fleet.notice_pause();
-        let is_over = |cluster: &Cluster| {
+        let mut is_over = |cluster: &Cluster| {
             !cluster.leading || cluster.seconds_listening() >= UP_SECONDS || are_in(cluster)
         };
         self.until(|cluster| is_over(cluster).then_some(())).await;
     }
 
-    /// Returns a channel that is notified when the orders of `host` may have changed. Call it only
-    /// for registered hosts, because entries are never removed.
-    pub(crate) fn subscribe(&self, host: &HostName) -> watch::Receiver<()> {
-        self.order_watchers
-            .lock()
-            .entry(host.clone())
-            .or_default()
-            .subscribe()
+    /// Returns what is notified when the orders of `host` may have changed.
+    pub(crate) fn subscribe(&self, host: &HostName) -> Subscription<'_> {
+        self.order_watchers.subscribe(host)
     }
 
     /// Wakes the requests that wait for new orders for any of `hosts`.
     pub(crate) fn notify<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
-        let order_watchers = self.order_watchers.lock();
-        hosts
-            .into_iter()
-            .inspect(|host| self.may_lack_space.add(host))
-            .filter_map(|host| order_watchers.get(host))
-            .for_each(|watcher| watcher.send_replace(()));
+        let hosts = hosts.into_iter();
+        (self.order_watchers).notify(hosts.inspect(|host| self.may_lack_space.add(host)));
     }
 
     /// Wakes every request that waits for new orders.
     pub(crate) fn notify_all(&self) {
-        self.order_watchers
-            .lock()
-            .values()
-            .for_each(|watcher| watcher.send_replace(()));
+        self.order_watchers.notify_all();
+    }
+}
+
+/// Returns a poll for the time when `find` finds nothing that `is_awaited`. It searches again only once the last find
+/// has arrived. Reports come in random order, so that is about ten searches for 25,000 standbys.
+fn none_left<T>(
+    find: impl Fn(&Cluster) -> Option<T>,
+    is_awaited: impl Fn(&Cluster, &T) -> bool,
+) -> impl FnMut(&Cluster) -> bool {
+    let mut found = None;
+    move |cluster| {
+        found = (found.take().filter(|it| is_awaited(cluster, it))).or_else(|| find(cluster));
+        found.is_none()
     }
 }
 

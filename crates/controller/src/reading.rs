@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName};
-use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::controller::Controller;
@@ -88,13 +87,7 @@ impl Controller {
     /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
     /// election, every host asks for its orders at once.
     pub(crate) async fn catch_up_together(&self) -> ApiResult<()> {
-        let called_at = Instant::now();
-        let mut last = self.last_catch_up.lock().await;
-        if let Some((_, result)) = last.as_ref().filter(|(began, _)| *began > called_at) {
-            return result.clone();
-        }
-        let began = Instant::now();
-        last.insert((began, self.catch_up().await)).1.clone()
+        self.catch_ups.share(self.catch_up()).await
     }
 
     /// Like [`Controller::catch_up`], for a caller that reads only the disk `name`. If the catalog

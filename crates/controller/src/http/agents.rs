@@ -13,7 +13,7 @@ use tidewater_api::agent::{AgentKey, Orders, Receipt, Registration, Report};
 use tidewater_api::drives::DriveList;
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -27,6 +27,9 @@ use crate::{hosts, roll_call, upgrades};
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
 pub(super) const POLL_SECONDS: std::ops::Range<u64> = 18..22;
+/// How long a host waits for its turn to be registered. Its agent asks another controller too after a second, and soon
+/// gives up. With a longer queue, every turn would go to a host that is about to leave.
+const REGISTRATION_WAIT: Duration = Duration::from_millis(700);
 /// Bounds the text that a host can have stored in the registry.
 const REGISTRATION_BYTES_MAX: usize = 4096;
 /// Bounds its list of drives likewise. A longer list would not fit in a drive's label either.
@@ -86,6 +89,8 @@ async fn report(
             IngestResult::Returned(report) => *report,
         };
         // The report came back, so the host must be registered first, or its waiver must end.
+        let turn = timeout(REGISTRATION_WAIT, controller.registration_permits.acquire()).await;
+        let _turn = turn.map_err(|_| ApiError::unavailable("many other hosts are joining"))?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         let registered = controller.decide(&caller.without_request(), register).await;
         if let (Err(_), Some(agent)) = (&registered, &report.agent) {
@@ -420,11 +425,6 @@ async fn orders(
     };
     let is_ready = |cluster: &Cluster| is_registered(cluster) && cluster.fleet.has_heard(&host);
     let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
-    if !controller.read_briefly(is_registered)
-        && !(controller.wait_at_most(deadline - Instant::now(), is_registered)).await
-    {
-        return Err(not_reported());
-    }
     let mut wakeups = controller.subscribe(&host);
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
@@ -438,7 +438,7 @@ async fn orders(
             }
             None if is_over => return Err(not_reported()),
             _ => tokio::select! {
-                _ = wakeups.changed() => {}
+                () = wakeups.changed() => {}
                 () = sleep_until(deadline) => {}
             },
         }

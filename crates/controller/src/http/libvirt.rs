@@ -136,7 +136,7 @@ async fn libvirt_orders(
             return Ok(Json(orders));
         }
         tokio::select! {
-            _ = wakeups.changed() => {}
+            () = wakeups.changed() => {}
             () = sleep_until(deadline) => {}
         }
     }
