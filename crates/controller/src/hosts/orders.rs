@@ -10,19 +10,20 @@ use tidewater_ownership::{CopyId, DiskRecord, HostName, Position};
 use crate::cluster::Cluster;
 use crate::{capacity, hosts, moves, roll_call};
 
-/// The current orders of `host`.
+/// The current orders of `host`, unless their token is `unwanted`.
 ///
 /// An agent asks for orders with the token of those that it has, and waits until the token differs.
 /// The token is a hash of the contents, so it means the same to the next leader. It leaves out what
 /// changes all the time, such as the high-water marks.
-pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
+pub(crate) fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) -> Option<Orders> {
     let (records, withheld): (Vec<_>, Vec<_>) = cluster
         .catalog
         .on_host(host)
-        .map(|record| record.value.clone())
+        .map(|record| &record.value)
         .partition(|record| cluster.catalog.is_settled(record));
     // A record that was rolled back or lost may not name this host at all.
-    let reported = cluster.host_status(host).into_iter().flat_map(|status| {
+    let status = (cluster.host_status(host)).filter(|_| cluster.may_have_forgotten_disks());
+    let reported = status.into_iter().flat_map(|status| {
         let copies = status.copies.values().map(|copy| &copy.name);
         copies.chain(status.sockets.keys())
     });
@@ -31,7 +32,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         None => cluster.may_have_forgotten_disks(),
     });
     let unsettled = withheld.iter().map(|record| &record.name).chain(forgotten);
-    let peers = cluster.catalog.peers(&records);
+    let peers = cluster.catalog.peers(records.iter().copied());
     let host_tasks = cluster.fleet.host_tasks.get(host).into_iter().flatten();
     let held = cluster
         .host_status(host)
@@ -52,36 +53,28 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let deleted = covered.into_iter().map(|(disk, _)| disk);
     let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
     let awaited_report = cluster.catalog.rollouts.awaited_report(host);
-    let mut orders = Orders {
-        token: 0,
+    let orders = Orders {
         wants_report: awaited_report.is_some() || cluster.owes_report(host),
         mark: cluster.catalog.mark(),
         rack_grant: moves::rack_grant(cluster, host, peers.keys()),
         migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
-        high_water_marks: high_water_marks_on(cluster, host),
         drives: (cluster.catalog.hosts.get(host))
             .map(|entry| entry.drives.clone())
             .unwrap_or_default(),
-        placements: capacity::placements(cluster, host),
         drive_orders: capacity::drive_orders(cluster, host),
-        peers_with_drives: (peers.keys().filter(|peer| hosts::has_drives(cluster, peer)))
-            .cloned()
-            .collect(),
         unsettled: unsettled.cloned().collect(),
         host_tasks: host_tasks
             .map(|(id, pending)| (*id, pending.host_task.clone()))
             .collect(),
         revoked: roll_call::proven_revocations(cluster.catalog),
         deleted: deleted.collect(),
-        deletions: deletions(cluster, &records),
-        replica_proofs: replica_proofs(cluster, host, &records),
-        records,
         peers,
+        ..Orders::default()
     };
     let mut hasher = DefaultHasher::new();
     (
         orders.mark.generation,
-        &orders.records,
+        &records,
         &orders.unsettled,
         &orders.deleted,
         &orders.peers,
@@ -102,8 +95,20 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     awaited_report.hash(&mut hasher);
     let asked_at = cluster.fleet.report_asked_at.get(host);
     asked_at.map(|at| at.to_bits()).hash(&mut hasher);
-    orders.token = hasher.finish();
-    orders
+    let token = Some(hasher.finish()).filter(|token| Some(*token) != unwanted)?;
+    // Every second call ends above, so whatever the token does not cover is left until now.
+    let records = Vec::from_iter(records.into_iter().cloned());
+    let with_drives = (orders.peers.keys()).filter(|peer| hosts::has_drives(cluster, peer));
+    Some(Orders {
+        token,
+        high_water_marks: high_water_marks_on(cluster, host),
+        placements: capacity::placements(cluster, host),
+        peers_with_drives: with_drives.cloned().collect(),
+        deletions: deletions(cluster, &records),
+        replica_proofs: replica_proofs(cluster, host, &records),
+        records,
+        ..orders
+    })
 }
 
 fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Position> {

@@ -428,16 +428,15 @@ async fn orders(
     let mut wakeups = controller.subscribe(&host);
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
-        let orders = controller.read_briefly(|cluster| {
-            (is_loaded && is_ready(cluster)).then(|| hosts::orders(cluster, &host))
-        });
         let is_over = Instant::now() >= deadline;
+        let orders = controller.read_briefly(|cluster| {
+            (is_loaded && is_ready(cluster)).then_some(())?;
+            hosts::orders(cluster, &host, known.token.filter(|_| !is_over))
+        });
         match orders {
-            Some(orders) if is_over || Some(orders.token) != known.token => {
-                return Ok(Json(orders));
-            }
+            Some(orders) => return Ok(Json(orders)),
             None if is_over => return Err(not_reported()),
-            _ => tokio::select! {
+            None => tokio::select! {
                 () = wakeups.changed() => {}
                 () = sleep_until(deadline) => {}
             },
