@@ -111,6 +111,12 @@ impl Saboteur<'_> {
         let victim = leader(self.cluster, &self.security, Role::Controller).await?;
         let killed_at = Timestamp::now();
         victim.kill();
+        let heard_at = until("the next leader to hear every host", async || {
+            let status = self.client.status().await?;
+            ensure!(status.hosts_up == status.hosts, "{status:?}");
+            Ok(Timestamp::now())
+        });
+        let seconds_unheard = heard_at.await?.duration_since(killed_at).as_secs_f64();
         progress(watcher, 100).await?;
         let log = (leader(self.cluster, &self.security, Role::Controller).await?).log()?;
         let seconds_until = |text: &str| {
@@ -124,6 +130,7 @@ impl Saboteur<'_> {
             "another controller leads, s",
             seconds_until("this controller leads")?,
         );
+        figures.note("it has heard every host, s", seconds_unheard);
         figures.at_most("it admits a move, s", seconds_until(" Admit(")?, 5.0);
         victim.start()?;
         self.cluster.wait_until_up().map(|()| Vec::new())

@@ -34,7 +34,7 @@ pub(crate) struct Options {
     hosts: usize,
     #[arg(long, default_value_t = 50)]
     racks: usize,
-    /// Use light agents, which store nothing, in racks of 40. They suit the trials `admitted` and `leader`.
+    /// Use light agents, which store nothing, in racks of 40. They suit the trials `admitted`, `leader` and `rollout`.
     #[arg(long, conflicts_with = "tls")]
     light: bool,
     /// How many moves the trial `churn` makes.

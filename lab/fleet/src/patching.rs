@@ -1,7 +1,8 @@
 //! A rollout over every host of the fleet on this machine but the last, through which guests reach their disks.
 //!
 //! `rollout` judges a schedule, and needs a file system and a link for each host. This needs neither, so it can have
-//! thousands. A host's reboot is a restart of its agent, with every copy in doubt.
+//! thousands. A host's reboot is a restart of its agent, with every copy in doubt. A light host has no guests, and is
+//! handed back without a reboot.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::faults::put_in_doubt;
 use crate::figures::Figures;
+use crate::light::is_light;
 use crate::population::{Population, TIMEOUT};
 use crate::watcher::{LOOK_INTERVAL, SHOW_INTERVAL};
 
@@ -136,10 +138,12 @@ async fn patch(
     for disk in client.disks(&here).await? {
         ensure!(disk.owner != *host, "{host} was handed out with {disk:?}");
     }
-    let agent = cluster.node(host.as_str());
-    ensure!(agent.stop()?.success(), "{host} did not stop cleanly");
-    put_in_doubt(agent)?;
-    agent.start()?;
+    if !is_light(host) {
+        let agent = cluster.node(host.as_str());
+        ensure!(agent.stop()?.success(), "{host} did not stop cleanly");
+        put_in_doubt(agent)?;
+        agent.start()?;
+    }
     client.finish_host(id, host, &FinishHost::default()).await?;
     Ok(None)
 }
