@@ -8,22 +8,8 @@ use tokio::time::sleep;
 use crate::chores;
 use crate::host::Host;
 
-/// How many heaps the threads share. The default is eight for each core. Short-lived threads come to use them all,
-/// and each heap keeps a megabyte or two at its top, which not even a trim gives back.
-const ARENAS_MAX: i32 = 16;
 /// How long after new orders the agent looks whether its moves are over. The value is a judgement.
 const TRIM_DELAY: Duration = Duration::from_secs(5);
-
-/// Must be called before the agent starts its threads. It leaves alone a limit that the environment sets.
-pub(crate) fn limit_arenas() {
-    if std::env::var_os("MALLOC_ARENA_MAX").is_none() {
-        #[cfg(target_env = "gnu")]
-        // SAFETY: the call only stores a number, under the allocator's lock.
-        unsafe {
-            libc::mallopt(libc::M_ARENA_MAX, ARENAS_MAX);
-        }
-    }
-}
 
 /// Gives free pages back to the kernel whenever the host's work has changed, and it has no move. A trim locks each
 /// heap in turn, so it must not come during a handoff.

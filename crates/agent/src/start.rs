@@ -102,7 +102,6 @@ pub async fn run(
     {
         return Err(Error::Certificate(config.name));
     }
-    memory::limit_arenas();
     let path = config.data.clone();
     let unusable = |cause| Error::Data {
         path: path.clone(),

@@ -9,6 +9,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
+/// How many heaps the threads share. The default is eight for each core. Short-lived threads come to use them all,
+/// and each heap keeps a megabyte or two at its top, which not even a trim gives back (`journal/footprint.md`).
+const ARENAS_MAX: i32 = 16;
+
 #[derive(Debug, Args)]
 pub(crate) struct Daemon<Config: Args> {
     #[command(flatten)]
@@ -46,6 +50,7 @@ impl<Config: Args> Daemon<Config> {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         grow_descriptor_table();
+        limit_arenas();
         self.config
     }
 }
@@ -56,6 +61,17 @@ fn grow_descriptor_table() {
     let can_open = |number| rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), number).is_ok();
     if ![8191, 1023].into_iter().any(can_open) {
         tracing::debug!("cannot grow the table of descriptors");
+    }
+}
+
+/// Must be called before the daemon starts its threads. It leaves alone a limit that the environment sets.
+fn limit_arenas() {
+    if std::env::var_os("MALLOC_ARENA_MAX").is_none() {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: the call only stores a number, under the allocator's lock.
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, ARENAS_MAX);
+        }
     }
 }
 
