@@ -71,6 +71,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |
+| [busy-leader](busy-leader.md) | a leader keeps its lease, and hosts join and get their orders, while it is overloaded |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
 | [capacity](capacity.md) | one ledger for each drive, with margins in proportion from 74 MiB to 22 TB |
 | [stale-copies-give-way](stale-copies-give-way.md) | who may delete a stale copy for its space, and which goes first |

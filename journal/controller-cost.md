@@ -1,6 +1,6 @@
 # The controller's work follows what changes
 
-Date: 2027-01-08. Status: in force, with targets missed. [docs/scale.md](../docs/scale.md) has the latest figures.
+Date: 2027-01-08. Status: in force, with targets missed. [docs/scale.md](../docs/scale.md) has the latest figures, and [a later entry](busy-leader.md) follows up what went wrong here.
 
 ## The problem
 
