@@ -28,7 +28,27 @@ For the first five changes together, 1,600 light agents joined and were given th
 | before | 8.6, 4.7, 4.8 | 13.0, over 25, 11.7 | 395, 4,324, 0 | 0, 1, 0 |
 | after | 7.1, 6.0, 4.4 | 15.5, 8.8, 9.6 | 0, 0, 0 | 0, 0, 0 |
 
-None of this has been timed on a quiet machine.
+## On a quiet machine
+
+All processes shared one idle virtual machine of 32 cores, and the builds had no link-time optimization. Three alternating pairs were planned, but time ran out after these three runs. So only the memory is a clear gain.
+
+    tidewater-fleet run --light --hosts 2000 --evacuate 300 --trials leader --idle-seconds 2 --data-mib 2 --link 32Mbit
+
+| | 6c0fa055, two runs | with all changes, one run |
+| --- | --- | --- |
+| all hosts up, s | 2.1, 2.0 | 3.1 |
+| the leader at rest: cores; MiB | 0.66, 0.59; 397, 401 | 0.65; 328 |
+| `evacuate` accepted, s | 2.4, 2.2 | 2.3 |
+| from the election until every host was heard, s | 2.3, 3.1 | 2.1 |
+| standbys with a lag alert | 0, 178 | 0 |
+| `disk show`: p99, ms, with the election | 233, 127 | 148 |
+| time over the wire limit of 10.5 s, with the election | 2.17, 2.16 | 2.10 |
+
+Each leader needed more than the 1.5 s after which it may raise lag alerts, and the slowest raised them. So one build may raise many or none, and the earlier single pair of runs does not prove a regression.
+Nor is one ruled out, because 8d2f23ed was not run again. Taking turns may have made joining slower on a machine that has cores to spare.
+
+**The run of 10,000 hosts did not finish** in its 110 s. All were up after 21 s, and had their 200,000 disks and current standbys 75 s later. The leader never lost its lease, but 36,360 alerts fired.
+Just after the stocking it used 2.4 cores and 2,011 MiB. Time ran out as the evacuation began.
 
 ## What was not done
 
