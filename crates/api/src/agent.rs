@@ -629,6 +629,9 @@ pub struct MoveReport {
     pub dirty_map: Vec<u8>,
     /// What is in the move's way now.
     pub error: Option<String>,
+    /// Whether what is left is compared with an old copy, so that only hashes are sent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_comparing: bool,
     /// Whether the destination has durably been sent every block once.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_copied: bool,

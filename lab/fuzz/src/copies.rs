@@ -17,6 +17,7 @@ pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
 pub(crate) const PEER: CopyId = CopyId(2);
 pub(crate) const PACE: SendAllowance = SendAllowance {
     frame_bytes: 16 << 10,
+    compared_bytes_min: 0,
     may_copy: true,
     bytes_per_second: None,
     other_moves: 0,

@@ -302,6 +302,7 @@ fn twenty_standbys_that_answer_nothing_queue_no_more_than_one_would() {
     let mut outbound = Outbound::open(&owner, CopyId(2), true, &hello, now).unwrap();
     let allowance = SendAllowance {
         frame_bytes: MIB,
+        compared_bytes_min: 0,
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,

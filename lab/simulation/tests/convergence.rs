@@ -57,6 +57,7 @@ impl Move {
         let outbound = Outbound::open(&source, CopyId(2), is_standby, &hello, now).unwrap();
         let allowance = SendAllowance {
             frame_bytes: FRAME_BYTES,
+            compared_bytes_min: 0,
             may_copy: true,
             bytes_per_second: Some(1_000_000),
             other_moves: 0,

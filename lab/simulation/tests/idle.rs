@@ -40,6 +40,7 @@ impl Pair {
     fn points_in(&mut self, ticks: usize) -> usize {
         let allowance = SendAllowance {
             frame_bytes: 1 << 20,
+            compared_bytes_min: 0,
             may_copy: true,
             bytes_per_second: None,
             other_moves: 0,

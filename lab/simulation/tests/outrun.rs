@@ -163,6 +163,7 @@ fn backpressure_limit(is_sync: bool, is_awaited: bool) -> Option<u64> {
     let mut outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
     let allowance = SendAllowance {
         frame_bytes: MIB,
+        compared_bytes_min: 0,
         may_copy: true,
         bytes_per_second: Some(50 * MIB),
         other_moves: 0,

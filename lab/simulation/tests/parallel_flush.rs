@@ -23,6 +23,7 @@ const BLOCKS: usize = 4;
 const SIZE_BYTES: u64 = BLOCKS as u64 * BLOCK_BYTES;
 const ALLOWANCE: SendAllowance = SendAllowance {
     frame_bytes: 1 << 20,
+    compared_bytes_min: 0,
     may_copy: true,
     bytes_per_second: None,
     other_moves: 0,

@@ -28,6 +28,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     let mut outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
     let allowance = SendAllowance {
         frame_bytes: 1 << 20,
+        compared_bytes_min: 0,
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,

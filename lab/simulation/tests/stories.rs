@@ -363,6 +363,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
     let mut outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
     let allowance = SendAllowance {
         frame_bytes: 1 << 20,
+        compared_bytes_min: 0,
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,

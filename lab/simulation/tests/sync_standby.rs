@@ -53,6 +53,7 @@ impl Pair {
         let outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
         let allowance = SendAllowance {
             frame_bytes: MIB,
+            compared_bytes_min: 0,
             may_copy: true,
             bytes_per_second: None,
             other_moves: 0,

@@ -241,6 +241,9 @@ impl Streams {
         if record.differs(to.copy) || copy.volume.differences().get().contains(&to.copy) {
             mirror.note_difference();
         }
+        if record.has_seed_on(&to.host) {
+            mirror.expect_comparison();
+        }
         // After a crash, the count in the resume state can be lower than it was when the move
         // began.
         let baseline = copy.volume.notes().get().move_baseline;

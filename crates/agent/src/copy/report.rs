@@ -290,6 +290,7 @@ impl LocalCopy {
                 .rate(stats.bytes_sent, now),
             dirty_bytes_per_second: 0,
             throttled: 0.0,
+            is_comparing: stats.is_comparing,
             is_copied: stats.is_copied,
             is_yielding: stats.is_yielding,
             waits_for: (stats.is_waiting.then_some(BottleneckKind::Turn)).or(stats.waits_for),

@@ -235,6 +235,10 @@ impl Links {
             // The standby's stream is part of the source's other traffic.
             return;
         }
+        if job.is_comparing && disk.allocated_bytes <= BRIEF_RETURN_BYTES {
+            // It has needed no turn, and leaves the link to a copy.
+            return;
+        }
         let link = link(sites, &disk.owner);
         self.sources
             .entry(disk.owner.clone())

@@ -560,6 +560,7 @@ impl Round {
             stage: MoveStage::Queued,
             held,
             background,
+            is_comparing: super::admission::is_brief_return(disk),
             is_copied: false,
             rank,
             limit_bytes_per_second: None,

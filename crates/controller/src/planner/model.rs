@@ -159,6 +159,8 @@ pub struct Job {
     pub held: bool,
     /// Whether the move only copies ahead, with what other moves leave of the links.
     pub background: bool,
+    /// Whether the disk is being compared with a stale copy, so that only hashes are sent.
+    pub is_comparing: bool,
     /// Whether the destination has been sent the whole disk once.
     pub is_copied: bool,
     /// The move's priority. A source gives its link to the move with the lowest rank first.

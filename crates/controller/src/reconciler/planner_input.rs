@@ -95,6 +95,8 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         },
         held: job.held,
         background: job.background,
+        is_comparing: (cluster.move_report(record, job))
+            .map_or_else(|| record.has_seed_on(&job.to.host), |it| it.is_comparing),
         is_copied: moves::is_copied(cluster, record, job),
         rank: job.rank,
         limit_bytes_per_second: job.limit_bytes_per_second,

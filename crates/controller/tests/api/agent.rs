@@ -631,6 +631,7 @@ fn move_report(record: &DiskRecord) -> Option<MoveReport> {
         copy_bytes_per_second: if job.held { 0 } else { 50_000_000 },
         dirty_bytes_per_second: 0,
         throttled: 0.0,
+        is_comparing: false,
         is_copied: job.held,
         is_yielding: false,
         waits_for: None,

@@ -41,6 +41,8 @@ pub(crate) struct Observation {
     pub drive: usize,
     pub is_connected: bool,
     pub bytes_remaining: u64,
+    /// Whether only the hashes of those bytes cross the link, so that they go as fast as a drive reads.
+    pub is_comparing: bool,
     /// The rate of the narrowest shared link on the move's way, if it is known.
     pub link_bytes_per_second: Option<u64>,
     /// Whether the move would fill its link if it could. It would not if it has a low rate limit, or
@@ -75,7 +77,8 @@ impl Stage {
 /// The totals of the moves that are ahead of another.
 #[derive(Debug, Default)]
 struct Ahead {
-    bytes_remaining: u64,
+    bytes_to_send: u64,
+    bytes_to_compare: u64,
     is_warming_up: bool,
     /// Whether the first of them has yet to reach its drive's speed.
     is_ramping_up: bool,
@@ -99,7 +102,10 @@ pub(crate) fn advance(moves: &mut [(Observation, &mut Stage)], elapsed: Duration
             **stage = next_stage(**stage, observation, &ahead, elapsed);
         }
         for (observation, stage) in equals.iter().filter(|(seen, _)| seen.wants_link) {
-            ahead.bytes_remaining += observation.bytes_remaining;
+            match observation.is_comparing {
+                true => ahead.bytes_to_compare += observation.bytes_remaining,
+                false => ahead.bytes_to_send += observation.bytes_remaining,
+            }
             if let Stage::Started { age, running } = **stage {
                 ahead.is_warming_up |= age < WARM_UP;
                 ahead.is_ramping_up |= ahead.drives.is_empty() && running < RAMP_TIME;
@@ -126,7 +132,8 @@ fn next_stage(stage: Stage, own: &Observation, ahead: &Ahead, elapsed: Duration)
     let rate = own
         .link_bytes_per_second
         .unwrap_or(ASSUMED_BYTES_PER_SECOND);
-    let wait_seconds = ahead.bytes_remaining as f64 / rate as f64;
+    let wait_seconds = ahead.bytes_to_send as f64 / rate as f64
+        + ahead.bytes_to_compare as f64 / rate.max(ASSUMED_BYTES_PER_SECOND) as f64;
     let patience_seconds = (PATIENCE_SHARE * wait_seconds)
         .clamp(PATIENCE_MIN.as_secs_f64(), PATIENCE_MAX.as_secs_f64());
     if wait_seconds <= LEAD_TIME.as_secs_f64() || unused.as_secs_f64() >= patience_seconds {
@@ -149,6 +156,7 @@ mod tests {
             drive: 0,
             is_connected: true,
             bytes_remaining: seconds_on_link * LINK,
+            is_comparing: false,
             link_bytes_per_second: Some(LINK),
             wants_link: true,
             is_resuming: false,
@@ -181,6 +189,19 @@ mod tests {
             seen[2].bytes_remaining = 10_000_u64.saturating_sub(millis) * LINK / 1000;
         });
         assert_eq!(times, [None, Some(9850), Some(0)]);
+    }
+
+    #[test]
+    fn a_comparison_holds_others_up_only_for_as_long_as_it_reads() {
+        let times = |gigabytes: f64| {
+            start_times([disk(1, 0), disk(2, 1)], |_, [first, second]| {
+                (first.bytes_remaining, first.is_comparing) =
+                    (crate::pacing::saturating_u64(gigabytes * 1e9), true);
+                second.link_bytes_per_second = Some(LINK / 100);
+            })
+        };
+        assert_eq!(times(0.1), [Some(0), Some(0)]);
+        assert_eq!(times(100.0), [Some(0), None]);
     }
 
     #[test]

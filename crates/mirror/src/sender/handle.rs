@@ -78,6 +78,8 @@ pub struct MirrorStats {
     pub bytes_sent: u64,
     /// How much is left to copy. During the first pass this is an estimate.
     pub bytes_remaining: u64,
+    /// Whether that is being compared with an old image on the peer, or is expected to be, so that only hashes are sent.
+    pub is_comparing: bool,
     /// Whether the peer has durably been sent every block once. It may lack any amount of later writes.
     pub is_copied: bool,
     /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
@@ -203,6 +205,7 @@ impl Mirror {
             passes: resume_state.map_or(0, |resume_state| resume_state.passes),
             bytes_sent: resume_state.map_or(0, |resume_state| resume_state.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
+            is_comparing: false,
             is_copied: false,
             is_yielding: false,
             waits_for: None,
@@ -243,6 +246,11 @@ impl Mirror {
             commands: None.into(),
             opening: Arc::default(),
         }
+    }
+
+    /// Says that the peer should have an old image of the disk. The first stream finds out whether it has.
+    pub fn expect_comparison(&self) {
+        self.stats.lock().is_comparing = true;
     }
 
     /// Returns the copy that this mirror sends to.

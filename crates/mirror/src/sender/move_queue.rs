@@ -144,9 +144,14 @@ impl MoveQueue {
 }
 
 fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
-    let (bytes_remaining, heard_at, is_sync_overdue) = {
+    let (bytes_remaining, is_comparing, heard_at, is_sync_overdue) = {
         let stats = mirror.stats.lock();
-        (stats.bytes_remaining, stats.heard_at, stats.is_sync_overdue)
+        (
+            stats.bytes_remaining,
+            stats.is_comparing,
+            stats.heard_at,
+            stats.is_sync_overdue,
+        )
     };
     let is_silent =
         (mirror.status.borrow().is_lost || is_sync_overdue) && now >= heard_at + SILENT_AFTER;
@@ -160,13 +165,15 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
     };
     let for_drives = (mirror.drive.precedence).delay(rank, config.to.as_ref(), now);
     let for_links = config.links.iter().map(|link| link.delay(class, now));
+    let is_drive_slow = mirror.drive.queue.slow_room(now).is_some();
     Observation {
         rank,
         drive: Arc::as_ptr(&mirror.drive).addr(),
         is_connected: mirror.status.borrow().is_connected,
         bytes_remaining,
-        link_bytes_per_second: (mirror.drive.queue.slow_room(now))
-            .map(|_| SLOW_BYTES_PER_SECOND)
+        is_comparing: is_comparing && !is_drive_slow,
+        link_bytes_per_second: is_drive_slow
+            .then_some(SLOW_BYTES_PER_SECOND)
             .or(link_bytes_per_second),
         wants_link: !is_limited && (is_resuming || !is_silent),
         is_resuming,

@@ -380,6 +380,11 @@ impl DiskRecord {
             .map(|(_, reason)| reason)
     }
 
+    /// Returns whether `host` has an image that a new replica there may overwrite.
+    pub fn has_seed_on(&self, host: &HostName) -> bool {
+        (self.retired.iter()).any(|it| it.is_seed() && it.location.host == *host)
+    }
+
     /// Returns the entry of `copy`, if it is retired.
     pub fn retired_copy(&self, copy: CopyId) -> Option<&Retired> {
         let mut retired = self.retired.iter();

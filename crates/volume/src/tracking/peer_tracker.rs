@@ -186,7 +186,7 @@ impl PeerTracker {
     pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
         let first_pass = !backlog.unscanned().is_empty();
         let mut copy_batch = CopyBatch {
-            compare: first_pass && backlog.resume_state().compare,
+            compare: backlog.is_comparing(),
             snapshot: backlog.snapshot().cloned(),
             ..CopyBatch::default()
         };

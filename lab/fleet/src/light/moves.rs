@@ -48,6 +48,7 @@ impl Moves {
                     peer_silent_seconds: 0.0,
                     dirty_map: vec![0; 128],
                     error: None,
+                    is_comparing: false,
                     is_copied: false,
                     waits_for: None,
                     is_destination_slow: false,

@@ -11,6 +11,7 @@ use crate::stream::{ReceiverCall, Stream};
 
 const ALLOWANCE: SendAllowance = SendAllowance {
     frame_bytes: 8 * BLOCK_BYTES,
+    compared_bytes_min: 0,
     may_copy: true,
     bytes_per_second: None,
     other_moves: 0,

@@ -111,6 +111,7 @@ impl World {
             now: Instant::now(),
             allowance: SendAllowance {
                 frame_bytes: 4 * BLOCK_BYTES,
+                compared_bytes_min: 0,
                 may_copy: true,
                 bytes_per_second: None,
                 other_moves: 0,

@@ -32,6 +32,8 @@ const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
 const FRAME_DATA_BYTES_MAX: u64 = 512 << 10;
 /// While no guest uses the drive, frames may be this large, which halves the lanes' wake-ups.
 const FRAME_DATA_BYTES_ALONE_MAX: u64 = 1 << 20;
+/// Hashes take next to nothing of a link, so a move reads this much for one frame of them however slow that is.
+const COMPARED_BYTES_MIN: u64 = 256 << 10;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// A background frame that has been planned waits no longer than this for its tokens. The receiver
@@ -219,6 +221,10 @@ impl<'a> Budget<'a> {
                 << frame_bytes
                     .clamp(FRAME_DATA_BYTES_MIN, frame_bytes_max)
                     .ilog2(),
+            compared_bytes_min: match self.mirror.drive.queue.slow_room(now) {
+                None if self.mirror.purpose == Purpose::Move => COMPARED_BYTES_MIN,
+                _ => 0,
+            },
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),

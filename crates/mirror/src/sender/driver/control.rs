@@ -458,7 +458,7 @@ impl<'a> ControlLoop<'a> {
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
-        let is_copied = outbound.is_copied();
+        let (is_comparing, is_copied) = (outbound.is_comparing(), outbound.is_copied());
         let is_sending_instants = outbound.is_sending_instants();
         let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();
         let reading_since = self.stream.reading_since();
@@ -481,6 +481,7 @@ impl<'a> ControlLoop<'a> {
             stats.passes = resume_state.passes;
             stats.bytes_sent = resume_state.bytes_sent;
             stats.bytes_remaining = bytes_remaining;
+            stats.is_comparing = is_comparing;
             stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
             stats.is_outrun = outbound.is_outrun();

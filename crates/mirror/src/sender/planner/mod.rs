@@ -107,6 +107,8 @@ impl Item {
 pub struct SendAllowance {
     /// The amount of data to put into one frame. It must not be zero.
     pub frame_bytes: u64,
+    /// The least data whose hashes go into one frame.
+    pub compared_bytes_min: u64,
     /// Whether there are tokens for a copy batch now.
     pub may_copy: bool,
     /// The lowest rate limit that applies to this stream's mirrored writes, if there is any.
@@ -412,11 +414,15 @@ impl Outbound {
 
     /// Like [`Self::bytes_remaining`], but zero while only hashes are being sent.
     pub(crate) fn bytes_to_send(&self) -> u64 {
-        let is_first_pass = !self.peer_tracker.backlog().unscanned().is_empty();
-        match is_first_pass && self.resume_state().compare {
+        match self.is_comparing() {
             true => 0,
             false => self.bytes_remaining(),
         }
+    }
+
+    /// Returns whether the next copy batch would be sent as hashes.
+    pub(crate) fn is_comparing(&self) -> bool {
+        self.peer_tracker.backlog().is_comparing()
     }
 
     /// Adds a frame of `bytes` to the peer's count of bytes sent.

@@ -45,6 +45,7 @@ impl Outbound {
         self.choose_mode(now, allowance);
         let allowance = &SendAllowance {
             frame_bytes: allowance.frame_bytes.min(self.slow_peer.frame_bytes()),
+            compared_bytes_min: (allowance.compared_bytes_min).min(self.slow_peer.frame_bytes()),
             ..*allowance
         };
         self.observe_sync_wait(now);
@@ -263,7 +264,11 @@ impl Outbound {
         }
         while wanted > 0 && self.may_take_blocks(backlog) {
             let is_first_pass = !backlog.unscanned().is_empty();
-            let copy_batch = peer_tracker.take_copy_batch(backlog, allowance.frame_bytes)?;
+            let batch_bytes = match backlog.is_comparing() {
+                true => allowance.frame_bytes.max(allowance.compared_bytes_min),
+                false => allowance.frame_bytes,
+            };
+            let copy_batch = peer_tracker.take_copy_batch(backlog, batch_bytes)?;
             let sparing = self.sparing.as_mut().filter(|_| !copy_batch.compare);
             let keep =
                 |it: &mut Sparing| it.keep(&copy_batch, is_first_pass, self.volume.size_bytes());

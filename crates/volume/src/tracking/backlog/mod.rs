@@ -224,6 +224,11 @@ impl Backlog {
         BlockRange::new(self.scan_cursor, self.blocks)
     }
 
+    /// Returns whether a first pass that sends hashes has yet to reach the end of the disk.
+    pub fn is_comparing(&self) -> bool {
+        self.resume_state().compare && !self.unscanned().is_empty()
+    }
+
     /// Returns the size of the dirty and the owed blocks, which are all behind the scan cursor.
     pub fn dirty_bytes(&self) -> u64 {
         let bytes = self.dirty.set_bytes() + self.owed().map_or(0, BlockBitmap::set_bytes);
