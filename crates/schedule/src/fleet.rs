@@ -69,6 +69,8 @@ pub struct Group {
     pub can_hand_over: bool,
     /// The hosts that have a stale copy of it.
     pub seeds: Vec<usize>,
+    /// When it last left a stale copy behind, by any clock. The oldest give way first.
+    pub moved_at: u64,
     /// How many handoffs the rollout has ordered for it.
     pub handoffs: u8,
 }

@@ -113,6 +113,9 @@ impl Layout {
                 this.enter(slot);
             }
         }
+        for book in &mut this.books {
+            (book.stale).sort_by_key(|group| this.fleet.groups[*group].moved_at);
+        }
         (this, berths)
     }
 

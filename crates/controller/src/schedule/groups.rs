@@ -182,6 +182,7 @@ impl Context<'_> {
                 seeds(first)
                     .filter(|host| records.iter().all(|it| seeds(it).any(|seed| seed == *host))),
             ),
+            moved_at: first.retired.iter().map(|it| it.since).max().unwrap_or(0),
             handoffs: journey.map_or(0, |it| it.handoffs),
             ..pure::Group::default()
         };
@@ -247,7 +248,9 @@ impl Context<'_> {
             .find(|(index, end, _)| group.places[*index].host != *end);
         if let Some(&(index, to, share_left)) = next.or(ends.first()) {
             // A copy takes its seed over as it begins, so the records no longer show that there was one.
-            let is_return = to == group.places[index].home && facts.unbegun.is_empty();
+            let is_return = to == group.places[index].home
+                && facts.unbegun.is_empty()
+                && !records.iter().any(|it| is_sent_whole(cluster, it));
             let way = Some(group.way(index, to)).filter(|way| *way != Way::Copy || !is_return);
             group.places[index].transfer = Some(Transfer {
                 to,
@@ -293,6 +296,17 @@ fn seeds(record: &DiskRecord) -> impl Iterator<Item = &HostName> {
         it.is_expendable() && !it.is_abandoned() && record.imported_path(it.location.copy).is_none()
     });
     reusable.map(|it| &it.location.host)
+}
+
+/// Whether the disk has a move, and that has found no stale copy to compare it with.
+fn is_sent_whole(cluster: &Cluster, record: &DiskRecord) -> bool {
+    record.moving.as_ref().is_some_and(|job| {
+        let Some(report) = cluster.move_report(record, job) else {
+            return !record.has_seed_on(&job.to.host) && seeds(record).all(|it| *it != job.to.host);
+        };
+        let bytes = (report.move_stats.bytes_sent).saturating_add(report.bytes_remaining);
+        !report.is_comparing && bytes > cluster.allocated_bytes(&record.owner) / 2
+    })
 }
 
 fn pin(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
