@@ -91,7 +91,13 @@ pub(crate) fn expect_settled(cluster: &Cluster, record: &DiskRecord) -> ApiResul
 /// automatic placement, so it is no obstacle.
 pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     cluster.host_entry(host)?;
-    if let Some(evacuation) = cluster.catalog.emptying(host) {
+    let rollout = cluster.catalog.rollouts.holding(host);
+    if let Some(id) = (rollout.filter(|it| it.entry.state.is_final())).map(|it| it.id()) {
+        return Err(ApiError::conflict(format!(
+            "{host} may still be being patched, although its rollout was cancelled. Choose another host, or see \
+             `tidewater rollout show {id}`"
+        )));
+    } else if let Some(evacuation) = cluster.catalog.emptying(host) {
         return Err(ApiError::conflict(format!(
             "{host} is being evacuated. Choose another host, or cancel {}",
             evacuation.value
