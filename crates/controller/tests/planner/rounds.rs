@@ -319,3 +319,17 @@ fn a_move_under_way_follows_its_intent_to_another_host() {
         assert_eq!((&job.to, job.is_copying()), (&host(to), true));
     }
 }
+
+#[test]
+fn small_returns_leave_their_sources_link_to_a_copy() {
+    let mut sites = sites(["s", "a"]);
+    sites.hosts.get_mut(&host("s")).unwrap().uplink = Some(10 << 20);
+    let mut all = disks("s", 0..5);
+    for disk in &mut all[..4] {
+        (disk.allocated_bytes, disk.home) = (20 << 20, Some(host("a")));
+        disk.seeds.push((host("a"), 20 << 20));
+    }
+    for disk in plan(sites, all).disks {
+        assert_eq!(disk.job.unwrap().stage, MoveStage::Copying);
+    }
+}
