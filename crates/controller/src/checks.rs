@@ -94,7 +94,7 @@ pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()>
     let rollout = cluster.catalog.rollouts.holding(host);
     if let Some(id) = (rollout.filter(|it| it.entry.state.is_final())).map(|it| it.id()) {
         return Err(ApiError::conflict(format!(
-            "{host} may still be being patched, although its rollout was cancelled. Choose another host, or see \
+            "{host} may still be being patched, although rollout {id} was cancelled. Choose another host, or see \
              `tidewater rollout show {id}`"
         )));
     } else if let Some(evacuation) = cluster.catalog.emptying(host) {
