@@ -63,6 +63,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [rollout-plans](rollout-plans.md) | why a small rollout follows a plan, and what a stuck one does |
+| [returns-and-links](returns-and-links.md) | why a return to a stale copy takes no turn on the link, and where real rollouts lose time |
 | [rollout-schedule](rollout-schedule.md) | the order of a rollout's hosts, where their disks go, and the balance at the end |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
