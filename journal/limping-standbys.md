@@ -59,5 +59,5 @@ On a machine with a load of 500 the lossy standby was kept, as it should be when
 ## Limits
 
 - A standby that is ten times slower but still answers within 100 ms is kept. Replacing it is the controller's business.
-- The verdict is in the owner's memory. After a handoff or a restart, the guest is slow for another 6 s.
+- The verdict is in the memory of the owner [and of the standby](bugs/review-1222-a-standby-was-given-up-again-and-again.md). If both restart, the guest is slow for another 6 s.
 - An owner whose own network card loses packets gives up all its standbys, since it cannot tell which end is at fault.

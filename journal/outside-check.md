@@ -145,7 +145,7 @@ Its first run also found [review 1220](bugs/review-1220-clock-removes-a-write-bu
 The trial itself was wrong twice. It ran `doctor` on the guest's host when only the large packets towards that host were dropped. `doctor` checks what it sends, so the trial now runs it on the sender,
 and the runbook, which gave the same advice, names both hosts. And its stories slowed one drive so often that `drive_slow` lasted 169 s after the fault, as the runbook allows. The controllers now restart between stories, and the limit is 90 s instead of 180.
 
-Two breaches at 4a88cd79 are not fixed. Neither lost a write.
+It found two breaches at 4a88cd79, [the first](bugs/review-1221-handoffs-that-asked-no-guest.md) and [the second](bugs/review-1222-a-standby-was-given-up-again-and-again.md) of which have since been fixed. Neither lost a write.
 
 - **Review 1221 (P182).** A source knows its guests' hosts only from their sessions, and a restart empties those. It handed a disk over 38 ms after it served again, before the guest's host had reconnected, and the guest hung
   with `owner_unreachable`. That took a plain kill in one run of five. With the guest's host paused for 1.5 s it happened in both runs, and not with the pause alone. The story is `source_forgets_its_guest`.

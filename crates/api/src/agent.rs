@@ -560,6 +560,9 @@ pub struct CopyReport {
     /// Whether the copy has just been retired, and has yet to make its image durable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,
+    /// For a standby: whether an owner has lately told it that it limps.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_probation: bool,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,
@@ -641,6 +644,9 @@ pub struct MoveReport {
     /// Whether it is so slow that holding the guest to its pace would stall the guest. The move then cannot end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_converge: bool,
+    /// The host of a guest that could not reach the destination, if that has stopped the last handoff.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreached_by: Option<HostName>,
 }
 
 impl MoveReport {
@@ -715,6 +721,12 @@ pub struct StandbyReport {
     pub is_limping: bool,
     /// Why the stream to the standby fails.
     pub error: Option<String>,
+}
+
+impl StandbyReport {
+    /// The error of a standby that limps.
+    pub const LIMPS: &str =
+        "its drive or its path is so slow that guests have stopped waiting for it";
 }
 
 /// All that a host should be doing. An agent asks with the last `token` that it has, and is

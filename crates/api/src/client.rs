@@ -153,6 +153,18 @@ impl Client {
         Ok(found.remove(peer))
     }
 
+    /// Like [`Client::peers`], for those that have a guest of `disk`, which `host` owns.
+    pub async fn guests_hosts(
+        &self,
+        host: &HostName,
+        disk: &DiskName,
+    ) -> ClientResult<BTreeMap<HostName, String>> {
+        let path = format!("/v1/agents/{host}/peers");
+        let fill = |request: RequestBuilder| request.query(&[("guests_of", disk)]);
+        self.call(RetryPolicy::Brief, Method::GET, &path, fill)
+            .await
+    }
+
     /// Reads a disk's current record from the registry, with the addresses of the hosts in it.
     pub async fn locate(&self, disk: &DiskName) -> ClientResult<LocatedRecord> {
         let path = format!("/v1/disks/{disk}/location");

@@ -490,6 +490,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         standby_lacks_attachments: false,
         may_be_incomplete: false,
         is_retiring: false,
+        is_on_probation: false,
         was_retired_whole: false,
         holds_instant: None,
         error: None,

@@ -450,6 +450,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             provisioning: Default::default(),
             may_be_incomplete: false,
             is_retiring: false,
+            is_on_probation: false,
             was_retired_whole: false,
             holds_instant: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use super::command::{Command, Refused};
 use super::error::CopyError;
 use super::limiter::Limiter;
+use super::limping::Probation;
 use super::open_backups::OpenBackups;
 use super::seed::SeedSlot;
 use crate::context::{CachedRecord, Context, RecordCache};
@@ -75,6 +76,7 @@ pub(crate) struct LocalCopy {
     /// Notified when the image may have come to lack blocks.
     pub(super) provisioning_due: tokio::sync::Notify,
     pub migrating: Migrating,
+    pub probation: Probation,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,

@@ -143,7 +143,9 @@ impl Receiver {
         stop: CancellationToken,
         result: oneshot::Sender<ArrivedCutover>,
     ) -> io::Result<()> {
-        send_response(&mut connection, &PeerResponse::Mirror).await?;
+        let response =
+            (self.0.probation.get()).map_or(PeerResponse::Mirror, PeerResponse::MirrorOnProbation);
+        send_response(&mut connection, &response).await?;
         let connection = LowWaterReader::new(connection);
         let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
         let received = receive(connection, &self.0.lanes, &self.0.volume, &self, stop).await;

@@ -1,11 +1,13 @@
 //! Decides whether a sync standby *limps*, so that guests should stop waiting for it. Nothing here does I/O.
 //!
-//! A standby limps if guests have spent most of several seconds waiting for confirmations that were late for no
-//! reason that its operator has chosen. Distance, a rate limit, a busy guest and a kind of drive that the owner has too
+//! A standby limps if it has failed its guests for most of several seconds, or again and again, for no reason that its
+//! operator has chosen. It fails them while they wait for its late confirmations, and also while its drive stays slow after a
+//! *lapse*, in which they had to give it up. Distance, a rate limit, a busy guest and a kind of drive that the owner has too
 //! are all such reasons. When in doubt, the standby is kept. `journal/limping-standbys.md` has the reasoning.
 
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_mirror::{BUSY_BYTES_PER_SECOND, LATE_AFTER, Lateness};
 
 /// A standby may take this many times as long as a durable write on the owner's own drive.
@@ -18,7 +20,9 @@ const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
 const PROBATION: Duration = Duration::from_secs(15);
 /// A verdict within this time of the last one's end is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
-/// The credit that is needed after one. A repaired standby must be back within 30 s, however often it has limped.
+/// A standby limps at once if it has this many lapses within that time. Sound drives have one now and then.
+const LAPSES_MAX: usize = 3;
+/// The credit that is needed after a relapse. A repaired standby must be back within 30 s, however often it has limped.
 const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(24);
 /// What a look costs that finds the standby's drive still slow, or its path still losing packets.
 const DEBIT: Duration = Duration::from_secs(10);
@@ -38,6 +42,10 @@ pub(super) struct Look {
     pub own_drive: Option<Duration>,
     /// How long two answers from the standby's agent have taken, each of which needs a few round trips and no drive.
     pub answers: Option<(Duration, Duration)>,
+    /// Whether waiting guests have had to give the standby up, although it was connected and the owner's drive was sound.
+    pub has_lapsed: bool,
+    /// How long an answer has taken that also needs a durable write on the standby's drive. It is asked for after a lapse.
+    pub drive_answer: Option<Duration>,
 }
 
 impl Look {
@@ -45,9 +53,33 @@ impl Look {
         self.lateness.bytes as f64 >= SATURATED_BYTES_PER_SECOND as f64 * self.length.as_secs_f64()
     }
 
+    /// How much longer an answer has taken for needing the standby's drive.
+    fn standbys_drive(&self) -> Option<Duration> {
+        let (one, other) = self.answers?;
+        Some(self.drive_answer?.saturating_sub(one.max(other)))
+    }
+
     fn shows_loss(&self) -> bool {
         (self.answers)
             .is_some_and(|(one, other)| one.abs_diff(other) >= RESENT_AFTER + 2 * self.own_pause)
+    }
+}
+
+/// A standby's memory of its owner's verdict, which so outlasts a handoff and a restart of the owner.
+#[derive(Debug, Default)]
+pub(crate) struct Probation(Mutex<Option<(Duration, Instant)>>);
+
+impl Probation {
+    /// Returns whether the probation has begun or ended.
+    pub(crate) fn set(&self, left: Option<Duration>) -> bool {
+        let told = left.map(|left| (left, Instant::now()));
+        std::mem::replace(&mut *self.0.lock(), told).is_some() != told.is_some()
+    }
+
+    /// For how long the standby has yet to be sound. An owner repeats its verdict, so an old one has ended.
+    pub(super) fn get(&self) -> Option<Duration> {
+        let (left, told_at) = (*self.0.lock())?;
+        (told_at.elapsed() < RELAPSE_WITHIN).then_some(left)
     }
 }
 
@@ -60,6 +92,10 @@ pub(super) struct Judge {
     /// When the last verdict ended.
     cleared_at: Option<Instant>,
     has_relapsed: bool,
+    /// When its recent lapses were.
+    lapses: Vec<Instant>,
+    /// Whether it has had one since the trouble began.
+    has_lapsed: bool,
     /// The slowest that the owner's drive has lately been.
     own_drive: Duration,
     /// The fastest answer since the trouble began.
@@ -76,28 +112,65 @@ impl Judge {
         !self.is_limping() && self.held.is_zero()
     }
 
+    /// Whether the next look must try the standby's drive, because guests may have stopped waiting for that.
+    pub(super) fn needs_drive_answer(&self) -> bool {
+        self.has_lapsed && !self.is_limping()
+    }
+
+    /// For how long a standby that limps has yet to be sound.
+    pub(super) fn probation(&self) -> Option<Duration> {
+        Some(self.needed_credit().saturating_sub(self.credit?))
+    }
+
+    /// Takes over the verdict of an earlier owner.
+    pub(super) fn inherit(&mut self, probation: Duration) {
+        if !self.is_limping() {
+            self.has_relapsed = probation > PROBATION;
+            self.credit = Some(self.needed_credit().saturating_sub(probation));
+        }
+    }
+
+    fn needed_credit(&self) -> Duration {
+        match self.has_relapsed {
+            true => PROBATION_AFTER_RELAPSE,
+            false => PROBATION,
+        }
+    }
+
     pub(super) fn observe(&mut self, look: &Look, now: Instant) {
         let allowed = self.allowed_time(look);
         if let Some(credit) = self.credit {
-            let needed = match self.has_relapsed {
-                true => PROBATION_AFTER_RELAPSE,
-                false => PROBATION,
-            };
+            let needed = self.needed_credit();
             self.credit = Some(next_credit(credit, look, allowed)).filter(|it| *it < needed);
             self.cleared_at = Some(now);
         } else {
-            if look.lateness.worst >= allowed && !look.is_saturated() {
-                // A wait is counted when it ends, so it may have begun before this look.
-                self.held += look.lateness.held.min(2 * look.length);
-            }
-            self.held = self.held.saturating_sub(look.length / 2);
-            if self.held >= HELD_MAX {
+            self.lapses.retain(|at| now < *at + RELAPSE_WITHIN);
+            self.lapses.extend(look.has_lapsed.then_some(now));
+            self.has_lapsed |= look.has_lapsed;
+            self.held =
+                (self.held + self.time_failed(look, allowed)).saturating_sub(look.length / 2);
+            if self.held >= HELD_MAX || (look.has_lapsed && self.lapses.len() >= LAPSES_MAX) {
                 (self.held, self.credit) = (Duration::ZERO, Some(Duration::ZERO));
                 self.has_relapsed = self.cleared_at.is_some_and(|at| now < at + RELAPSE_WITHIN);
             }
         }
         if self.is_at_rest() {
-            (self.own_drive, self.path) = (Duration::ZERO, None);
+            (self.own_drive, self.path, self.has_lapsed) = (Duration::ZERO, None, false);
+        }
+    }
+
+    /// For how long the standby has held its guests in `look`, or would have if they had not given it up.
+    fn time_failed(&self, look: &Look, allowed: Duration) -> Duration {
+        if look.is_saturated() && !look.has_lapsed {
+            Duration::ZERO
+        } else if look.has_lapsed || look.standbys_drive() >= Some(allowed) {
+            look.length
+        } else if look.lateness.worst < allowed {
+            Duration::ZERO
+        } else {
+            // A wait is counted when it ends, so it may have begun before this look. That of a lapse has been counted.
+            let looks = if self.has_lapsed { 1 } else { 2 };
+            look.lateness.held.min(looks * look.length)
         }
     }
 
@@ -154,6 +227,8 @@ mod tests {
         own_pause: ms(1),
         own_drive: Some(ms(1)),
         answers: Some((ms(1), ms(1))),
+        has_lapsed: false,
+        drive_answer: None,
     };
 
     fn prompt() -> Look {
@@ -208,6 +283,53 @@ mod tests {
         assert_eq!(looks_until_change(judge, &[prompt()]), None);
         assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
         assert_eq!(looks_until_change(judge, &[prompt()]), Some(15));
+    }
+
+    fn lapse() -> Look {
+        Look {
+            has_lapsed: true,
+            ..prompt()
+        }
+    }
+
+    #[test]
+    fn a_standby_limps_at_its_third_lapse_within_a_minute() {
+        let every = |seconds| {
+            Vec::from_iter((0..seconds).map(|at| if at == 0 { lapse() } else { prompt() }))
+        };
+        assert_eq!(looks_until_change(&mut judge(), &every(5)), Some(11));
+        assert_eq!(looks_until_change(&mut judge(), &every(31)), None);
+    }
+
+    #[test]
+    fn a_standby_that_was_given_up_limps_if_its_drive_stays_slow_but_not_if_its_host_is_paused() {
+        for (answer, limps) in [(ms(1), true), (ms(1000), false)] {
+            let (mut judge, now) = judge();
+            judge.observe(&lapse(), now);
+            for _ in 0..5 {
+                let look = Look {
+                    lateness: Lateness::default(),
+                    answers: Some((answer, answer)),
+                    drive_answer: judge.needs_drive_answer().then_some(ms(1000)),
+                    ..LIMPING
+                };
+                judge.observe(&look, now);
+            }
+            assert_eq!(judge.is_limping(), limps);
+        }
+    }
+
+    #[test]
+    fn a_handoff_neither_ends_nor_lengthens_a_probation() {
+        for seconds in [4, 15, 24] {
+            let judge = &mut judge();
+            judge.0.inherit(Duration::from_secs(seconds));
+            assert_eq!(judge.0.probation(), Some(Duration::from_secs(seconds)));
+            assert_eq!(
+                looks_until_change(judge, &[prompt()]),
+                seconds.try_into().ok()
+            );
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tracing::Instrument;
 use super::change_records::backlogs_to_keep;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
-use super::vigil::Vigil;
+use super::vigil::{News, Vigil};
 use crate::context::Backoff;
 use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial_for_version};
 use crate::peer::socket_route::SocketRoute;
@@ -276,6 +276,7 @@ impl Streams {
             mirror,
             stop,
             hang_up,
+            news: watch::Sender::default(),
         };
         self.senders
             .spawn(sender.keep_sending(place).instrument(span));
@@ -302,6 +303,7 @@ struct Sender {
     stop: CancellationToken,
     /// Each change ends the stream that is running, but not those after it.
     hang_up: watch::Sender<()>,
+    news: watch::Sender<News>,
 }
 
 impl Sender {
@@ -311,9 +313,18 @@ impl Sender {
             self.stop.run_until_cancelled(place.turn()).await;
         }
         let Self {
-            copy, to, mirror, ..
+            copy,
+            to,
+            mirror,
+            news,
+            ..
         } = &self;
-        let vigil = Vigil { copy, to, mirror };
+        let vigil = Vigil {
+            copy,
+            to,
+            mirror,
+            news,
+        };
         tokio::select! {
             () = self.send_until_stopped() => self.to.copy,
             never = vigil.keep() => match never {},
@@ -384,6 +395,12 @@ impl Sender {
         };
         let (connection, version) = match dialled.map_err(std::io::Error::other)? {
             (connection, PeerResponse::Mirror, version) => (connection, version),
+            (connection, PeerResponse::MirrorOnProbation(left), version) => {
+                // The standby must not be enrolled before the vigil has heard of this.
+                self.mirror.set_limping(true);
+                self.news.send_modify(|news| news.probation = Some(left));
+                (connection, version)
+            }
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;

@@ -10,7 +10,7 @@ use tidewater_api::agent::{
 };
 use tidewater_api::{BottleneckKind, suspension};
 use tidewater_mirror::{MirrorStats, Status};
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, HandoffAbort, Role, Validity};
 use tidewater_volume::Volume;
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
@@ -147,6 +147,7 @@ impl LocalCopy {
             may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
+            is_on_probation: self.probation.get().is_some(),
             was_retired_whole: volume.was_retired_whole(),
             holds_instant: Some(self.holds_instant()),
             cannot_open: false,
@@ -296,6 +297,10 @@ impl LocalCopy {
             waits_for: (stats.is_waiting.then_some(BottleneckKind::Turn)).or(stats.waits_for),
             is_destination_slow: stats.is_destination_slow,
             cannot_converge: stats.cannot_converge,
+            unreached_by: match last_abort {
+                Some(HandoffAbort::Unreached(host)) => Some(host.clone()),
+                _ => None,
+            },
             peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
             dirty_map: peer_tracker
                 .map(|peer_tracker| peer_tracker.map(MAP_SLICES))
@@ -354,7 +359,7 @@ impl LocalCopy {
         let trouble = if stats.is_sync_overdue {
             Some("the replica's drive has not finished a sync, and may have hung")
         } else if stats.is_limping {
-            Some("its drive or its path is so slow that guests have stopped waiting for it")
+            Some(StandbyReport::LIMPS)
         } else if stats.cannot_converge {
             Some("the destination is too slow to catch up with the guest")
         } else {

@@ -1,4 +1,4 @@
-//! Finds out whether a replica that keeps a guest waiting has gone or limps, or whether both hosts are merely busy.
+//! Finds out whether a replica that keeps a guest waiting has gone, hangs or limps, or whether both hosts are merely busy.
 //!
 //! Either verdict only makes the stream count as lost, as a longer silence would. Guests go on waiting until the registry
 //! has given the owner a new epoch, so a wrong verdict costs no right answer. Nothing runs here while no guest is held up.
@@ -7,16 +7,19 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::io::ErrorKind::{ConnectionRefused, HostUnreachable};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Mirror, Presence};
+use tidewater_mirror::{LATE_AFTER, Mirror, Presence};
 use tidewater_ownership::{CopyLocation, Mode};
+use tidewater_version::Version;
 use tidewater_volume::unblock;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
 use super::limping::{Judge, Look};
-use crate::peer::handshake::knock;
+use crate::peer::handshake::{PeerRequest, dial, knock};
 
 /// Time is counted in sleeps of this length, so that a pause of this host is not taken for the replica's silence.
 const TICK: Duration = Duration::from_millis(50);
@@ -24,7 +27,9 @@ const TICK: Duration = Duration::from_millis(50);
 /// silence before them and the compare-and-swap after them, they keep a guest's wait under a second.
 const BEFORE_OWN_DRIVE: Duration = Duration::from_millis(150);
 const AFTER_OWN_DRIVE: Duration = Duration::from_millis(250);
-/// It also has this many round trips, for TCP, TLS and the answer itself.
+/// A drive behind an agent that answers has this much longer, which is what that second has to spare.
+const FOR_DRIVE: Duration = Duration::from_millis(150);
+/// A host also has this many round trips, for TCP, TLS and the answer itself.
 const ROUND_TRIPS: u32 = 4;
 /// How often a standby that has been late is judged.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +39,16 @@ pub(super) struct Vigil<'a> {
     pub copy: &'a LocalCopy,
     pub to: &'a CopyLocation,
     pub mirror: &'a Mirror,
+    pub news: &'a watch::Sender<News>,
+}
+
+/// What the judge of a standby has yet to be told.
+#[derive(Debug, Default)]
+pub(super) struct News {
+    /// See [`Look::has_lapsed`].
+    has_lapsed: bool,
+    /// The verdict that the standby had when a stream began.
+    pub probation: Option<Duration>,
 }
 
 /// Sleeps until this host has been running for `time`, and returns the longest that it was late in waking.
@@ -51,39 +66,51 @@ impl Vigil<'_> {
     pub(super) async fn keep(&self) -> Infallible {
         tokio::select! {
             never = self.watch_silences() => never,
+            never = self.watch_lapses() => never,
             never = self.watch_lateness() => never,
         }
     }
 
     async fn watch_silences(&self) -> Infallible {
         let is_doubted = |presence| matches!(presence, Presence::Doubted { .. });
+        let mut was_gone = false;
         loop {
             let Presence::Doubted { round_trip } = self.mirror.await_presence(is_doubted).await
             else {
                 continue;
             };
+            // A destination that reaches another cutover has not hung, and must get the time that its drive needs.
+            let asks_drive = self.may_limp() || !was_gone;
             tokio::select! {
                 biased;
                 _ = self.mirror.await_presence(|it| !is_doubted(it)) => {}
                 // This is rare, so its future is kept out of that of every stream.
-                () = Box::pin(self.until_host_is_silent(round_trip)) => {
-                    tracing::warn!("the replica's host does not answer, so the stream counts as lost");
+                what = Box::pin(self.until_silent(round_trip, asks_drive)) => {
+                    tracing::warn!("the replica's {what} does not answer, so the stream counts as lost");
                     self.mirror.declare_gone();
+                    was_gone = true;
                 }
             }
         }
     }
 
-    /// Asks the replica's agent for signs of life until it gives none. An agent that gives one is waiting for
-    /// its drive or the registry, and gets the usual, longer time for that.
-    async fn until_host_is_silent(&self, round_trip: Duration) {
+    /// Asks the replica's host and its drive for signs of life until one gives none, and returns which. If both give
+    /// one, the replica is busy or waits for the registry, and gets the usual, longer time for that.
+    async fn until_silent(&self, round_trip: Duration, asks_drive: bool) -> &'static str {
         while !self.mirror.status().borrow().is_lost {
-            let is_alive = async {
+            let has_answered = AtomicBool::new(false);
+            let host_answers = async {
                 // Other errors may be this host's own, and prove nothing.
                 let answer = knock(&self.copy.context, &self.to.host).await;
                 if answer.is_err_and(|it| matches!(it.kind(), ConnectionRefused | HostUnreachable))
                 {
                     pending().await
+                }
+                has_answered.store(true, Relaxed);
+            };
+            let drive_answers = async {
+                if asks_drive {
+                    self.try_replicas_drive().await;
                 }
             };
             // Hosts that are virtual machines may share storage, and then stall together.
@@ -93,37 +120,84 @@ impl Vigil<'_> {
                     pending().await
                 }
                 sleep_while_running(AFTER_OWN_DRIVE).await;
+                if !has_answered.load(Relaxed) {
+                    return "host";
+                }
+                sleep_while_running(FOR_DRIVE).await;
+                "drive"
             };
             tokio::select! {
                 biased;
-                () = is_alive => sleep(BEFORE_OWN_DRIVE).await,
-                () = has_had_time => return,
+                _ = async { tokio::join!(host_answers, drive_answers) } => sleep(BEFORE_OWN_DRIVE).await,
+                what = has_had_time => return what,
             }
         }
         pending().await
     }
 
+    /// Notices each time that waiting guests have to give the standby up, whichever timeout has ended their wait.
+    async fn watch_lapses(&self) -> Infallible {
+        let (mut status, acks) = (self.mirror.status(), self.copy.volume.sync_acks());
+        loop {
+            status.wait_for(|it| !it.is_lost).await.ok();
+            let is_connected =
+                (status.wait_for(|it| it.is_lost).await).is_ok_and(|it| it.is_connected);
+            if is_connected
+                && acks.awaits(self.to.copy)
+                && acks.is_guest_waiting()
+                && (self.time_own_drive().await).is_some_and(|it| it < LATE_AFTER)
+            {
+                self.news.send_modify(|news| news.has_lapsed = true);
+            }
+        }
+    }
+
     async fn watch_lateness(&self) -> Infallible {
-        let mut judge = Judge::default();
+        let (mut judge, mut news) = (Judge::default(), self.news.subscribe());
         loop {
             if judge.is_at_rest() {
-                self.mirror.await_lateness().await;
+                tokio::select! {
+                    () = self.mirror.await_lateness() => {}
+                    _ = news.wait_for(|it| it.has_lapsed || it.probation.is_some()) => {}
+                }
                 self.mirror.take_lateness();
             }
+            let News {
+                has_lapsed,
+                probation,
+            } = self.news.send_replace(News::default());
+            if let Some(probation) = probation {
+                judge.inherit(probation);
+            }
             let was_limping = judge.is_limping();
-            match self.may_limp() {
-                true => judge.observe(&Box::pin(self.look()).await, Instant::now()),
-                false => judge = Judge::default(),
+            if self.may_limp() {
+                let look = Box::pin(self.look(has_lapsed, judge.needs_drive_answer())).await;
+                judge.observe(&look, Instant::now());
+            } else {
+                judge = Judge::default();
             }
             match (was_limping, judge.is_limping()) {
+                (false, false) => continue,
                 (false, true) => {
                     tracing::warn!("the sync standby limps, so guests will stop waiting for it")
                 }
                 (true, false) => tracing::info!("the standby no longer counts as limping"),
-                _ => continue,
+                (true, true) => {}
             }
             self.mirror.set_limping(judge.is_limping());
-            self.copy.context.report_due.notify_one();
+            if was_limping != judge.is_limping() {
+                self.copy.context.report_due.notify_one();
+            }
+            Box::pin(self.tell_verdict(judge.probation())).await;
+        }
+    }
+
+    async fn tell_verdict(&self, probation: Option<Duration>) {
+        // An older agent may be the next owner until then, and would not understand the standby.
+        if *self.copy.context.cluster_version.borrow() >= Some(Version::DETOURS) {
+            let from = self.copy.id();
+            let told = self.ask(PeerRequest::Verdict { from, probation });
+            timeout(LOOK_INTERVAL, told).await.ok();
         }
     }
 
@@ -135,21 +209,45 @@ impl Vigil<'_> {
         })
     }
 
-    async fn look(&self) -> Look {
+    async fn look(&self, has_lapsed: bool, asks_drive: bool) -> Look {
         let began = Instant::now();
         let own_pause = sleep_while_running(LOOK_INTERVAL).await;
         let own_drive = async {
-            self.mirror.has_been_slow().then_some(())?;
+            (asks_drive || self.mirror.has_been_slow()).then_some(())?;
             self.time_own_drive().await
         };
-        let (own_drive, one, other) =
-            tokio::join!(own_drive, self.time_answer(), self.time_answer());
+        let drive_answer = async {
+            let began = asks_drive.then(Instant::now)?;
+            timeout(LOOK_INTERVAL, self.try_replicas_drive()).await.ok();
+            Some(began.elapsed())
+        };
+        let (own_drive, drive_answer, one, other) = tokio::join!(
+            own_drive,
+            drive_answer,
+            self.time_answer(),
+            self.time_answer()
+        );
         Look {
             length: began.elapsed(),
             lateness: self.mirror.take_lateness(),
             own_pause,
             own_drive,
             answers: one.zip(other),
+            has_lapsed,
+            drive_answer,
+        }
+    }
+
+    async fn try_replicas_drive(&self) {
+        let from = self.copy.id();
+        self.ask(PeerRequest::TryDrive { from }).await;
+    }
+
+    /// Waits for the replica's response. A failure ends the wait too, because it proves nothing against the replica.
+    async fn ask(&self, request: PeerRequest) {
+        let hello = self.copy.hello(self.to, request);
+        if let Err(error) = dial(&self.copy.context, self.to, &hello).await {
+            tracing::debug!(%error, request = ?hello.request, "the replica has not taken a request");
         }
     }
 

@@ -97,6 +97,7 @@ pub(crate) struct Drive {
     pub reserve: Arc<Reserve>,
     pub pressure: Pressure,
     pub meter: DriveMeter,
+    pub trial: super::trial::Trial,
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
@@ -254,6 +255,7 @@ impl Candidate {
             reserve,
             pressure: Pressure::default(),
             meter: DriveMeter::under(&self.directory),
+            trial: super::trial::Trial::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
             arriving: Mutex::default(),

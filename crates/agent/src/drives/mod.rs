@@ -21,6 +21,7 @@ pub(crate) mod drive;
 pub(crate) mod index;
 mod pressure;
 pub(crate) mod space;
+mod trial;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;

@@ -236,6 +236,23 @@ impl PeerAuthorizer {
                     Err(_) => PeerResponse::Refused("it has yet to store them".into()),
                 });
             }
+            PeerRequest::TryDrive { from } | PeerRequest::Verdict { from, .. } => {
+                // No controller is asked, because the owner would take that wait for the drive's.
+                if !(disk.record_cache.record()).is_some_and(|it| is_owner(peer, from, &it)) {
+                    return Err(PeerResponse::Forbidden(
+                        "only the disk's owner may ask that".into(),
+                    ));
+                }
+                match hello.request {
+                    PeerRequest::Verdict { probation, .. } => {
+                        if copy.probation.set(probation) {
+                            copy.context.report_due.notify_one();
+                        }
+                    }
+                    _ => copy.drive.trial.make(&copy.volume).await,
+                }
+                return Err(PeerResponse::Done);
+            }
             PeerRequest::Template(ref name) => {
                 let new = self.check_new_disk(name, hello.disk, peer).await?;
                 return Ok(Grant::Template { copy, new });

@@ -142,6 +142,18 @@ pub enum PeerRequest {
     Reach(HostName),
     /// A guest's host tries the path to a move's destination, with this padding.
     Probe(Vec<u8>),
+    /// An owner wants a response once its replica's drive has made a small durable write.
+    TryDrive {
+        /// The owner's copy.
+        from: CopyId,
+    },
+    /// An owner leaves its verdict with its standby, which tells it to whoever opens the next stream.
+    Verdict {
+        /// The owner's copy.
+        from: CopyId,
+        /// For how long the standby has yet to be sound, if it limps.
+        probation: Option<Duration>,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -246,6 +258,10 @@ pub enum PeerResponse {
     Reach(bool),
     /// The answer to a probe, with padding of its own.
     Probe(Vec<u8>),
+    /// The replica has tried its drive, or has taken the verdict.
+    Done,
+    /// The standby accepts the stream. It limps, and has yet to be sound for this long.
+    MirrorOnProbation(Duration),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -437,7 +453,12 @@ fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
         PeerRequest::Tail { .. } if version < Version::TAILS => {
             "no flush rests on the tail of so old a standby"
         }
-        PeerRequest::Reach(_) | PeerRequest::Probe(_) if version < Version::DETOURS => {
+        PeerRequest::Reach(_)
+        | PeerRequest::Probe(_)
+        | PeerRequest::TryDrive { .. }
+        | PeerRequest::Verdict { .. }
+            if version < Version::DETOURS =>
+        {
             "so old an agent takes no part in probes"
         }
         _ => return Ok(()),

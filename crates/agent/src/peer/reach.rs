@@ -1,6 +1,7 @@
 //! Finds out, before a handoff, whether the hosts of the disk's guests can reach its destination.
 //!
-//! The source knows those hosts from its sessions, and asks each to probe the destination. For a guest of its own it
+//! The source knows those hosts from its sessions. The leader names those that have none just now, as after a restart
+//! of the source. The source asks each to probe the destination. For a guest of its own it
 //! probes too, because the move's stream has brought only small packets back. Only a clear "no" stops the handoff: a
 //! host that does not answer the source cannot reach that either, and must not keep the disk there.
 
@@ -11,9 +12,10 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
 use tidewater_transport::Identity;
+use tidewater_version::Version;
 use tokio::time::timeout;
 
-use super::handshake::{PeerHello, PeerRequest, PeerResponse, dial_at, knock};
+use super::handshake::{PeerHello, PeerRequest, PeerResponse, TIMEOUT, dial_at, knock};
 use crate::context::Context;
 use crate::host::Host;
 
@@ -25,6 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the source waits for a guest's host, which includes two look-ups and a probe.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+/// In a promotion it waits only for the probe, because the standby takes the disk alone if its owner is late.
+const PROMOTION_ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
 
 fn padding() -> Vec<u8> {
     vec![0; PADDING_BYTES]
@@ -42,12 +46,16 @@ pub(crate) async fn expect_reachable(
     job: &Move,
     mut guests_hosts: BTreeSet<HostName>,
 ) -> Result<(), HandoffAbort> {
+    guests_hosts.extend(reported_guests_hosts(context, record).await);
     guests_hosts.remove(&job.to.host);
-    // A standby that may fail over takes the disk alone if its owner is late.
-    if job.may_fail_over {
-        return Ok(());
-    }
-    if context.has_guest(record.id) && drops_large_packets(context, record, job).await {
+    let has_own_guest = guests_hosts.remove(context.name())
+        || context.has_guest(record.id)
+        || record.attachments.on(context.name()).is_some();
+    let answer_timeout = match job.may_fail_over {
+        true => PROMOTION_ANSWER_TIMEOUT,
+        false => ANSWER_TIMEOUT,
+    };
+    if has_own_guest && drops_large_packets(context, record, job).await {
         return Err(HandoffAbort::Unreached(context.name().clone()));
     }
     let hello = PeerHello {
@@ -60,13 +68,26 @@ pub(crate) async fn expect_reachable(
             let address = find_address(context, &host).await?;
             dial_at(context, &host, address, &hello).await.ok()
         };
-        match timeout(ANSWER_TIMEOUT, answer).await {
+        match timeout(answer_timeout, answer).await {
             Ok(Some((_, PeerResponse::Reach(false), _))) => Err(HandoffAbort::Unreached(host)),
             _ => Ok(()),
         }
     };
     let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
     try_join_all(answers).await.map(drop)
+}
+
+/// The hosts that have told the leader of a guest of the disk. A leader that does not answer holds up no handoff.
+async fn reported_guests_hosts(context: &Context, record: &DiskRecord) -> Vec<HostName> {
+    // An older controller would name every host.
+    if *context.cluster_version.borrow() < Some(Version::DETOURS) {
+        return Vec::new();
+    }
+    let asked = context.client.guests_hosts(context.name(), &record.name);
+    match timeout(LOOKUP_TIMEOUT, asked).await {
+        Ok(Ok(hosts)) => hosts.into_keys().collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// Whether the destination of `job` answers only with small packets. If it answers with none, the handoff
@@ -83,8 +104,13 @@ async fn drops_large_packets(context: &Context, record: &DiskRecord, job: &Move)
         copy: job.to.copy,
         request: PeerRequest::Probe(padding()),
     };
-    let is_unanswered =
-        (dial_at(context, to, address, &probe).await).is_err_and(|it| it.is_timeout());
+    let limit = if job.may_fail_over {
+        PROBE_TIMEOUT
+    } else {
+        TIMEOUT
+    };
+    let dialled = timeout(limit, dial_at(context, to, address, &probe)).await;
+    let is_unanswered = (dialled.ok()).is_none_or(|it| it.is_err_and(|it| it.is_timeout()));
     let drops =
         is_unanswered && matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(())));
     context.health.outages.note_probe(to, !drops);

@@ -1,7 +1,6 @@
 //! The calls through which agents send their reports and get their orders.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::Bound;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::agent::{AgentKey, Orders, Receipt, Registration, Report};
 use tidewater_api::drives::DriveList;
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskName, HostName};
 use tidewater_version::Version;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
@@ -51,6 +50,9 @@ struct PeerQuery {
     /// The only host that is wanted.
     #[param(value_type = Option<String>)]
     name: Option<HostName>,
+    /// Only the hosts that have a guest of this disk are wanted. The caller must own it.
+    #[param(value_type = Option<String>)]
+    guests_of: Option<DiskName>,
 }
 
 /// The peer address of every host that is up, so that `tidewater doctor` can try to reach them.
@@ -58,17 +60,28 @@ struct PeerQuery {
     responses((status = OK, body = Object)))]
 async fn peers(
     State(controller): Shared,
-    Query(PeerQuery { name }): Query<PeerQuery>,
+    Path(caller): Path<HostName>,
+    Query(PeerQuery { name, guests_of }): Query<PeerQuery>,
 ) -> Reply<BTreeMap<HostName, String>> {
     controller.await_hosts().await;
     let addresses = controller.read_current(|cluster| {
-        let only = name.as_ref().map_or(Bound::Unbounded, Bound::Included);
-        let up = (cluster.catalog.hosts.range::<HostName, _>((only, only)))
-            .filter(|(name, _)| cluster.is_up(name));
-        let address = |host: &HostEntry| host.registration.peer_address.clone();
-        Ok(up
-            .map(|(name, host)| (name.clone(), address(host)))
-            .collect())
+        let hosts = &cluster.catalog.hosts;
+        let wanted = match (&name, &guests_of) {
+            (Some(name), _) => vec![name],
+            (None, Some(disk)) => {
+                let owns = (cluster.catalog.named(disk)).is_some_and(|it| it.owner.host == caller);
+                Vec::from_iter(cluster.fleet.hosts_with_guests(disk).filter(|_| owns))
+            }
+            (None, None) => hosts.keys().collect(),
+        };
+        let address = |name: &HostName| {
+            Some((
+                name.clone(),
+                hosts.get(name)?.registration.peer_address.clone(),
+            ))
+        };
+        let up = wanted.into_iter().filter(|name| cluster.is_up(name));
+        Ok(up.filter_map(address).collect())
     });
     addresses.await.map(Json)
 }

@@ -158,7 +158,10 @@ async fn promote_standby(
                     .is_none_or(|copy| !copy.is_in_doubt)
                     || cluster.has_reported_since(&standby.host, asked_at)
             });
-            is_alive(cluster, record)
+            // An owner that lives is about to clear the mark of a standby that limps.
+            let is_leaving =
+                (record.in_sync()).is_some_and(|it| standbys::is_limping(cluster, record, it));
+            (is_alive(cluster, record) && !is_leaving)
                 || (cluster.is_owner_lost(record) && is_known)
                 || record.standby.is_none()
         })
@@ -225,6 +228,13 @@ fn promotion(
     let (changes, id) = standbys::start_promotion(record, standby, false, Change::Abort);
     if changes.is_empty() {
         return Ok((cluster.new_update(), id));
+    }
+    // Its guest would be held up for a handoff that the standby is too slow to reach. One that is in sync
+    // is never refused, because its owner may have died since that report.
+    if standbys::is_limping(cluster, record, standby) && record.in_sync().is_none() {
+        let (disk, host) = (&record.name, &standby.host);
+        let why = format!("the drive of {host}, or the path to it, is too slow");
+        return Err(failure(cluster, disk, &why));
     }
     let mut update = cluster.new_update();
     if is_owner_alive {

@@ -1,6 +1,6 @@
 //! Says when a move cannot complete, and has to end.
 
-use tidewater_ownership::{DiskRecord, Move, Refusal};
+use tidewater_ownership::{DiskRecord, HandoffAbort, Move, Refusal};
 
 use super::state::{out_of_touch_seconds, source_problem};
 use crate::cluster::Cluster;
@@ -25,6 +25,9 @@ pub(crate) fn why_promotion_fails(
         .max(cluster.fleet.listening_since);
     // A roll call makes a disk wait if its owner is lost and its standby is in doubt.
     let is_unfit = record.in_sync().is_none() || cluster.waiting(record).is_some();
+    let unreached_by = (cluster.move_report(record, job))
+        .and_then(|report| report.unreached_by.clone())
+        .filter(|_| !cluster.is_owner_lost(record));
     if cluster.is_owner_lost(record) && is_unfit {
         let owner = &record.owner.host;
         Some(format!(
@@ -34,6 +37,9 @@ pub(crate) fn why_promotion_fails(
         Some(Refusal::Differs(job.to.host.clone()).to_string())
     } else if cluster.is_known_down(&job.to.host) {
         Some(format!("{} went down", job.to.host))
+    } else if let Some(host) = unreached_by {
+        // The standby would otherwise take the disk alone, and the guest would hang.
+        Some(HandoffAbort::Unreached(host).to_string())
     } else if cluster.now - advanced >= PROMOTION_STALL_SECONDS {
         let error = standbys::standby_error(cluster, record, &job.to);
         let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();

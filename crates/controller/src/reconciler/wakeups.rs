@@ -58,10 +58,11 @@ pub(crate) fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> 
     let Some(previous) = previous else {
         return all_on(cluster, host).collect();
     };
-    let moves = report
-        .moves
-        .iter()
-        .filter(|now| (previous.moves.get(&now.id)).is_none_or(|before| before.phase != now.phase));
+    let moves = report.moves.iter().filter(|now| {
+        (previous.moves.get(&now.id)).is_none_or(|before| {
+            before.phase != now.phase || before.unreached_by != now.unreached_by
+        })
+    });
     // A replacement takes over in several steps, each of which follows from another part of a report.
     let is_rehoming = |disk| catalog.index.rehoming.contains(disk);
     let copies = report.copies.iter().filter(|now| {

@@ -43,11 +43,29 @@ pub(crate) fn standby_error<'a>(
     cluster: &'a Cluster,
     record: &DiskRecord,
     standby: &CopyLocation,
-) -> Option<&'a String> {
+) -> Option<&'a str> {
     let own = cluster
         .copy_report(standby)
         .and_then(|copy| copy.error.as_ref());
-    own.or_else(|| standby_report(cluster, record, standby)?.error.as_ref())
+    // The new owner would only say that its calls time out.
+    let verdict = has_unheard_verdict(cluster, record, standby).then_some(StandbyReport::LIMPS);
+    (own.map(String::as_str).or(verdict))
+        .or_else(|| standby_report(cluster, record, standby)?.error.as_deref())
+}
+
+/// Whether the standby's owner, or an earlier one, has found that it limps.
+pub(crate) fn is_limping(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    standby_report(cluster, record, standby).is_some_and(|it| it.is_limping)
+        || has_unheard_verdict(cluster, record, standby)
+}
+
+/// Whether the standby limped before this epoch, in which no stream to it has been reported yet. Its drive may delay that.
+fn has_unheard_verdict(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    let last =
+        (cluster.host_status(&record.owner.host)).and_then(|it| it.standbys.get(&standby.copy));
+    let has_limped = last.is_some_and(|it| it.is_limping)
+        || (cluster.copy_report(standby)).is_some_and(|it| it.is_on_probation);
+    has_limped && standby_report(cluster, record, standby).is_none_or(|it| it.seeded.is_none())
 }
 
 /// Whether a standby or its replacement has stopped following its owner. A host that only the

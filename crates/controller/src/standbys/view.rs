@@ -80,7 +80,7 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
             .replacement
             .as_ref()
             .map(|location| location.host.clone()),
-        error: standbys::standby_error(cluster, record, location).cloned(),
+        error: standbys::standby_error(cluster, record, location).map(str::to_owned),
         scrubbed_at: (cluster.catalog.scrubs.get(&record.id)).and_then(|scrub| scrub.finished_at),
     })
 }

@@ -53,6 +53,7 @@ impl Moves {
                     waits_for: None,
                     is_destination_slow: false,
                     cannot_converge: false,
+                    unreached_by: None,
                 },
             });
             (running.record, running.report.to) = (record.clone(), job.to.copy);

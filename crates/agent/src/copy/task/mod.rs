@@ -131,6 +131,7 @@ pub(crate) fn start(
         provisioning_due: Default::default(),
         migrating: Default::default(),
         shared_attachments: Default::default(),
+        probation: super::limping::Probation::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),

@@ -76,6 +76,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
+        is_on_probation: false,
         was_retired_whole: false,
         holds_instant: None,
         cannot_open: false,
