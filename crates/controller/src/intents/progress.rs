@@ -13,7 +13,7 @@ use super::homes::home;
 use super::tally::Tally;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
-use crate::moves::is_copied;
+use crate::moves::{self, is_copied};
 use crate::standbys::{bytes_lacking, is_seeded, standby_report};
 use crate::store::{Group, Intent, Versioned, Wish};
 use crate::{health, hosts};
@@ -205,7 +205,7 @@ fn why_blocked(
     let obstacle = obstacle.map(|(reason, _)| reason.clone());
     match rival {
         Some(Rival::Move(job)) => Some(wait_for_move(cluster, job)),
-        _ if record.moving.is_some() => obstacle,
+        _ if record.moving.is_some() => obstacle.or_else(|| moves::obstacle(cluster, record)),
         _ if must_stay(cluster, &intent.id, record.id) => Some("its move was aborted".to_owned()),
         Some(Rival::Intent(rival)) => Some(format!("{rival} comes first")),
         None => cluster

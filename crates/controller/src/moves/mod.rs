@@ -22,5 +22,5 @@ pub(crate) use state::{
     source_problem,
 };
 pub(crate) use stats::{LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats};
-pub(crate) use stuck::{STUCK_SECONDS, why_stuck};
+pub(crate) use stuck::{STUCK_SECONDS, obstacle, why_stuck};
 pub(crate) use view::show_move;

@@ -1,4 +1,4 @@
-//! Says why a move does not end, once that is worth an alert.
+//! Says why a move does not end, both for its alert and for the order that waits for it.
 
 use tidewater_api::MoveState;
 use tidewater_api::agent::MoveReport;
@@ -14,6 +14,14 @@ use crate::health;
 /// How long a move may be without contact or without headway before its alert starts. It is a judgement, and is a
 /// tenth of the default time after which a move without contact gives up.
 pub(crate) const STUCK_SECONDS: Seconds = 60.0;
+
+/// What holds up the disk's move, if that has left the planner's queue. The planner says why a queued move waits.
+pub(crate) fn obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    let has_stream = cluster.catalog.index.streaming.contains(&record.id);
+    let job = record.moving.as_ref().filter(|_| has_stream)?;
+    let problem = source_problem(cluster, record).map(|it| it.to_string());
+    problem.or_else(|| why_stuck(cluster, record, job))
+}
 
 /// The message of the move's alert, if it is stuck.
 pub(crate) fn why_stuck(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {

@@ -317,6 +317,7 @@ impl Outcome {
     ) {
         controller.read_in_slices(decisions, |cluster, decisions| {
             for together in decisions {
+                let was_outdated = std::mem::take(&mut basis.is_outdated);
                 let update = together
                     .iter()
                     .try_fold(cluster.new_update(), |update, decision| {
@@ -325,10 +326,16 @@ impl Outcome {
                 match update {
                     Ok(update) => self.updates.push(update),
                     Err(why) => {
-                        let wait = crate::planner::Wait::Refused(why.to_string());
-                        (self.waiting).extend(together.iter().map(|it| (it.disk, wait.clone())))
+                        for Decision { disk, .. } in together {
+                            self.waiting.insert(*disk, Wait::Refused(why.to_string()));
+                            // The next round will decide the same, and be refused again.
+                            if !basis.is_outdated {
+                                self.blocked.entry(*disk).or_insert_with(|| why.to_string());
+                            }
+                        }
                     }
                 }
+                basis.is_outdated |= was_outdated;
             }
         });
     }

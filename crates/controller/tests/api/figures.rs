@@ -1,5 +1,6 @@
 //! A dry run, an estimate and a count of bytes are true, or say that they are not known.
 
+use tidewater_api::agent::CopyState;
 use tidewater_api::*;
 
 use crate::agent::ALLOCATED_BYTES;
@@ -10,6 +11,7 @@ on_both_registries! {
     a_dry_run_counts_the_standby_that_a_promotion_leaves_behind,
     a_copy_that_does_not_advance_gives_no_estimate,
     an_evacuation_that_is_blocked_or_paused_has_no_estimate,
+    a_disk_whose_copy_is_lost_in_the_middle_of_its_move_is_blocked,
     the_data_of_new_standbys_is_counted_and_outlasts_the_disk,
     a_disk_whose_owner_has_not_reported_is_not_counted_as_empty,
 }
@@ -101,6 +103,20 @@ async fn an_evacuation_that_is_blocked_or_paused_has_no_estimate(mut cluster: Cl
         .await
         .unwrap();
     assert_eq!((returning.blocked.len(), returning.seconds_left), (1, None));
+}
+
+async fn a_disk_whose_copy_is_lost_in_the_middle_of_its_move_is_blocked(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.decline_handoffs(true);
+    let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+    until(async || cluster.record("db").await.moving.filter(|it| it.admitted)).await;
+    cluster.agents["ash"].script(|report| {
+        report.moves.clear();
+        (report.copies.iter_mut()).for_each(|copy| copy.state = CopyState::Missing);
+    });
+    let says_why = |it: &Blocked| it.reason.contains("its copy on ash does not serve");
+    let shown = evacuation_until(&cluster, &id, |it| it.blocked.iter().any(says_why)).await;
+    assert_eq!((shown.disks_left, shown.seconds_left), (1, None));
 }
 
 async fn the_data_of_new_standbys_is_counted_and_outlasts_the_disk(mut cluster: Cluster) {
