@@ -22,6 +22,7 @@ pub struct Thread {
     pub id: u32,
     /// The name that the thread gave itself, which the kernel cuts to 15 bytes.
     pub name: String,
+    process_id: u32,
 }
 
 /// Keeps one thread stopped until this value is dropped.
@@ -47,6 +48,7 @@ impl Thread {
                 threads.push(Self {
                     id,
                     name: name.trim_end().into(),
+                    process_id,
                 });
             }
         }
@@ -57,6 +59,9 @@ impl Thread {
     /// cannot be interrupted, such as a sync, still finishes. Fails if the thread has ended.
     pub fn stop(&self) -> Result<StoppedThread> {
         let id = self.id.cast_signed();
+        // A busy machine gives an ended thread's id to another process within seconds.
+        fs::metadata(format!("/proc/{}/task/{id}", self.process_id))
+            .with_context(|| format!("{self:?} has ended"))?;
         let (release, released) = mpsc::channel();
         let (report, reported) = mpsc::channel();
         // The kernel lets a traced thread go when its tracer ends, whatever state it is in by
