@@ -255,7 +255,9 @@ fn torture(
                             .iter()
                             .try_for_each(|node| nemesis.revive(node))
                     };
+                    let ended = aftermath.ended;
                     let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
+                    nemesis.log_recoveries(ended)?;
                     drop(all_hosts);
                     if plan.mix == Mix::Failovers {
                         failover::count_controllers_work(&cluster, &harness)?;

@@ -30,7 +30,7 @@ use tidewater_rig::{Cluster, DeviceSnapshot, Node, Role, Snapshot};
 
 use crate::{
     harness::{Aftermath, Harness, sleep_ms},
-    history::{Fault, FaultKind, Time},
+    history::{Fault, FaultKind, Recovery, SECOND, Time},
     mix::Mix,
 };
 
@@ -192,6 +192,18 @@ impl<'a> Nemesis<'a> {
             *self.machine_snapshot.lock() = None;
         }
         Ok(aftermath)
+    }
+
+    /// Logs how long each recovery from the faults that `ended` then has taken, so that a near miss shows.
+    pub(crate) fn log_recoveries(&self, ended: Time) -> Result<()> {
+        let recoveries = self.harness.history.lock().recoveries.clone();
+        let is_due = |it: &&Recovery| it.span.start == ended && it.still_wrong.is_none();
+        for Recovery { span, disk, .. } in recoveries.iter().filter(is_due) {
+            let seconds = (span.end - ended) as f64 / SECOND as f64;
+            let what = disk.as_deref().unwrap_or("every host");
+            self.log(&format!("{what} recovered after {seconds:.1} s"))?;
+        }
+        Ok(())
     }
 
     /// Adds a line to the log of rounds, which lies beside the nodes' logs.
