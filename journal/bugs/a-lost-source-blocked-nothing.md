@@ -16,3 +16,13 @@ after ten minutes. The same held for a move that was stuck for any other reason.
 The reverse gap is closed too. A step that was refused in every round was listed, but raised no alert. It now counts as an obstacle.
 
 The test is `a_disk_whose_copy_is_lost_in_the_middle_of_its_move_is_blocked`.
+
+## The rest of the kind
+
+A disk that torture writes off in its last round is never deleted, so any state of a lost owner can reach the check of endings. Going through all that keeps an intent from ending found three more silent waits.
+
+| wait | now |
+| --- | --- |
+| The owner is lost after its standby was replaced, and before it has given the old one up. The evacuation had nothing left, and never ended. | The disk is blocked, with an alert. |
+| The disk's move was aborted, and its standby cannot leave. Only the abort was listed, which holds nothing up. | Both reasons are listed. |
+| A registry that has gone back names a stale copy as the owner. Its standby's replacement waited with no alert. | Such an owner counts as one that does not serve. |

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::Blocked;
-use tidewater_ownership::{DiskId, DiskRecord, HostName, Move, MoveId};
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Move, MoveId};
 
 use super::claims::move_in_the_way;
 use super::demand::{demand, groups, must_stay, scope};
@@ -64,7 +64,11 @@ pub(crate) fn progress(cluster: &Cluster, intent: &Intent) -> Progress {
 /// The same, from the `tally` of all its groups.
 pub(super) fn progress_from(cluster: &Cluster, intent: &Intent, tally: &Tally) -> Progress {
     let mut blocked = tally.blocked.clone();
-    blocked.extend(stranded_guests(cluster, intent).filter(|_| intent.is_active()));
+    if intent.is_active() {
+        blocked.extend(stranded_guests(cluster, intent));
+        let is_unlisted = |new: &Blocked| tally.blocked.iter().all(|it| it.disk != new.disk);
+        blocked.extend(undismissed_standbys(cluster, intent).filter(is_unlisted));
+    }
     let (bytes_sent, is_unheard) = figures::bytes_sent(cluster, intent);
     Progress {
         bytes_sent,
@@ -146,6 +150,23 @@ fn stranded_guests<'a>(cluster: &'a Cluster, intent: &'a Intent) -> impl Iterato
     })
 }
 
+/// The disks whose standbys have left the intent's hosts, and whose owners cannot say that no guest waits for those.
+fn undismissed_standbys<'a>(
+    cluster: &'a Cluster,
+    intent: &'a Intent,
+) -> impl Iterator<Item = Blocked> {
+    let blocked = &cluster.fleet.obstacles.blocked;
+    let is_emptied =
+        |at: &CopyLocation| intent.avoid().is_some_and(|it| it.hosts.contains(&at.host));
+    blocked.iter().filter_map(move |(id, (reason, _))| {
+        let record = cluster.catalog.disks.get(id)?;
+        record.awaited_copies().any(is_emptied).then(|| Blocked {
+            disk: record.name.clone(),
+            reason: reason.clone(),
+        })
+    })
+}
+
 /// The sum of the intent's demands.
 pub(super) fn remaining_work<'a>(cluster: &'a Cluster, intent: &Intent) -> RemainingWork<'a> {
     remaining_in(cluster, intent, &Vec::from_iter(groups(cluster, intent)))
@@ -206,7 +227,13 @@ fn why_blocked(
     match rival {
         Some(Rival::Move(job)) => Some(wait_for_move(cluster, job)),
         _ if record.moving.is_some() => obstacle.or_else(|| moves::obstacle(cluster, record)),
-        _ if must_stay(cluster, &intent.id, record.id) => Some("its move was aborted".to_owned()),
+        _ if must_stay(cluster, &intent.id, record.id) => {
+            // The abort keeps no intent from ending, but a standby that must still leave does.
+            let standbys = || demand(cluster, intent, &Group::of(record)).standbys;
+            let of_standby = obstacle.filter(|_| standbys().contains_key(&record.id));
+            let also = of_standby.map(|it| format!(", and {it}"));
+            Some(format!("its move was aborted{}", also.unwrap_or_default()))
+        }
         Some(Rival::Intent(rival)) => Some(format!("{rival} comes first")),
         None => cluster
             .fleet

@@ -4,7 +4,7 @@
 //! between come from the report of its source, which is the disk's owner.
 
 use tidewater_api::MoveState;
-use tidewater_api::agent::{MoveReport, Phase};
+use tidewater_api::agent::{CopyState, MoveReport, Phase};
 use tidewater_ownership as ownership;
 use tidewater_ownership::{DiskRecord, MoveStats};
 
@@ -202,6 +202,11 @@ pub(crate) fn source_problem(cluster: &Cluster, record: &DiskRecord) -> Option<W
     if cluster.is_known_down(&record.owner.host) {
         return Some(Wait::SourceDown(host()));
     }
-    let is_unserved = cluster.is_owner_lost(record) || cluster.waiting(record).is_some();
+    // A registry that has gone back may name a former owner. Any other is stale only for a moment after a handoff.
+    let is_stale =
+        (cluster.copy_report(&record.owner)).is_some_and(|it| it.state == CopyState::Stale);
+    let is_unserved = cluster.is_owner_lost(record)
+        || cluster.waiting(record).is_some()
+        || (is_stale && record.provisional.is_some());
     is_unserved.then(|| Wait::NotServed(host()))
 }

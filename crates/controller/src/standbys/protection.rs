@@ -127,6 +127,14 @@ pub(crate) fn replace_standbys(
 
 /// Why the record's replacement does not take the standby's place, if that will not pass by itself.
 pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    if let Some(old) = record.awaited_copies().next()
+        && let Some(problem) = moves::source_problem(cluster, record)
+    {
+        let host = &old.host;
+        return Some(format!(
+            "its owner has yet to give up the former standby on {host}, and {problem}"
+        ));
+    }
     let new = record.standby.as_ref()?.replacement.as_ref()?;
     let (owner, host) = (&record.owner.host, &new.host);
     if let Some(problem) = moves::source_problem(cluster, record) {

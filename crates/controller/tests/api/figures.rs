@@ -12,6 +12,8 @@ on_both_registries! {
     a_copy_that_does_not_advance_gives_no_estimate,
     an_evacuation_that_is_blocked_or_paused_has_no_estimate,
     a_disk_whose_copy_is_lost_in_the_middle_of_its_move_is_blocked,
+    a_lost_owner_that_has_not_given_up_its_former_standby_is_blocked,
+    an_abort_hides_no_obstacle_of_the_standby,
     the_data_of_new_standbys_is_counted_and_outlasts_the_disk,
     a_disk_whose_owner_has_not_reported_is_not_counted_as_empty,
 }
@@ -117,6 +119,44 @@ async fn a_disk_whose_copy_is_lost_in_the_middle_of_its_move_is_blocked(cluster:
     let says_why = |it: &Blocked| it.reason.contains("its copy on ash does not serve");
     let shown = evacuation_until(&cluster, &id, |it| it.blocked.iter().any(says_why)).await;
     assert_eq!((shown.disks_left, shown.seconds_left), (1, None));
+}
+
+async fn a_lost_owner_that_has_not_given_up_its_former_standby_is_blocked(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let old = cluster.record("db").await.standby.unwrap().location.copy;
+    cluster.agents["ash"].script(move |report| {
+        (report.copies.iter_mut()).for_each(|copy| copy.awaited_standby = Some(old));
+    });
+    let id = cluster.client.evacuate(&of("birch")).await.unwrap().id;
+    let has_left = |standby: &Standby| standby.host.as_str() != "birch";
+    cluster.standby_until("db", has_left).await;
+    cluster.stop_until_down("ash").await;
+    let says_why = |it: &Blocked| {
+        it.reason
+            .ends_with("former standby on birch, and ash is down")
+    };
+    let shown = evacuation_until(&cluster, &id, |it| it.blocked.iter().any(says_why)).await;
+    assert_eq!(shown.state, EvacuationState::Running);
+}
+
+async fn an_abort_hides_no_obstacle_of_the_standby(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("aspen"), false).await;
+    cluster.agents["ash"].script(|report| report.standbys.clear());
+    cluster.decline_handoffs(true);
+    let order = StartEvacuation {
+        racks: vec!["a".to_owned()],
+        ..Default::default()
+    };
+    let id = cluster.client.evacuate(&order).await.unwrap().id;
+    let job = until(async || cluster.record("db").await.moving).await;
+    cluster.client.abort_move(job.id).await.unwrap();
+    cluster.stop_until_down("ash").await;
+    let says_why = |it: &Blocked| {
+        it.reason.starts_with("its move was aborted") && it.reason.ends_with("ash is down")
+    };
+    evacuation_until(&cluster, &id, |it| it.blocked.iter().any(says_why)).await;
 }
 
 async fn the_data_of_new_standbys_is_counted_and_outlasts_the_disk(mut cluster: Cluster) {
