@@ -8,10 +8,10 @@ use tidewater_api::MoveState;
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName};
 
 use super::homes::{home, machine_home, source_of_homes, standbys_host};
+use crate::capacity;
 use crate::cluster::Cluster;
 use crate::standbys::unit;
 use crate::store::{Avoid, Group, Home, Intent, Wish};
-use crate::{capacity, roll_call};
 
 /// Where an intent wants a copy or a machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -230,7 +230,7 @@ fn destinations(cluster: &Cluster, intent: &Intent, group: &Group) -> BTreeMap<D
     let is_wanted = |host: &HostName| may_be_filled(cluster, intent, host);
     let still_away = |(disk, home): (&DiskId, &Home)| {
         let record = (catalog.disks.get(disk)).filter(|_| !is_overtaken(cluster, intent, *disk))?;
-        (!roll_call::has_found_no_copy(cluster, record)).then_some(())?;
+        cluster.may_have_copy(record).then_some(())?;
         // A disk that has arrived once is its operator's to move again.
         let arrived = catalog.completed_move(&intent.id, *disk);
         let has_arrived = |host: &HostName| {

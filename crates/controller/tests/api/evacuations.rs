@@ -16,6 +16,7 @@ on_both_registries! {
     a_replacement_that_never_catches_up_takes_over_once_its_point_is_the_newer,
     a_silent_destination_is_replaced,
     a_host_is_not_empty_while_guests_wait_for_its_replaced_standby,
+    a_return_does_not_wait_for_a_deleted_disk_whose_copy_is_kept,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
     an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby,
     a_cordoned_host_that_dies_with_a_guest_raises_an_alert_under_any_leader,
@@ -396,6 +397,20 @@ async fn a_host_is_not_empty_while_guests_wait_for_its_replaced_standby(mut clus
     })
     .await;
     assert!(cluster.host("birch").await.safe_to_power_off);
+}
+
+async fn a_return_does_not_wait_for_a_deleted_disk_whose_copy_is_kept(mut cluster: Cluster) {
+    let is_completed = |it: &Evacuation| it.state == EvacuationState::Completed;
+    cluster.create("db", "ash").await;
+    let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+    evacuation_until(&cluster, &id, is_completed).await;
+    let owner = cluster.record("db").await.owner.host;
+    cluster.stop_until_down(owner.as_str()).await;
+    cluster.client.delete_disk(&name("db")).await.unwrap();
+
+    let request = ReturnEvacuation::default();
+    let back = cluster.client.return_evacuation(&id, &request).await;
+    evacuation_until(&cluster, &back.unwrap().id, is_completed).await;
 }
 
 async fn an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby(cluster: Cluster) {
