@@ -43,6 +43,24 @@ The third round was cut off by my time limit, and what it left behind broke the 
 
 The last fleet got worse. Its forecasts halfway were 60 and 62 s before, and 62 and 66 s after, so the search had found worse plans. Whether that is luck or the change of the model is not known.
 
+## Returns from waiting hosts still do not count as out
+
+With `--return`, a VM that was put on a waiting host goes home as soon as its home is back. That host then sends the VM's changes without a place among `--max-out`. I tried leaving such an owner out of `bring_all_home`
+until its host goes out. In the model, other VMs then take the room at its home. Each row has 60 made-up fleets, without a search.
+
+| hosts, fill, `--max-out` | mean forecast, s: at once, held back | fleets with a third handoff: at once, held back |
+| --- | --- | --- |
+| 3, 50%, 1 | 19.2, 19.2 | 0, 20 |
+| 6, 50%, 3 | 19.3, 19.5 | 0, 0 |
+| 6, 80%, 1 | 58.8, 63.2 | 2, 26 |
+| 12, 70%, 3 | 34.5, 41.4 | 0, 0 |
+| 18, 70%, 3 | 48.6, 56.9 | 0, 0 |
+
+A third handoff costs a guest more than a host that sends some changes, so this was dropped. To give the host a place for just that time has not been tried.
+
+These runs also showed that 5 of 120 fleets that were 90% full were ordered a move to a host that was out. A copy that was to make room had been pushed on to a later berth, and was still ordered at once. The controller
+fails such an order and asks again after 2 s, so it would cost only time. Such a copy now gets only a berth that is free. The test is `a_copy_that_makes_room_is_never_sent_to_a_host_that_is_out`.
+
 ## What is left
 
 - With huge VMs the first plan is poor. Its forecast is 1.3 to 1.5 times the best, and later searches take about a tenth off that, when the first hosts have gone out. In the model, ten times the sketches took seed 401 from 1.31 to 1.15.

@@ -61,6 +61,8 @@ impl Planner<'_> {
 
     fn pack_for(&mut self, slots: &[Slot], aim: Aim, effort: Effort) -> Result<(), Slot> {
         let mark = self.layout.mark();
+        // Any that are left are from attempts that were undone.
+        self.evicted.clear();
         slots
             .iter()
             .for_each(|slot| self.layout.set_berth(*slot, None));
@@ -169,7 +171,9 @@ impl Planner<'_> {
                 let Some(other) = others.pop() else { break };
                 let before = self.layout.mark();
                 self.layout.set_berth(other, None);
-                if !self.berth(other, aim, effort) {
+                // A copy that is making room elsewhere will be ordered at once, so it cannot wait for a host.
+                let is_evicted = self.evicted.contains(&other);
+                if !self.berth(other, if is_evicted { Aim::Immediate } else { aim }, effort) {
                     self.layout.undo_to(before);
                 } else if aim == Aim::Immediate {
                     self.evicted.push(other);

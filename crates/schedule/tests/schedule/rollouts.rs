@@ -89,6 +89,23 @@ fn a_fleet_that_is_ninety_percent_full_is_patched_without_a_deadlock() {
 }
 
 #[test]
+fn a_copy_that_makes_room_is_never_sent_to_a_host_that_is_out() {
+    for seed in 0..60 {
+        println!("seed {seed}");
+        let mut fleet = hosts(12, 6);
+        fill(&mut fleet, 10, &mut Rng::with_seed(seed));
+        let limits = Limits {
+            go_home: true,
+            keep_standbys: false,
+            ..limits(3)
+        };
+        let mut world = World::new(fleet, limits);
+        let last = world.play(|_| {});
+        world.assert_completed(&last);
+    }
+}
+
+#[test]
 fn a_plan_completes_with_two_handoffs_a_vm_in_whatever_order_things_end() {
     let mut plans = 0;
     for seed in 2000..2100 {
