@@ -154,6 +154,14 @@ It found two breaches at 4a88cd79, [the first](bugs/review-1221-handoffs-that-as
 
 The list of promises was a table with a column for the drills' claims. That mapping is now in `lab/outside/run.py`, because no user needs it.
 
+## OpenStack
+
+P195 to P207 could have had a trial of their own, with a second cloud and a second guest. Instead the part `openstack` plays the scenarios of `lab/openstack`, and `run.py` says which promise each one tests.
+So for these promises only the list is independent, and not the check. The part runs only when it is named, because it has about 50 scenarios and plays them one at a time.
+No scenario tests P202, P203, or an evacuation without a sync standby (P198). The trial `security` tries OpenStack's three roles on every call, and needs no cloud for that.
+
+The controller believes the bridge's last report for 60 s. So P202, which is what the manual says, does not hold in the first minute after the bridge has died.
+
 ## The limits that the documents stated at 7da652d4
 
 The list of promises used to end with these. They excuse nothing that can be fixed, and the documents themselves say which of them remain.

@@ -15,6 +15,10 @@ CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 
           'FencedGuestCannotWrite': [58], 'TemplateCopyIsAnInstant': [63], 'BackupIsAnInstant': [70, 104], 'BitmapMarksEveryChange': [71], 'ProgramsBehave': [86]}
 DRILLS = 'moves promotions failovers fences evacuations vm-evacuations standbys vm-standbys old-devices'.split()
 LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory failover', adoptions='adoption refused_adoption stranger')
+# The promises that each scenario of lab/openstack tests, by the beginning of its name. None tests P202 or P203.
+SCENARIOS = {'Short.test_a_guest': [195, 199], 'Short.test_a_nova': [206], 'Servers.': [195], 'Kills': [196], 'Kills.test_the_sources_nova': [197],
+             'Kills.test_cinders_api_and_the_new_qemu': [197], 'Evacuations.': [198], 'Draining.': [199], 'Draining.test_a_host_that_an_operator': [200],
+             'Draining.test_one_rollout': [201], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205], 'Tempest.': [207]}
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
 
 
@@ -23,6 +27,7 @@ def python(script, *arguments): return [sys.executable, '-u', str(script), *map(
 def jobs():
     "The part, the name, the seconds and the command of each cluster. The longest come first."
     def scaled(seconds): return round(seconds * OPTIONS.scale)
+    yield 'openstack', 'openstack', 7200, [PROJECT / 'scripts/test-openstack', '--all']
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
     yield 'trials', 'trial-limping', max(scaled(600), 600), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(600))  # One pass takes that long.
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
@@ -57,7 +62,14 @@ def from_strict(text):
     for what, number in ('the common point', 47), ('backup', 70):
         for suspect in re.findall(f'SUSPECT: ({what}.*)', text)[:1]: yield number, 0, suspect
 
-READERS = dict(storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill)
+def from_scenarios(text):
+    if not re.search(r'^Ran \d+ tests? in', text, re.M): return  # Failures are listed only at the end.
+    failed = re.findall(r'^(?:FAIL|ERROR): test_\w+ \(__main__\.([\w.]+)\)', text, re.M)
+    for name in dict.fromkeys(re.findall(r'test_\w+ \(__main__\.([\w.]+)\)', text)):
+        for beginning, numbers in SCENARIOS.items():
+            for number in numbers if name.startswith(beginning) else (): yield number, 1, f'{name} has failed' if name in failed else None
+
+READERS = dict(storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill, openstack=from_scenarios)
 
 
 def run(job):
@@ -98,7 +110,7 @@ def record(tests, breaches, unfinished):
 
 
 parser = argparse.ArgumentParser(prog='scripts/check-promises', description='Holds running clusters against each promise of docs/promises.md.')
-parser.add_argument('parts', nargs='*', metavar='PART', help=f'{", ".join(READERS)}, or one cluster such as trial-guests or drill-moves; the default is all')
+parser.add_argument('parts', nargs='*', metavar='PART', help=f'{", ".join(READERS)}, or one cluster such as trial-guests or drill-moves; the default is all but openstack')
 parser.add_argument('--seed', type=int, default=1)
 parser.add_argument('--scale', type=float, default=1, help='how many times longer than usual each cluster runs')
 parser.add_argument('--jobs', type=int, default=4, help='how many clusters run at once; each may take 4 GiB of memory')
@@ -106,7 +118,7 @@ parser.add_argument('--out', type=Path, help='where the output of each cluster i
 parser.add_argument('--record', action='store_true', help='add the results to journal/promise-checks.md')
 parser.add_argument('--commit', default=git('describe --always --dirty --abbrev=8 --exclude=*'), help='the commit of the binary, if it is not that of this checkout')
 OPTIONS = parser.parse_args()
-OPTIONS.parts = OPTIONS.parts or list(READERS)
+OPTIONS.parts = OPTIONS.parts or [part for part in READERS if part != 'openstack']
 if os.geteuid(): parser.error('power cuts and partitions need root')
 OPTIONS.out = (OPTIONS.out or PROJECT / 'target/promises' / time.strftime('%Y%m%d-%H%M%S')).resolve()
 OPTIONS.out.mkdir(parents=True, exist_ok=True)

@@ -48,9 +48,13 @@ def other_tenants(disk):
 def roles(_):
     "Every operation in the API's description is tried. A request that gets as far as having its body or its object looked at has been let in."
     certificates = dict(guest=TENANT, viewer=VIEWER, host=issue('host', 'outsider'), libvirt=issue('libvirt', 'outsider'), operator=OPERATOR)
+    certificates |= {role: issue(role, 'outsider') for role in ('cinder', 'nova', 'bridge')}
     def may(role, method, path):
         if path.startswith('/v1/agents/'): return False  # These are made in the name of another host.
         if path in ('/healthz', '/v1/whoami', '/v1/registry/mark'): return True
+        if path.startswith('/v1/bridge/'): return role == 'bridge'
+        # `db` is no volume, so OpenStack's roles get no further with a path that names it.
+        if (role, method, path) in (('cinder', 'get', '/v1/hosts'), ('cinder', 'get', '/v1/hosts/{host}'), ('cinder', 'post', '/v1/disks'), ('nova', 'post', '/v1/handovers')): return True
         return role == 'operator' or role == 'viewer' and method == 'get' and path != '/v1/registry/backup' or role == 'host' and path.endswith('/location')
     for path, methods in api(OPERATOR, 'GET', '/openapi.json')[1]['paths'].items():
         filled = path.format_map(collections.defaultdict(lambda: 'none', disk='db', host='ash'))
@@ -60,7 +64,7 @@ def roles(_):
                     status, body = api(tls, method.upper(), filled, None if method in ('get', 'delete') else {}, timeout=10)
                     judge(93, status in (0, 401, 403), f'{method} {filled} as {role} gave {status}: {str(body)[:100]}')
     assert api(VIEWER, 'GET', '/v1/disks')[0] == 200
-    for role in 'viewer', 'host', 'libvirt': judge(93, not opens(export('ash', 'follow/db', certificates[role])), f'a {role} opened a disk')
+    for role in 'viewer', 'host', 'libvirt', 'cinder', 'nova', 'bridge': judge(93, not opens(export('ash', 'follow/db', certificates[role])), f'a {role} opened a disk')
 
 def browsers(_):
     own = f'https://{IP}:7400'
