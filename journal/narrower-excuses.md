@@ -43,3 +43,26 @@ The mutants of the acceptance tests and of torture were not run.
 
 `a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner` at first read the old image after its host had started, when the return could be under way. It then counted too few changed blocks, and failed
 once. It now reads the image before that start, as its neighbour does. The limit is the same.
+
+## The tests that changed after 14f354d1
+
+Date: 2027-01-08. These had been changed without a second reader. The verdicts come from reading, unless a run is named.
+
+| change | verdict |
+| --- | --- |
+| The simulation damaged only 88 bytes of each block of the log. | **Looser, and restored.** The data is the same throughout a block, but a checksum could still have missed a part of it. Every byte is damaged again. |
+| Two stories of a standby's damaged log erased one block, which parity now repairs. | **Looser, and restored.** With `twice` they erase both heads of the last record, so the damage must be noticed. |
+| `resizing` waits until the raw images are equal. | As strict. The standby's export must still be right at the first look, and nothing writes or repairs during the wait. |
+| `runs` waits for the sockets, and `missing_drives` for a report. | As strict. Both waits are part of the setup. The first uses a plain export, which begins no run. |
+| `fake-virsh` answers nothing while a hook runs, in one test. | As strict. It locks a host where libvirt locks a domain, but only one domain starts at a time. The two hosts still race, and exactly one must win. |
+| The dashboard's test clicks a link only once that has the search. | Stricter, because the link's address is now checked too. |
+| The benchmarks' ledger looks at an image again for 120 s, and not 10 s. | As strict about lost and wrong writes, because the guest has stopped. It would not notice an image that is merely late. |
+| The trial `limping` runs `doctor` on the sender. | As strict. It must name the host that the packets do not reach, which is what P186 says. |
+| That trial restarts its controllers between stories. | Stricter for a first alert, which has half as long to end. It no longer shows that an alert ends after several relapses. |
+| The formats leave out fields that are marked `#[serde(skip)]`. | As strict. Only that exact mark counts, and putting it on a field that is encoded shows as a removal. |
+| The story of upgrades 1 writes to etcd itself. | As strict about compaction, and its author saw it fail on 7da652d4. It no longer shows that orders alone fit a quota of 4 MiB, and they don't. |
+| `calm`, `mending`, `waiting_moves`, one test of standbys and the controller's embedded registry are in memory. | The assertions are as strict, and the limits of `waiting_moves` are the same in seconds of its link. **The workload is lighter,** because no sync takes time. That is not restored, since the product is right to react to a drive that stalls. Torture and the trial `limping` have slow drives. |
+| `old_disks` and `rollbacks` put back files that were copied in use, which now claim no write of their epoch. | **Those tests show less,** because they would pass if a write did not raise the position. The suite does not: `a_directory_that_is_copied_back_over_the_same_inodes…` and the tests of `reverted_devices` keep their images' inodes, and depend on that comparison. |
+| The mutants `no-commit-replay` and `unsynced-successor` accept one more message each. | As strict, because each new message also reports a lost write. |
+| The mutant `successor-without-tail` accepts two more. | **Looser, and not restored.** It counts as caught if too much is resent, so it no longer shows that a copy would differ. It excuses nothing in the product. |
+| `prepare_handoff` in the simulation allows more exchanges. | As strict. Nothing fails when they run out, so the higher bound only lets more histories reach a cutover. |

@@ -1,6 +1,7 @@
 """The guest flushes a write, and the sync standby loses power before its next checkpoint. The last sector of its journal then reads as zeroes. The state
 file's note of where the journal ends was not durable yet, so the damage passes for a torn write. The standby must not be promoted without the write.
-With `dead`, the owner dies at the same moment, and otherwise once the standby is current again. Needs gcc and /dev/fuse."""
+With `dead`, the owner dies at the same moment, and otherwise once the standby is current again. Needs gcc and /dev/fuse.
+Any one sector of a record can be repaired. With `twice`, its first head is lost as well, so the write is really gone."""
 import drive, glob, os, rig, sys, time
 from drive import connect, flush, read, write
 OLD, NEW = 0x31, 0x32
@@ -16,7 +17,10 @@ birch.cut_power(rig.agents['birch']['p']); birch.mount()
 
 path, = [path for path in glob.glob(f'{folder}/standby.*') if bytes([NEW]) * 4096 in open(path, 'rb').read()]
 sector = (len(open(path, 'rb').read().rstrip(b'\0')) - 1) // 4096 * 4096
-with open(path, 'r+b') as f: f.seek(sector); f.write(bytes(4096)); f.flush(); os.fsync(f.fileno())
+with open(path, 'r+b') as f:
+    first = int.from_bytes(os.pread(f.fileno(), 8, sector + 12), 'little'); assert 0 < first < sector
+    for lost in [first, sector] if 'twice' in sys.argv else [sector]: os.pwrite(f.fileno(), bytes(4096), lost)
+    os.fsync(f.fileno())
 rig.agent('birch')
 if 'dead' not in sys.argv:
     time.sleep(3); assert rig.until(lambda: rig.standby('db')['state'] == 'current' and rig.standby('db')['can_promote'], 30); time.sleep(2)

@@ -108,9 +108,7 @@ fn damage_to_any_byte_or_any_block_of_the_log_loses_nothing() {
             let found = contents(&reopen(&disk, Fault::PowerCut).unwrap());
             assert!(found == written, "flushed writes survive one bad block");
         };
-        // A block of data is the same throughout, so its first bytes stand for the rest.
-        let offsets = with_commits().0.used_bytes(LOG.as_ref()).into_iter();
-        for offset in offsets.filter(|offset| offset % BLOCK_BYTES < 80 || offset % 512 == 511) {
+        for offset in with_commits().0.used_bytes(LOG.as_ref()) {
             expect_repair(&|disk| disk.damage(LOG.as_ref(), offset));
         }
         for block in 0..=FIRST_BLOCKS + FRAME_BLOCKS * u64::from(COMMITS) {
