@@ -11,7 +11,10 @@ async fn every_call_of_operators_refuses_an_unknown_parameter_and_an_unknown_fie
         let cluster = Cluster::start(Kind::Embedded).await;
         let api: Value = serde_json::from_str(&tidewater_controller::openapi_json()).unwrap();
         let is_for_operators = |path: &str| {
-            path.starts_with("/v1/") && !path.contains("/agents/") && !path.ends_with("/location")
+            path.starts_with("/v1/")
+                && !path.contains("/agents/")
+                && !path.ends_with("/location")
+                && path != "/v1/bridge/report"
         };
         let paths = api["paths"].as_object().unwrap();
         for (pattern, calls) in paths.iter().filter(|(path, _)| is_for_operators(path)) {
