@@ -1,6 +1,11 @@
 //! A connection that records every request and its answer.
 
-use std::{io, ops::Range, sync::atomic::Ordering, time::Duration};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, Weak, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 
@@ -23,6 +28,7 @@ pub(crate) struct Session<'a> {
     client: Client,
     connection: Connection,
     is_broken: bool,
+    first_pass: Weak<()>,
 }
 
 pub(crate) fn read(sectors: Range<u32>) -> Action {
@@ -71,7 +77,7 @@ impl<'a> Session<'a> {
                 })
                 .context("the command printed no export")?,
         };
-        let _pass = harness.doors.lock().enter(host)?;
+        let pass = harness.doors.lock().enter(host)?;
         let address = *harness
             .hosts
             .get(host)
@@ -96,6 +102,7 @@ impl<'a> Session<'a> {
             client,
             connection,
             is_broken: false,
+            first_pass: Arc::downgrade(&pass),
         })
     }
 
@@ -105,8 +112,11 @@ impl<'a> Session<'a> {
 
     /// Whether guests have left its host for a rollout.
     pub(crate) fn must_leave(&self) -> bool {
-        let mut doors = self.harness.doors.lock();
-        doors.enter(&self.connection.host).is_err()
+        self.pass().is_err()
+    }
+
+    fn pass(&self) -> Result<Arc<()>> {
+        (self.harness.doors.lock()).reenter(&self.connection.host, &self.first_pass)
     }
 
     /// Whether this is a successor's connection, and no `disk handover` to its host has exited 0.
@@ -143,8 +153,7 @@ impl<'a> Session<'a> {
     /// succeeded.
     pub(crate) fn submit(&mut self, actions: Vec<Action>) -> Result<()> {
         ensure!(!self.is_broken, "the connection is broken");
-        let pass = self.harness.doors.lock().enter(&self.connection.host);
-        let _pass = pass.inspect_err(|_| self.is_broken = true)?;
+        let _pass = self.pass().inspect_err(|_| self.is_broken = true)?;
         let first = self.connection.requests.len();
         if let Err(error) = self.exchange(actions, first) {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -166,7 +175,7 @@ impl<'a> Session<'a> {
     /// Sends all of the requests at once, and closes the connection without reading any response,
     /// as a guest that dies would.
     pub(crate) fn send_and_die(mut self, actions: Vec<Action>) {
-        let Ok(_pass) = self.harness.doors.lock().enter(&self.connection.host) else {
+        let Ok(_pass) = self.pass() else {
             return;
         };
         let first = self.connection.requests.len();

@@ -2,10 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 /// Which hosts guests may use. Without a rollout, that is all of them.
 #[derive(Default)]
@@ -25,7 +25,16 @@ impl Doors {
         self.shut.clear();
     }
 
-    pub(super) fn is_in_use(&self, host: &str) -> bool {
-        (self.passes.get(host)).is_some_and(|pass| Arc::strong_count(pass) > 1)
+    /// Like [`Doors::enter`], for a connection that was opened with the pass `first`. One that was idle throughout
+    /// its host's reboot has left with the others, although the door is open again.
+    pub(crate) fn reenter(&self, host: &str, first: &Weak<()>) -> Result<Arc<()>> {
+        let pass = first.upgrade().filter(|_| !self.shut.contains(host));
+        pass.with_context(|| format!("guests have left {host}"))
+    }
+
+    /// Makes all passes for `host` void, unless one is being held.
+    pub(super) fn try_clear(&mut self, host: &str) -> bool {
+        (self.passes).retain(|other, pass| other != host || Arc::strong_count(pass) > 1);
+        !self.passes.contains_key(host)
     }
 }

@@ -107,6 +107,10 @@ fn conduct(harness: &Harness, mut random: Rng) {
         sleep_ms(150);
         let Ok(running) = look(harness) else { continue };
         let Some(_permit) = harness.permit() else {
+            // A proof of recovery needs every move to end, and a paused rollout rightly keeps its moves queued.
+            if matches!(harness.phase(), Phase::Recovering(_)) {
+                resume(harness, running.as_ref());
+            }
             continue;
         };
         let line = match (running, random.u16(..600)) {
@@ -128,6 +132,12 @@ fn conduct(harness: &Harness, mut random: Rng) {
         if line == "rebalance" && !matches!(outcome, Outcome::Refused(_)) {
             harness.history.lock().rebalancings.push(start);
         }
+    }
+}
+
+fn resume(harness: &Harness, rollout: Option<&Rollout>) {
+    if let Some(stopped) = rollout.filter(|it| it.state != "running") {
+        run(harness, &format!("rollout resume {}", stopped.id));
     }
 }
 
@@ -207,7 +217,7 @@ fn patch(
     // The host works while its patch is being installed, so operators may try to use it.
     sleep_ms(random.u64(..1500));
     harness.doors.lock().shut.insert(host.into());
-    while harness.doors.lock().is_in_use(host) {
+    while !harness.doors.lock().try_clear(host) {
         sleep_ms(10);
     }
     view_disks();
@@ -261,9 +271,7 @@ pub(crate) fn await_completion(harness: &Harness) {
         {
             backups::abandon_all(harness);
         }
-        if let Some(stopped) = running.as_ref().filter(|it| it.state != "running") {
-            run(harness, &format!("rollout resume {}", stopped.id));
-        }
+        resume(harness, running.as_ref());
         ensure!(
             running.is_none(),
             "a rollout does not complete: {running:?}"

@@ -11,7 +11,7 @@ mod images;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use rustls::ClientConfig;
 use serde_json::Value;
@@ -85,14 +85,34 @@ impl Vm<'_> {
     fn create(&self, random: &mut Rng) -> Result<()> {
         let (name, host) = (&self.name, self.harness.any_host(random));
         let sync = if random.bool() { "--sync" } else { "" };
+        let mut made = 0;
         wait_for("the VM to be made", 3 * RECOVERY, || {
-            for (disk, _) in &self.disks {
-                let create = format!("disk create {disk} --size 4M --host {host} --vm {name}");
-                self.run(&format!("disk show {disk}"))
-                    .or_else(|_| self.run(&create))?;
+            for (disk, _) in &self.disks[made..] {
+                self.ensure_made(disk, host)?;
+                made += 1;
             }
             self.run(&format!("vm protect {name} {sync}")).map(drop)
         })
+    }
+
+    /// Creates `disk`, or finds out what has become of an earlier try whose outcome was unknown.
+    ///
+    /// A cold start of the registry gives up a creation of which the host has no trace. An alert must then say
+    /// so, and the disk is deleted.
+    fn ensure_made(&self, disk: &str, host: &str) -> Result<()> {
+        let Ok(shown) = self.run(&format!("disk show {disk}")) else {
+            let vm = &self.name;
+            let create = format!("disk create {disk} --size 4M --host {host} --vm {vm}");
+            return self.run(&create).map(drop);
+        };
+        if shown["serving"] == true {
+            return Ok(());
+        }
+        let alerts = self.harness.ask(|cli| cli.alerts()).value?;
+        if (alerts.iter()).any(|it| it.kind == "copy_missing" && it.disk.as_deref() == Some(disk)) {
+            self.run(&format!("disk delete {disk} --force"))?;
+        }
+        bail!("its creation has not ended: {shown}, while the alerts are {alerts:?}")
     }
 
     fn run(&self, line: &str) -> Result<Value> {
