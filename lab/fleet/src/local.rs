@@ -1,5 +1,6 @@
 //! The whole fleet on this machine, and the trials that it is put through.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::path::PathBuf;
 use std::process::Command;
@@ -258,7 +259,12 @@ impl Fleet<'_> {
         baseline.describe_agents(figures, are_agents_idle)?;
         let security = &self.population.security;
         let leader = leader(self.cluster, security, Role::Controller).await?;
-        let series = metrics(leader, security).await?.len();
+        // How many series the slowest disks have depends on what their guests have waited for just now.
+        let (latencies, others): (Vec<_>, Vec<_>) = (metrics(leader, security).await?.into_iter())
+            .partition(|it| it.starts_with("tidewater_guest_latency_seconds{disk="));
+        let slowest = BTreeSet::from_iter(latencies.iter().map(|it| it.split('"').nth(1))).len();
+        ensure!(slowest <= 20, "{slowest} disks' latencies are too many");
+        let series = others.len() + slowest;
         figures.note("metrics series", series as f64);
         ensure!(series < 200, "{series} series of metrics are too many");
         Ok(())
