@@ -86,18 +86,19 @@ pub(crate) fn written_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
 /// closed or full. If it already holds that much, a waiting reader is woken at once.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(bytes).map_err(io::Error::other)?;
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes)
+}
+
+pub(crate) fn set_option(
+    socket: BorrowedFd<'_>,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
     let descriptor = socket.as_raw_fd();
-    let from = (&raw const bytes).cast();
-    // SAFETY: the kernel reads `bytes`, which outlives the call, and no further.
-    check(unsafe {
-        libc::setsockopt(
-            descriptor,
-            libc::SOL_SOCKET,
-            libc::SO_RCVLOWAT,
-            from,
-            length_of(&bytes),
-        )
-    })
+    let from = (&raw const value).cast();
+    // SAFETY: the kernel reads `value`, which outlives the call, and no further.
+    check(unsafe { libc::setsockopt(descriptor, level, name, from, length_of(&value)) })
 }
 
 pub(crate) fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
