@@ -29,6 +29,13 @@ So did one whose etcd took most of a second for each commit, because several bui
 
 [Review 445](review-445-slow-standby-is-never-marked.md), in which a slow sync standby is never marked as in sync, may have had a part in CI's two reports. It is fixed.
 
+## The registry's drive
+
+On 2027-01-08 a run with seed 4165588049 failed like the last one above. Builds kept the machine's drive busy, each of etcd's syncs took about a second, and no controller could keep its lease for 40 s after the last recorded fault.
+Agents never suffer that, because their devices do not sync the files behind them. The registry's devices do, so it had a fault while the rig took it for sound.
+
+The tests now keep their devices in memory. Power cuts lose the same writes there, and the limits, the faults and the targets are as they were. Each cluster takes about 0.6 GB.
+
 ## Cost
 
 The suite ends a few minutes later.
