@@ -23,7 +23,8 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 /// A standby limps at once if it has this many lapses within that time. Sound drives have one now and then.
 const LAPSES_MAX: usize = 3;
 /// The credit that is needed after a relapse. A repaired standby must be back within 30 s, however often it has limped.
-const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(24);
+/// Under torture it has taken 5 s longer than its credit.
+const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(20);
 /// What a look costs that finds the standby's drive still slow, or its path still losing packets.
 const DEBIT: Duration = Duration::from_secs(10);
 /// A saturated standby can show nothing either way, and earns its credit this many times more slowly.
@@ -267,7 +268,7 @@ mod tests {
         };
         let mut jittery = LIMPING;
         jittery.lateness.slow = 1;
-        for seconds in [15, 24, 24] {
+        for seconds in [15, 20, 20] {
             assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
             assert_eq!(looks_until_change(judge, &[LIMPING]), None);
             assert_eq!(
@@ -321,7 +322,7 @@ mod tests {
 
     #[test]
     fn a_handoff_neither_ends_nor_lengthens_a_probation() {
-        for seconds in [4, 15, 24] {
+        for seconds in [4, 15, 20] {
             let judge = &mut judge();
             judge.0.inherit(Duration::from_secs(seconds));
             assert_eq!(judge.0.probation(), Some(Duration::from_secs(seconds)));
