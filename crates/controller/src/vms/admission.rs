@@ -461,6 +461,8 @@ fn expect_unused(
              there names it. Copy those writes to {disk}, and remove the note"
         )));
     }
+    let entry = cluster.catalog.machines.get(vm);
+    let was_running = entry.is_some_and(|it| it.host == *other && it.is_running);
     Err(ApiError::conflict(match (domain, used) {
         (Some(domain), _) if domain.state.is_active() => format!(
             "{vm} is already running on {other}. Stop it there first, or bring it here with \
@@ -469,6 +471,10 @@ fn expect_unused(
         (Some(domain), _) if domain.is_saved => format!(
             "{vm} has saved its memory on {other}. Start it there, or first discard that memory with \
              `virsh managedsave-remove {vm}`"
+        ),
+        (_, Some(disk)) if was_running && cluster.libvirt(other).is_none() => format!(
+            "{vm} is already running on {other}, as far as is known without its libvirt service, and a \
+             guest on {other} is using {disk}. Stop that guest first"
         ),
         (_, Some(disk)) => format!(
             "a guest on {other} is using {disk}, or may be reconnecting to it. Stop that guest first"
