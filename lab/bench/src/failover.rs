@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, StandbyState, Store};
+use tidewater_rig::{Cluster, Node, StandbyState, Store, TIMEOUT, wait_for};
 
 use crate::{
     content::Content,
@@ -67,7 +67,7 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
 
     // A paused host closes no connection, so nobody learns of its failure early.
     let failing = cluster.node(FAILING);
-    failing.pause()?;
+    pause_while_protected(cluster, failing)?;
     sleep(options.delay_seconds);
     let ordered_at = Instant::now();
     let result: Value = cli.json(&["failover", "--host", FAILING, "--wait"])?;
@@ -87,4 +87,22 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
     figures.merit("disks_promoted", promoted as f64);
     figures.cost("failover_s", seconds);
     Ok(figures)
+}
+
+/// Pauses `owner` at a moment when all its standbys are in sync. On a busy machine it may just have given a late one
+/// up, and that one's promotion would rightly be refused.
+fn pause_while_protected(cluster: &Cluster, owner: &Node) -> Result<()> {
+    let ensure_protected = || {
+        for disk in cluster.cli().disks()? {
+            let can_promote = (disk.standby.iter()).all(|it| it.other["can_promote"] == true);
+            ensure!(can_promote, "{disk:?}");
+        }
+        Ok(())
+    };
+    wait_for("the standbys to be in sync", TIMEOUT, || {
+        owner.resume()?;
+        ensure_protected()?;
+        owner.pause()?;
+        ensure_protected()
+    })
 }
