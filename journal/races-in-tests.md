@@ -44,6 +44,12 @@ and then kept no share until the starved standby had got a frame through. Those 
 
 The lower threshold was rejected, because it slows moves for standbys that are well. The new bound applies only below about 30 MB/s. Forty runs at once, at a load of 550, were too noisy to tell the earlier variants apart, and six of them failed.
 
+## A write just before a failover
+
+An owner now gives its sync standby up if that keeps a guest waiting for about 0.7 s. Eight tests wrote to such a disk, failed its owner at once, and expected a promotion. With `TIDEWATER_STUTTER=1000`
+it was rightly refused in 3 of 49 runs. Always waiting for the standby would also have let one pass that is not synchronous at all. So `keeping_sync` waits only if the epoch has risen, which is how a standby is given up.
+One of 55 runs still failed afterwards. The standby had answered just after it was given up, and the owner's claim reached the registry 0.4 s late, between the test's look and its kill.
+
 ## What remains
 
 - A failover to eight asynchronous standbys was refused once, while daemons were being stopped. A standby was probably not current at that instant.

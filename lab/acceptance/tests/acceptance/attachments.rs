@@ -218,12 +218,11 @@ fn a_fence_by_a_handover_survives_the_death_of_the_owner() -> Result<()> {
     with_cluster(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        let new = Connection::open(&attach(cluster, "--host birch --successor")?)?;
-        cluster.operate("disk handover db --to birch")?;
-        new.write(0, &NEW)?;
+        let _new = cluster.keeping_sync("db", || {
+            let new = Connection::open(&attach(cluster, "--host birch --successor")?)?;
+            cluster.operate("disk handover db --to birch")?;
+            new.write(0, &NEW).map(|()| new)
+        })?;
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
         ensure!(

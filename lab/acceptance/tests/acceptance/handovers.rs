@@ -255,11 +255,14 @@ fn only_a_handover_counts_across(interrupt: fn(&Cluster) -> Result<()>) -> Resul
         with_cluster(|cluster| {
             let (_, old) = first_vm(cluster, "birch")?;
             add_sync_standby(cluster, "cedar")?;
-            let new = successor(cluster, "cedar")?.start(cluster)?;
-            ensure_keeps_disk(cluster, &old, &new)?;
-            if is_handed_over {
-                hand_over(cluster, "cedar")?;
-            }
+            let new = cluster.keeping_sync("db", || {
+                let new = successor(cluster, "cedar")?.start(cluster)?;
+                ensure_keeps_disk(cluster, &old, &new)?;
+                if is_handed_over {
+                    hand_over(cluster, "cedar")?;
+                }
+                Ok(new)
+            })?;
             interrupt(cluster)?;
             if !is_handed_over {
                 ensure_keeps_disk(cluster, &old, &new)?;

@@ -91,8 +91,8 @@ fn a_vm_fails_over_whole_or_not_at_all_and_each_refusal_names_the_next_step() ->
         let mail = attached_disk(cluster, "mail", "post", "--to birch --sync")?;
         attached_disk(cluster, "spool", "post", "--to birch")?;
         cluster.small_disk("scratch", "ash")?;
-        for disk in &web {
-            disk.guest.start(&disk.uri, Pattern::FlushHeavy)?.stop()?;
+        for (disk, Attached { guest, uri }) in ["root", "data"].into_iter().zip(&web) {
+            cluster.keeping_sync(disk, || guest.start(uri, Pattern::FlushHeavy)?.stop())?;
         }
         cluster.node("ash").kill();
 
@@ -178,7 +178,8 @@ fn a_guest_on_another_host_carries_on_through_the_failover() -> Result<()> {
         let db = attached_disk(cluster, "db", "web", "--to birch --sync")?;
         let attachment = cluster.operate("disk attach db --host cedar --force")?;
         let uri = attachment["nbd_uri"].as_str().context("no URI")?;
-        let mut writing = db.guest.start(uri, Pattern::FlushHeavy)?;
+        let mut writing =
+            cluster.keeping_sync("db", || db.guest.start(uri, Pattern::FlushHeavy))?;
         cluster.node("ash").kill();
 
         let (code, result) = fail_over_ash(cluster)?;

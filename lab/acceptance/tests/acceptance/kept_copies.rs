@@ -253,10 +253,7 @@ fn an_owner_that_was_failed_over_is_kept_if_its_successor_has_lost_its_copy() ->
     with_cluster(|cluster| {
         cluster.operate("disk create db --size 16M --host ash")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        write_mark(cluster, "db", "ash", 1)?;
+        cluster.keeping_sync("db", || write_mark(cluster, "db", "ash", 1))?;
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
         let shown = cluster.operate("disk show db")?;

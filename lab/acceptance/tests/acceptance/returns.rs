@@ -708,10 +708,7 @@ fn a_standby_that_takes_over_from_a_dead_owner_has_no_record() -> Result<()> {
         let id = evacuate(cluster, &guest)?;
         let away = cluster.node(&owner(cluster)?);
         cluster.cli().standby_add("db", &["--sync"])?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        change(cluster, &guest)?;
+        cluster.keeping_sync("db", || change(cluster, &guest))?;
         away.kill();
         cluster.operate("standby promote db")?;
         change(cluster, &guest)?;

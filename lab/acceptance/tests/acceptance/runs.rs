@@ -340,8 +340,10 @@ fn a_restored_registry_does_not_forget_a_boot() -> Result<()> {
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             let saved = shut_down(cluster, vm)?;
             let restore_registry = back_up(cluster)?;
-            let booted = attached.start(cluster)?;
-            booted.disk.write(0, &NEW)?;
+            let booted = cluster.keeping_sync("db", || {
+                let booted = attached.start(cluster)?;
+                booted.disk.write(0, &NEW).map(|()| booted)
+            })?;
             let latest = holders_run(cluster)?;
             if fails_over {
                 cluster.node("ash").kill();

@@ -94,9 +94,8 @@ fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Res
     with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
         let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
-        guest
-            .start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?
-            .stop()?;
+        let uri = cluster.node("ash").copy_uri("db");
+        cluster.keeping_sync("db", || guest.start(&uri, Pattern::FlushHeavy)?.stop())?;
 
         cluster.node("ash").pause()?;
         cluster.cli().standby_promote("db")?;
