@@ -204,21 +204,38 @@ impl fmt::Debug for Watch {
 pub struct Campaign(pub(crate) watch::Receiver<bool>);
 
 impl Campaign {
-    /// Waits until this candidate leads.
+    /// Waits until this candidate leads, which it never will once the election's task has ended.
     pub async fn won(&self) {
-        self.until(true).await;
-    }
-
-    /// Waits until this candidate does not lead.
-    pub async fn lost(&self) {
-        self.until(false).await;
-    }
-
-    async fn until(&self, leading: bool) {
-        let mut leadership = self.0.clone();
-        if leadership.wait_for(|now| *now == leading).await.is_err() {
-            // The election's task has ended in the opposite state, which will never change.
+        if self.0.clone().wait_for(|leads| *leads).await.is_err() {
             std::future::pending().await
         }
+    }
+
+    /// Waits until the present term is over, if there is one. The candidate may have won the next by then.
+    pub async fn lost(&self) {
+        let mut leadership = self.0.clone();
+        let leads = *leadership.borrow_and_update();
+        if leads && leadership.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_term_is_noticed_although_the_next_has_begun() {
+        let (leadership, leading) = watch::channel(true);
+        let campaign = Campaign(leading);
+        let mut lost = campaign.lost().boxed();
+        assert_eq!((&mut lost).now_or_never(), None);
+        leadership.send_replace(false);
+        leadership.send_replace(true);
+        assert_eq!(lost.now_or_never(), Some(()));
+        assert_eq!(campaign.lost().now_or_never(), None);
     }
 }
