@@ -308,7 +308,11 @@ fn find_contradiction<'a>(
                 .is_some_and(|error| error.contains("deleted"));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
                 || blames_deletion
-                    && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
+                    && deletions.any(|deletion| match deletion.outcome {
+                        Outcome::Done => deletion.span.overlaps(life),
+                        Outcome::Unknown(_) => deletion.span.extended(60 * SECOND).overlaps(life),
+                        Outcome::Refused(_) => false,
+                    })
                 || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
                 || has_given_way(sightings, end, life, disk, history, handoffs)
                 || super::rollouts::has_given_way(sightings, &end.value, life, history)

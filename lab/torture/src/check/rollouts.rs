@@ -145,8 +145,8 @@ pub(super) fn may_be_kept(
 }
 
 /// Whether `job`, which was aborted during `life`, names a cause that a rollout or a rebalancing can have given.
-/// Those withdraw their own orders, and no operator's. A rollout also closes hosts, and replaces moves that have
-/// not begun.
+/// Those withdraw their own orders, and no operator's. A rollout also closes hosts, and moves that have not begun
+/// give way to its owners and standbys.
 pub(super) fn has_given_way(
     sightings: &[&Seen<Move>],
     job: &Move,
@@ -168,9 +168,10 @@ pub(super) fn has_given_way(
         says(&format!("{to} is no longer to be filled"))
             || says(&format!("{to} is being evacuated"))
     };
+    let is_displaced = says("took its place") || says("the disk's standby is returning");
     let has_cause = job.to.as_ref().is_some_and(is_closed)
         || (says("its evacuation was cancelled") && is_automatic)
-        || (says("took its place") && (is_background(job) || !has_begun(sightings, job)));
+        || (is_displaced && (is_background(job) || !has_begun(sightings, job)));
     has_cause
         && (history.rollouts.values().any(was_running)
             || (is_automatic && history.rebalancings.iter().any(|at| *at < life.end)))
