@@ -1,6 +1,6 @@
 # A backup of a running agent's files hid an older image
 
-Date: 2027-01-08. Findings: reviews 1190 and 1193. Status: the first is fixed, and the second is [open](review-1270-an-orderly-stop-vouched-for-an-older-image.md).
+Date: 2027-01-08. Findings: reviews 1190 and 1193. Status: fixed, the second [later](review-1270-an-orderly-stop-vouched-for-an-older-image.md).
 
 A backup copies an image for minutes, and `state` afterwards. If that was put back, the copy had the newest position and an older image. The roll call passed it, so the disk was served without
 flushed writes and with no alert. Even a sync standby that had them was not used. The checksums of the last writes were not looked at, because files that had been put back were thought to say nothing about the image.
@@ -18,6 +18,6 @@ The first suspicion was the opposite, that an older log is replayed over a newer
 So the files of a crashed host that are copied to another drive now need that command too. Nothing tells them from a backup.
 Two tests had expected such files to be served. One now stops its agent in order, and the other gives the command.
 
-A backup that is written into the host's own files leaves the image the same file. Only the checksums guard against that (1193).
+A backup that is written into the host's own files leaves the image the same file. Only the checksums guarded against that (1193).
 
 The story is `volume/backup_of_live_files_hides_an_older_image.py`, and the tests are in `crates/volume/tests/committing.rs`.

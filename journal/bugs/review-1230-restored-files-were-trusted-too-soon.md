@@ -1,6 +1,6 @@
 # Files from a backup of a running agent were trusted too soon
 
-Date: 2027-01-08. Findings: reviews 1230, 1231 and 1232. Status: fixed. What is left of review 1193 is [open](review-1270-an-orderly-stop-vouched-for-an-older-image.md).
+Date: 2027-01-08. Findings: reviews 1230, 1231 and 1232. Status: fixed. The rest of review 1193 was [fixed later](review-1270-an-orderly-stop-vouched-for-an-older-image.md).
 
 These are what a second reading of [review 1190](review-1190-a-backup-of-live-files-hid-an-older-image.md) and [review 1210](review-1210-a-restored-standby-resumed-over-an-older-image.md) found.
 

@@ -1,33 +1,52 @@
 # An orderly stop vouched for an older image
 
-Date: 2027-01-08. Findings: reviews 1270, 1271 and 1193. Status: open. A fix for the first two was taken back.
+Date: 2027-01-08. Findings: reviews 1270, 1271, 1193 and 1320. Status: fixed, at the second try.
 
 [Review 1190](review-1190-a-backup-of-live-files-hid-an-older-image.md) trusted copied files whose `state` said that they had been closed in order. But the agent may be stopped after the backup has
-copied the image, and before it copies `state`. The disk was then served without a flushed write, and with no alert (1270).
+copied the image, and before it copies `state`. The disk was then served without a flushed write, and with no alert (1270). So was one whose backup was written into the host's own files, after an
+orderly stop (1271) or a crash (1193). A standby took an older image too, if the tool skipped its other files as equal (1320).
 
 | option | verdict |
 | --- | --- |
 | Trust no copied files | Moving a stopped agent's directory would need an operator for each disk. |
-| Distrust an image only if its time is earlier than the one in `closed` | A tool that keeps no times passes. So does one that listed the directory before `closed` existed, which is the usual order. |
 | Store a hash of the image at the close | An agent would need hours to stop. |
-| **Trust a copied image only if it has the very time that `closed` gives for this position** | Built in 367a7f95. It changes no format. |
+| Trust a copied image only if it has the time in `closed` | Built in 367a7f95, and taken back. An agent that crashed at the end of its own migration looked restored, and a sound disk waited. It also left 1193. |
+| Mark the image's time in a file of its own once the guest is idle, and withdraw the mark before the next write | That write would wait for a sync. A backup can also miss the file, or copy it too early. |
+| Sync the image's time with each position | It costs a commit of the file system's journal for each busy disk each second. |
+| **Store the image's times in `state` itself, and do not sync them** | Chosen, in `volume/image_stamp.rs`. A store costs four more system calls, and no more I/O. |
 
-The price is that a stopped agent's files need `disk force-start` if they were copied without their times. So do copied files whose agent is killed between opening them and its first epoch.
-A tool that keeps only whole seconds hides a write that was the disk's last, if it fell into the same second as the one before the backup began.
+Review 1190 had rejected that option, because a power cut can leave the image's time behind. It had overlooked the time of *change*. A power cut takes both times back together. A program can set only the
+time of writing, and doing so moves the other one forward. So an earlier write together with a later change is never the agent's doing.
 
-The same time exposes a backup that is written into the files of an agent that was stopped in order. A tool that keeps no times shows itself by rewriting `identity`, which no `chown` does (1271).
+## The cases
 
-That fix passed its five stories, but failed two tests in `in_place`. An agent that gives an imported disk an image of its own also replaces the image and `identity`. If it crashed before it had stored the new fingerprint, its own work looked like a restore, and a sound disk waited for an operator. The fix can return once such a migration stores its proof before it switches. A move between a host's drives needs the same look.
+| what happened | what the next opening sees | result |
+| --- | --- | --- |
+| a crash, growth, provisioning or a replayed log | the same file, written then or later | trusted |
+| a power cut, a reverted device, or a write after the clock was set back | both times earlier | left to the roll call |
+| a reboot with other device numbers | nothing, since the stamp has none | trusted |
+| a creation, an import, a return or a succession | a new `state` with no stamp | trusted |
+| a promotion or a handoff | a stamp that was stored with the epoch | trusted |
+| a crash at any point of a migration or a move between drives | the old image with its stamp, or no stamp, because that is removed before the switch | trusted |
+| an upgrade | no stamp | the rule of review 1190 |
+| `cp -a` or `mv` of a stopped agent's files | another file with the same time | trusted, and stamped anew at once, so a crash before the next epoch changes nothing |
+| `chown` | a later change, and no earlier write | trusted, except for the cases below |
+| an older image with its time, in any file | an earlier write and a later change | in doubt, and an owner claims no write of its epoch |
+| files put back without their times | another inode or a rewritten `identity`, and another time | the same |
+| `state` copied before the image, and the log after it | replaced files, and an image whose last change was no write | the owner claims only the position in `state` |
 
-## Review 1193 is not a limit
+The verdict replaces the stamp, in the same store that erases the evidence. It lasts until the copy wins an epoch.
 
-Its proof named a harmless twin for each form. For a tool that writes nothing but the image, that was a guest which wrote the old bytes again just before its agent was killed. For `cp -a` it was a power cut that lost
-the image's last time, followed by a `chown`. A second reading found three gaps.
+## The price
 
-- Both twins need a crash. So they said nothing of 1271, where the evidence was on the drive all along.
-- The twins are equal only in what the agent has chosen to store. The loss needs a guest that is idle from the copying of `state` on, or the roll call would find the position behind. An owner could sync the image's time
-  once its guest falls idle, store it with a new position, and withdraw it before the next write, as it does its sample. That costs two syncs for each idle spell, and not one each second.
-- A twin proves a limit only if refusing both is impossible. Here it would merely make disks wait after a crash and a `chown`.
+- A stopped agent's files need `disk force-start` if they were copied without their times.
+- So may a disk that was being written when its host crashed, if someone runs `chown` on its files before the agent starts again. That takes a power cut, or a replica that is ahead of the last report.
 
-So what is left is an open defect. It takes a crash, no sync standby, and a tool that writes into the same files and either keeps times or skips equal files. The mark for idle guests has not been built.
-It would leave only a crash within moments of the last write.
+## What no time can show
+
+- A tool writes nothing but the image, into the same file and with a new time, after a crash. That is an edit in place. It looks like a write just before the crash, so only the checksums of the last writes guard against it.
+  A mark for idle guests would tell the two apart. But it would accuse files that show no other change, so any touch of the image that forgot to withdraw it would stop a sound disk after a plain crash.
+- A tool that keeps only whole seconds hides the disk's last write, if that fell into the second in which the image was last written before the backup.
+- A backup of files that the last release wrote has no stamp.
+
+The tests are in `crates/volume/tests/restores.rs`.

@@ -132,6 +132,17 @@ impl DoubtFile {
         self.evidence
     }
 
+    /// Stores that the files were overwritten from outside, although their fingerprint does not show it.
+    pub(crate) fn note_replacement(&mut self) -> io::Result<()> {
+        if self.evidence != FileEvidence::Replaced {
+            let (slot, erased) = (self.slot.get_mut(), Contents::default());
+            slot.store(&*self.directory, Path::new(DOUBT_FILE), &erased)?;
+            self.evidence = FileEvidence::Replaced;
+            *self.ends_at.get_mut() = None;
+        }
+        Ok(())
+    }
+
     /// Returns whether another file had been put in the image's place, and the others had been left alone.
     pub(crate) fn was_only_image_replaced(&self) -> bool {
         self.was_only_image_replaced

@@ -27,6 +27,7 @@ mod gate;
 mod guest;
 mod heat_map;
 mod image;
+mod image_stamp;
 mod io_wait;
 pub mod log;
 mod new_image;

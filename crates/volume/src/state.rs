@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence, Validity,
 };
 
+use crate::doubt::DoubtFile;
 use crate::error::{Corruption, VolumeError};
+use crate::image_stamp::ImageStamp;
 use crate::storage::{Directory, Slot, reuse_or_create};
 
 /// The file that makes a directory a copy. It is written once the image is complete.
@@ -65,6 +67,20 @@ pub struct RecoveryPoint {
 }
 
 /// The contents of the state file, which are always replaced as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct StampedState {
+    state: State,
+    #[serde(deserialize_with = "stamp_or_end")]
+    stamp: ImageStamp,
+}
+
+/// Before format 5, the value ends where the stamp would begin.
+#[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
+fn stamp_or_end<'de, D: Deserializer<'de>>(rest: D) -> Result<ImageStamp, D::Error> {
+    Ok(ImageStamp::deserialize(rest).unwrap_or_default())
+}
+
+/// What a copy keeps about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub size_bytes: u64,
@@ -193,21 +209,48 @@ impl State {
 #[derive(Debug)]
 pub(crate) struct StateFile {
     directory: Arc<dyn Directory>,
+    identity: Identity,
     /// Held while the state is stored. It is `None` once the copy has been closed.
-    slot: Mutex<Option<Slot<State>>>,
-    durable: Mutex<State>,
+    slot: Mutex<Option<Slot<StampedState>>>,
+    durable: Mutex<StampedState>,
     /// Set by the first store that fails.
     failure: OnceLock<String>,
 }
 
 impl StateFile {
     pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<()> {
-        Slot::create(directory, Path::new(STATE_FILE), &state).map(drop)
+        let stamp = ImageStamp::Absent;
+        Slot::create(
+            directory,
+            Path::new(STATE_FILE),
+            &StampedState { state, stamp },
+        )
+        .map(drop)
     }
 
-    pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let (mut slot, mut state) =
-            Slot::open(&**directory, Path::new(STATE_FILE))?.ok_or(Corruption::StateMissing)?;
+    /// Durably removes what the state file of a closed copy says about its image, which a migration is about to replace.
+    pub(crate) fn forget_image(directory: &dyn Directory) -> io::Result<()> {
+        let name = Path::new(STATE_FILE);
+        let (mut slot, mut stored) =
+            Slot::<StampedState>::open(directory, name)?.ok_or(Corruption::StateMissing)?;
+        stored.stamp = ImageStamp::Absent;
+        stored.state.sync_counter = 0;
+        slot.store_anywhere(directory, name, &stored)
+    }
+
+    /// Opens the file, and replaces its stamp with what follows from it. Call this before the image is opened.
+    pub(crate) fn open(
+        directory: &Arc<dyn Directory>,
+        identity: &Identity,
+        doubt: &mut DoubtFile,
+    ) -> io::Result<Self> {
+        let (
+            mut slot,
+            StampedState {
+                mut state,
+                mut stamp,
+            },
+        ) = Slot::open(&**directory, Path::new(STATE_FILE))?.ok_or(Corruption::StateMissing)?;
         let State {
             size_bytes,
             sequence,
@@ -225,23 +268,54 @@ impl StateFile {
         if has_marker {
             state.cache = Cache::Lost;
         }
+        if let Some(position) = stamp.limit_of_trust(directory, identity, &state, doubt)? {
+            stamp = ImageStamp::TrustedUpTo(position);
+            state.cache = Cache::Lost;
+        }
+        let stamp = stamp.next(&**directory, identity, &state);
+        let stamped = StampedState { state, stamp };
         // What was read may be what a failed sync left in the cache. Storing it also gives the file the
         // present format before any log is written, so that an older version refuses the copy.
-        slot.store_anywhere(&**directory, Path::new(STATE_FILE), &state)?;
+        slot.store_anywhere(&**directory, Path::new(STATE_FILE), &stamped)?;
         if has_marker {
             directory.remove(marker)?;
             directory.sync()?;
         }
         Ok(Self {
             directory: Arc::clone(directory),
+            identity: identity.clone(),
             slot: Mutex::new(Some(slot)),
-            durable: Mutex::new(state),
+            durable: Mutex::new(stamped),
             failure: OnceLock::new(),
         })
     }
 
     pub(crate) fn get(&self) -> State {
-        *self.durable.lock()
+        self.durable.lock().state
+    }
+
+    pub(crate) fn stamp(&self) -> ImageStamp {
+        self.durable.lock().stamp
+    }
+
+    fn stamped(&self, state: State) -> StampedState {
+        let stamp = self.stamp().next(&*self.directory, &self.identity, &state);
+        StampedState { state, stamp }
+    }
+
+    /// Stores the state again if the image has changed since, unless the copy has been closed or has failed.
+    pub(crate) fn renew_stamp(&self) -> io::Result<()> {
+        match self
+            .slot
+            .lock()
+            .as_mut()
+            .filter(|_| self.failure().is_none())
+        {
+            Some(slot) if self.stamped(self.get()).stamp != self.stamp() => {
+                self.store(slot, self.get())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns why the copy must change nothing more until it is opened anew.
@@ -285,15 +359,16 @@ impl StateFile {
         self.store(slot.ok_or(VolumeError::Closed)?, self.get())
     }
 
-    fn store(&self, slot: &mut Slot<State>, state: State) -> io::Result<()> {
-        slot.store(&state).inspect_err(|error| {
+    fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
+        let stamped = self.stamped(state);
+        slot.store(&stamped).inspect_err(|error| {
             self.failure
                 .get_or_init(|| format!("storing the copy's state failed: {error}"));
             if state.cache == Cache::Lost {
                 self.create_loss_marker();
             }
         })?;
-        *self.durable.lock() = state;
+        *self.durable.lock() = stamped;
         Ok(())
     }
 
@@ -330,8 +405,9 @@ impl StateFile {
         change(&mut state);
         // After a failure the file may hold a later state, which must not be overwritten.
         if state != self.get() && self.failure().is_none() {
-            slot.store_without_sync(&state)?;
-            *self.durable.lock() = state;
+            let stamp = self.stamp();
+            slot.store_without_sync(&StampedState { state, stamp })?;
+            self.durable.lock().state = state;
         }
         Ok(())
     }

@@ -226,7 +226,13 @@ fn validity_once_copied(folder: &Path) -> Validity {
 fn once_copied<T>(folder: &Path, look: impl FnOnce(&Volume) -> T) -> T {
     let other = tempfile::tempdir().unwrap();
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), other.path().join(file.file_name())).unwrap();
+        let copy = other.path().join(file.file_name());
+        fs::copy(file.path(), &copy).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        fs::File::open(copy)
+            .unwrap()
+            .set_modified(modified)
+            .unwrap();
     }
     Volume::erase_identity(&LocalDirectory(folder.into())).unwrap();
     look(&open(other.path()))

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -150,6 +151,31 @@ fn no_stream_resumes_from_the_checkpoint_of_a_replica_whose_files_were_copied() 
         let checkpoint = volume.replica().checkpoint().unwrap();
         assert_eq!((checkpoint.number, checkpoint.position), (number, at(5)));
     }
+}
+
+#[test]
+fn nor_does_one_resume_if_only_the_image_was_overwritten_with_an_older_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let replica = create(folder.path());
+    replica.admit_owner(at(0)).unwrap();
+    advance(&replica, 5);
+    drop(replica);
+    let image = std::fs::File::open(folder.path().join("image")).unwrap();
+    let changed = || {
+        image
+            .metadata()
+            .map(|it| (it.ctime(), it.ctime_nsec()))
+            .unwrap()
+    };
+    let before = changed();
+    // The file system's clock may not have ticked yet.
+    while changed() <= before {
+        image.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+
+    let restored = open(folder.path());
+
+    assert_eq!(restored.replica().checkpoint().unwrap().number, 0);
 }
 
 #[test]

@@ -53,13 +53,15 @@ def kill_agent() -> None:
 
 def put_back(host: str) -> None:
     """Restores the folder `backup`. With the argument `over` it is written into the host's own files. With `rebooted` too, the host has
-    been mounted anew, and the identity is skipped because it is equal, as by `rsync --inplace`."""
+    been mounted anew, and the identity is skipped because it is equal, as by `rsync --inplace`. With `image-only` all other files are skipped too."""
     data = f"{rig.ROOT}/{host}"
     if "over" not in sys.argv:
         shutil.rmtree(data)
     elif "rebooted" in sys.argv:
         drive.sh(f"rm {rig.ROOT}/backup/copies/*/identity && mount --bind {data} {data}")
         rig.mounts.append(data)
+    elif "image-only" in sys.argv:
+        drive.sh(f"find {rig.ROOT}/backup -type f ! -name image.raw -delete")
     drive.sh(f"cp {'-rT' if 'timeless' in sys.argv else '-aT'} {rig.ROOT}/backup {data}")
 
 

@@ -72,6 +72,7 @@ pub(super) fn commit(copy: &LocalCopy, to: &CopyStore, mut migration: Migration)
     for (name, _) in other_files(copy)? {
         copy_file(&old, &name, &new, &name)?;
     }
+    migration.adopt_state()?;
     new.remove(Path::new(FILLING_FILE))?;
     new.sync()?;
     crash::point("relocation-before-identity");

@@ -14,7 +14,7 @@ use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::new_image::NewImage;
-use crate::state::{IDENTITY_FILE, Identity};
+use crate::state::{IDENTITY_FILE, Identity, StateFile};
 use crate::storage::{Directory, Slot, block_on};
 use crate::units::{BlockBitmap, ByteRange, block_count};
 use crate::volume::Volume;
@@ -124,6 +124,12 @@ impl Migration {
 
         crash::point("migration-before-rename");
         self.directory.rename(Path::new(DRAFT_FILE), name)
+    }
+
+    /// Makes the state file that has been copied to the draft's directory fit the new image. Call this before that
+    /// directory gets its identity, or after a crash the image would be taken for one from a backup.
+    pub fn adopt_state(&self) -> io::Result<()> {
+        StateFile::forget_image(&*self.directory)
     }
 
     /// Stores that the draft's directory, which has been given all of the copy's files, is as current as the copy

@@ -102,8 +102,6 @@ pub struct Volume {
     has_won: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
-    /// The copy's epoch when it was opened, if its image had been copied without an orderly close.
-    copied_during: Option<Epoch>,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -207,8 +205,8 @@ impl Volume {
         in_place::tidy(&*directory);
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
-        let doubt = DoubtFile::open(&directory, &identity)?;
-        let state = Arc::new(StateFile::open(&directory)?);
+        let mut doubt = DoubtFile::open(&directory, &identity)?;
+        let state = Arc::new(StateFile::open(&directory, &identity, &mut doubt)?);
         let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
@@ -232,15 +230,7 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
-        // A backup that was written into the same files looks like a `chown`. That is reason enough only with a
-        // sync standby, which can rebuild the owner, and would otherwise be overwritten with the older image.
-        let has_sync_standby = (notes.get().replicas).may_have_trusted_tail(state.get().epochs.won);
-        let may_be_copied = doubt.has_other_image
-            || (doubt.evidence() == FileEvidence::Replaced && has_sync_standby);
-        let was_copied_open = may_be_copied && state.get().cache != Cache::Empty;
         Ok(Some(Self {
-            copied_during: (was_copied_open && !identity.is_in_place())
-                .then(|| state.get().epochs.won),
             open_id: directory.salt()?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
@@ -702,6 +692,7 @@ impl Volume {
             self.state.update(|state| state.cache = Cache::Lost)?;
         } else if flushed.is_ok() {
             self.state.update(|state| state.cache = Cache::Empty)?;
+            self.state.renew_stamp()?;
         }
         flushed.and(in_image)?;
         if was_tracked {

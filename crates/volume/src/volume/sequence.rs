@@ -8,23 +8,23 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_ownership::{Epoch, Position, Sequence};
+use tidewater_ownership::{Position, Sequence};
 
 use super::Volume;
+use crate::image_stamp::ImageStamp;
 use crate::storage::block_on;
 use crate::tracking::Tracker;
 
 impl Volume {
     /// Returns the position that a roll call may rely on.
     ///
-    /// Files that were copied while in use may have a newer position than their image. Nothing in them need show
-    /// that. So such an owner claims no write of its epoch, and is rebuilt or waits for an operator.
+    /// Files that were put back from a backup may have a newer position than their image. Such an owner claims only
+    /// what its image is known to have, so it is rebuilt or waits for an operator.
     pub fn vouched_position(&self) -> Position {
-        let mut position = self.durable_position();
-        if self.copied_during == Some(position.epoch) && position.epoch > Epoch::UNINITIALIZED {
-            position.sequence = Sequence::ZERO;
+        match self.state.stamp() {
+            ImageStamp::TrustedUpTo(limit) => self.durable_position().min(limit),
+            _ => self.durable_position(),
         }
-        position
     }
 
     /// Whether [`Volume::bump_durable_sequence`] has anything to do.

@@ -203,7 +203,7 @@ impl SyncCounter {
 /// Forgets the counter of a closed copy's image, which is about to be replaced by one that needs none. The
 /// caller syncs the directory.
 pub(crate) fn forget(directory: &Arc<dyn Directory>) -> io::Result<()> {
-    StateFile::open(directory)?.update(|state| state.sync_counter = 0)?;
+    StateFile::forget_image(&**directory)?;
     directory.remove(Path::new(COUNTER_FILE))
 }
 

@@ -1,0 +1,188 @@
+//! An owner claims no write that a backup of its files may lack, and claims all of them otherwise.
+
+mod common;
+
+use std::process::Command;
+use std::sync::Arc;
+
+use tidewater_ownership::{DurableEpochs, Epoch, Position};
+use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::{Volume, WriteOp};
+
+/// A folder with an owner's files in `host`, and a backup of its first image in `backup`.
+struct Site {
+    folder: tempfile::TempDir,
+    /// The position after the owner's last write.
+    reached: Position,
+}
+
+/// How the owner's agent ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Killed,
+    Stopped,
+}
+
+impl Site {
+    /// The script `early` runs between the backup of the image and the last write.
+    fn new(is_tracked: bool, early: &str, end: End) -> Self {
+        let mut site = Self {
+            folder: tempfile::tempdir().unwrap(),
+            reached: Position::default(),
+        };
+        site.run("mkdir host backup");
+        let directory = Arc::new(LocalDirectory(site.folder.path().join("host")));
+        let owner = Arc::new(Volume::create(directory, &common::identity(), 1 << 20).unwrap());
+        win(&owner, 1);
+        owner.gate().open();
+        if is_tracked {
+            owner.track(|_| Ok(())).unwrap();
+        }
+        site.run(&format!("{early}; cp -a host/image backup"));
+        // The later writes change nothing, so no checksum of them shows an older image.
+        for block in 0..8 {
+            let data = vec![u8::from(block == 0); 4096].into();
+            let offset = block * 4096;
+            owner
+                .write_blocking(&WriteOp::Data { offset, data })
+                .unwrap();
+            owner.flush().unwrap();
+            owner.bump_durable_sequence().unwrap();
+            (owner.tracker()).inspect(|tracker| tracker.record_sync().unwrap());
+        }
+        site.reached = owner.vouched_position();
+        if end == End::Stopped {
+            owner.close().unwrap();
+        }
+        site
+    }
+
+    /// The file system's clock ticks before `script`, and again after it.
+    fn run(&self, script: &str) {
+        let tick = "touch then; until touch now && [ now -nt then ]; do :; done";
+        let mut shell = Command::new("bash");
+        shell.args(["-ec", &format!("{tick}; {script}; {tick}")]);
+        assert!(shell.current_dir(&self.folder).status().unwrap().success());
+    }
+
+    fn open(&self) -> Volume {
+        let directory = Arc::new(LocalDirectory(self.folder.path().join("host")));
+        Volume::open(directory).unwrap().unwrap()
+    }
+
+    /// Returns whether the owner claims its last write. Neither a crash nor an orderly restart may change that.
+    fn claims_all(&self) -> bool {
+        let claims = [End::Killed, End::Stopped, End::Stopped].map(|end| {
+            let owner = self.open();
+            if end == End::Stopped {
+                owner.close().unwrap();
+            }
+            owner.vouched_position() >= self.reached
+        });
+        assert_eq!(claims, [claims[0]; 3]);
+        claims[0]
+    }
+
+    /// Puts the backup in the place of the host's files.
+    fn replace_host(&self) {
+        let host = LocalDirectory(self.folder.path().join("host"));
+        Volume::erase_identity(&host).unwrap();
+        self.run("rm -r host; mv backup host");
+    }
+}
+
+fn win(owner: &Volume, epoch: u64) {
+    let epochs = DurableEpochs {
+        won: Epoch(epoch),
+        asked: Epoch(epoch),
+        ..DurableEpochs::default()
+    };
+    owner.persist_epochs(epochs).unwrap();
+}
+
+const COPY_THE_REST: &str =
+    "for file in $(ls host); do [ -e backup/$file ] || cp -a host/$file backup; done";
+
+#[test]
+fn an_orderly_stop_does_not_vouch_for_an_image_that_was_copied_before_it() {
+    for flaw in [":", "rm backup/closed", "touch backup/*"] {
+        let site = Site::new(false, ":", End::Stopped);
+        site.run(&format!("{COPY_THE_REST}; {flaw}"));
+
+        site.replace_host();
+
+        assert!(!site.claims_all(), "{flaw}");
+    }
+}
+
+#[test]
+fn a_backup_that_is_written_into_the_same_files_is_noticed() {
+    for end in [End::Killed, End::Stopped] {
+        for restore in [
+            "cp -aT backup host",
+            "cp -rT backup host",
+            "cp -a backup/image host",
+        ] {
+            let site = Site::new(false, ":", end);
+
+            site.run(&format!("{COPY_THE_REST}; {restore}"));
+
+            assert!(!site.claims_all(), "{end:?}, {restore}");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_was_copied_last_vouches_for_no_older_image() {
+    let site = Site::new(true, "cp -a host/state backup", End::Killed);
+
+    site.run(&format!("{COPY_THE_REST}; cp -aT backup host"));
+
+    assert!(!site.claims_all());
+}
+
+#[test]
+fn a_restored_image_is_in_doubt_and_distrusted_until_its_copy_wins_an_epoch() {
+    let site = Site::new(false, ":", End::Killed);
+    site.run("cp -a backup/image host");
+    let owner = site.open();
+    assert!(owner.is_in_doubt() && owner.lost_writes());
+
+    win(&owner, 2);
+    drop(owner);
+
+    let owner = site.open();
+    assert_eq!(owner.vouched_position(), owner.durable_position());
+}
+
+#[test]
+fn a_restart_or_a_change_of_permissions_is_no_restore() {
+    for end in [End::Killed, End::Stopped] {
+        for (is_tracked, script) in [
+            (false, ":"),
+            (false, "chmod -R g+r host"),
+            (true, "chmod -R g+r host"),
+        ] {
+            let site = Site::new(is_tracked, ":", end);
+
+            site.run(script);
+
+            assert!(site.claims_all(), "{end:?}, {is_tracked}, {script}");
+        }
+    }
+}
+
+#[test]
+fn a_stopped_agents_files_may_be_moved_again_after_it_has_touched_the_image_without_an_epoch() {
+    let site = Site::new(false, ":", End::Stopped);
+    for _ in 0..2 {
+        site.run("cp -aT host backup");
+        site.replace_host();
+        let owner = site.open();
+        owner.image().set_thick(true);
+        owner.provision().unwrap();
+        drop(owner);
+
+        assert!(site.claims_all());
+    }
+}
