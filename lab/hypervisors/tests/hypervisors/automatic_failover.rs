@@ -7,6 +7,8 @@ use serde_json::Value;
 use tidewater_hypervisors::{HOSTS, Site};
 use tidewater_rig::{StandbyState, TIMEOUT, wait_for, wait_until};
 
+use crate::checks::await_protected_writes;
+
 const FAIL_OVER_BY_ITSELF: &str = "
 sed -i 's|^OPTIONS=.*|OPTIONS=\"--failover-after 15s\"|' /etc/tidewater/controller.conf
 systemctl restart tidewater-controller";
@@ -22,17 +24,16 @@ fn a_paused_hosts_vm_is_restarted_and_keeps_its_file_systems_when_that_host_wake
         let web = site.start_vm("web", "ash", &disks)?;
         for disk in disks {
             site.cli().standby_add(disk, &["--to", "cedar", "--sync"])?;
-            site.cli().wait_for_standby(disk, StandbyState::Current)?;
         }
         wait_until("the VM's definition to be stored", TIMEOUT, || {
             let shown: Value = site.cli().json(&["vm", "show", "web"])?;
             Ok(shown["machine"]["has_definition"] == true)
         })?;
-        web.wait_for_more()?;
 
         let ash = site.host("ash");
         // The service would otherwise destroy the old guest before that had tried to write.
         ash.shell("systemctl stop tidewater-libvirt")?;
+        await_protected_writes(site, &web, &disks)?;
         ash.pause()?;
         let old_console = web.disown_present_guest()?;
         let restarted = web.wait_for_boot(2);

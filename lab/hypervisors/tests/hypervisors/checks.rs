@@ -5,7 +5,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_hypervisors::{HOSTS, Site, Vm};
-use tidewater_rig::{TIMEOUT, wait_for};
+use tidewater_rig::{StandbyState, TIMEOUT, wait_for};
 
 /// At this rate a migration would last about half a minute.
 pub(crate) const SLOW_MBIT: u64 = 30;
@@ -56,6 +56,15 @@ pub(crate) fn await_home<'a>(
 /// Fails unless the VM is writing, and has never been booted again.
 pub(crate) fn ensure_uninterrupted(vm: &Vm) -> Result<()> {
     vm.wait_for_boot(1)
+}
+
+/// Waits until the VM has written under the sync standbys of its `disks`, and still has them. One that stalls
+/// meanwhile is rightly given up, and cannot take over until it has caught up.
+pub(crate) fn await_protected_writes(site: &Site, vm: &Vm, disks: &[&str]) -> Result<()> {
+    let await_standby = |disk: &&str| site.cli().wait_for_standby(disk, StandbyState::Current);
+    each(disks, await_standby)?;
+    vm.wait_for_more()?;
+    each(disks, await_standby).map(drop)
 }
 
 /// Whether the host has sent some of the memory of `vm`, and is sending more.

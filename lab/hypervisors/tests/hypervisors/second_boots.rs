@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use tidewater_hypervisors::Site;
-use tidewater_rig::StandbyState;
 
-use crate::checks::{await_home, ensure_uninterrupted, home_of, operate};
+use crate::checks::{await_home, await_protected_writes, ensure_uninterrupted, home_of, operate};
 
 #[test]
 fn a_second_boot_is_refused_and_leaves_libvirt_and_the_first_vm_working() -> Result<()> {
@@ -52,10 +51,7 @@ fn a_vm_fails_over_is_not_booted_by_its_returning_host_and_migrates_back() -> Re
         let disks = ["web-root", "web-data"];
         let web = site.start_vm("web", "ash", &disks)?;
         operate(site, "vm protect web --to cedar --sync")?;
-        for disk in disks {
-            site.cli().wait_for_standby(disk, StandbyState::Current)?;
-        }
-        web.wait_for_more()?;
+        await_protected_writes(site, &web, &disks)?;
 
         site.containers().cut_power(site.host("ash"))?;
         operate(site, "failover --host ash --wait")?;
