@@ -106,6 +106,13 @@ impl Layout {
             for &seed in &this.fleet.groups[group].seeds {
                 this.books[seed].stale.push(group);
             }
+            // A standby that was added while its owner was away may have begun on the owner's home. Only one
+            // of them can end there, so the standby stays wherever it comes to be.
+            if let [owner, standby] = &mut this.fleet.groups[group].places[..]
+                && standby.home == owner.home
+            {
+                standby.home = standby.host;
+            }
             for place in 0..this.fleet.groups[group].places.len() {
                 let slot = Slot { group, place };
                 let berth = this.place_mut(slot).berth.take();

@@ -76,6 +76,47 @@ fn a_rollout_completes_although_leaders_forget_and_destinations_fail() {
     }
 }
 
+/// Operators may have moved any copy since the rollout began, and removed or added any standby.
+#[test]
+fn a_small_rollout_completes_from_wherever_operators_have_left_its_disks() {
+    for seed in 0..2000 {
+        let (mut random, mut fleet) = (Rng::with_seed(seed), hosts(4, 2));
+        for _ in 0..3 {
+            let mut all = [0, 1, 2, 3];
+            random.shuffle(&mut all);
+            let group = add(&mut fleet, 1, &all[..random.usize(1..=2)]);
+            fleet.groups[group].handoffs = random.u8(..8).saturating_sub(2);
+            for place in &mut fleet.groups[group].places {
+                place.home = random.usize(..4);
+            }
+        }
+        for stage in [Stage::Draining, Stage::Done, Stage::Done] {
+            fleet.hosts[random.usize(..4)].stage = [stage, Stage::Waiting][random.usize(..2)];
+        }
+        let limits = Limits {
+            max_out: random.usize(1..=3),
+            max_down: random.usize(1..=2),
+            canary: random.usize(..=2),
+            keep_standbys: random.bool(),
+            go_home: random.bool(),
+        };
+        let mut world = World {
+            random,
+            ..World::new(fleet, limits)
+        };
+        world.terms.quorums.push((vec![0, 1, 2], 1));
+        if seed % 2 == 0 {
+            let (search, mut tries) = (Search::new(&world.fleet, &world.rules, &world.terms), 0..2);
+            (world.strategy, _) = search.improve(world.strategy.clone(), 0.0, seed, |_| {
+                tries.next().is_some()
+            });
+        }
+        let last = world.play(|_| {});
+        let is_complete = last.is_settled && world.count(|it| it == Stage::Done) == 4;
+        assert!(is_complete, "seed {seed}: {last:?} in {:?}", world.fleet);
+    }
+}
+
 #[test]
 fn a_fleet_that_is_ninety_percent_full_is_patched_without_a_deadlock() {
     for seed in 0..30 {
