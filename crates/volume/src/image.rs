@@ -583,7 +583,7 @@ impl Image {
             self.fill(part.start, vec![zeroes.into()])?;
         }
         let blocks = whole_blocks_in(&bytes);
-        if blocks.is_empty() || self.is_hole(&blocks)? {
+        if blocks.is_empty() || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks)) {
             return Ok(());
         }
         self.punch(blocks)

@@ -39,6 +39,11 @@ impl Image {
         thickness.is_wanted.load(SeqCst) && thickness.provisioned_bytes.load(SeqCst) >= end
     }
 
+    /// Whether a trim would free space in `hole`, such as what the image was given while it was thick.
+    pub(super) fn has_spare_blocks(&self, hole: &ByteRange) -> bool {
+        !self.thickness.is_wanted.load(SeqCst) && self.file.takes_space(hole)
+    }
+
     pub(super) fn erase(&self, blocks: ByteRange) -> io::Result<()> {
         match self.thickness.is_wanted.load(SeqCst) {
             true => self.file.zero_in_place(blocks),

@@ -137,6 +137,11 @@ pub trait File: Debug + Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Whether any of `bytes` is known to have blocks. Those that were never written read as a hole.
+    fn takes_space(&self, _bytes: &ByteRange) -> bool {
+        false
+    }
+
     /// Whether another file may share any block of `bytes`, so that a write to it needs free space.
     fn is_shared(&self, _bytes: &ByteRange) -> bool {
         false

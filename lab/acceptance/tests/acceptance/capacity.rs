@@ -289,14 +289,19 @@ fn a_clone_that_is_made_thick_shares_no_block_and_frees_space_once_it_is_thin_ag
         cluster.node("ash").fill_file_system()?;
         fill(&guest, 0..32)?;
 
-        cluster.operate("disk provision db --thin")?;
-        wait_until("a trim to free space", TIMEOUT, || {
+        let trim = || {
             let (offset, length, fua) = (0, 32 * MIB, true);
             guest.execute(Request::Zero {
                 offset,
                 length,
                 fua,
-            })?;
+            })
+        };
+        // This leaves blocks that read as a hole.
+        trim()?;
+        cluster.operate("disk provision db --thin")?;
+        wait_until("a trim to free space", TIMEOUT, || {
+            trim()?;
             Ok(fs::metadata(cluster.image("db", "ash")?)?.blocks() * 512 < MIB)
         })
     })

@@ -55,6 +55,11 @@ pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
     (end > bytes.start).then_some(end)
 }
 
+/// Returns whether any of `bytes` has blocks, written or not, as far as the file system tells.
+pub(super) fn takes_space(file: &fs::File, bytes: &ByteRange) -> bool {
+    extents(file, bytes).is_some_and(|mut found| found.next().is_some())
+}
+
 /// Returns whether any block of `bytes` is shared with another file, as far as the file system tells.
 pub(super) fn is_shared(file: &fs::File, bytes: &ByteRange) -> bool {
     let mut rest = bytes.clone();

@@ -329,6 +329,10 @@ impl File for LocalFile {
         }
     }
 
+    fn takes_space(&self, bytes: &ByteRange) -> bool {
+        extent_map::takes_space(&self.plain, bytes)
+    }
+
     fn is_shared(&self, bytes: &ByteRange) -> bool {
         extent_map::is_shared(&self.plain, bytes)
     }
