@@ -15,7 +15,7 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.guest import Guest
 from oslo_config import cfg
 
-from . import domain, nova_names, recovery
+from . import domain, nova_names, reattachment, recovery
 from .client import Client, Json, TidewaterError
 from .handovers import Handovers
 from .leftovers import Leftovers
@@ -41,7 +41,7 @@ class Driver(LibvirtDriver):
                 "Tidewater does not support post-copy migration. Turn live_migration_permit_post_copy off."
             )
         super().__init__(*args, **kwargs)
-        client = Client(CONF.tidewater.controllers, CONF.tidewater.tls, "nova", CONF.host)
+        self._client = client = Client(CONF.tidewater.controllers, CONF.tidewater.tls, "nova", CONF.host)
         self._notes = Notes(Path(CONF.state_path, "tidewater"))
         self._handovers = Handovers(client, CONF.host, self._notes, self._host.get_connection)
         self._leftovers = Leftovers(self.virtapi._compute, client, self._handovers, self._notes)
@@ -76,6 +76,7 @@ class Driver(LibvirtDriver):
         super().swap_volume(context, old_connection_info, new_connection_info, *args, **kwargs)
 
     def _create_guest(self, context: Context, xml: str, instance: objects.Instance, *args: Any, **kwargs: Any) -> Guest:
+        reattachment.before_start(self.virtapi._compute, self._client, instance, domain.disks(xml))
         with self._handovers.starting(instance.uuid, domain.disks(xml)):
             return super()._create_guest(context, xml, instance, *args, **kwargs)
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 from nova import context as nova_context
@@ -26,6 +27,7 @@ from .notes import Note, Notes
 LOG = log.getLogger(__name__)
 # Nova stores a fault for each try.
 ROLLBACK_RETRY_SECONDS = 10
+BOOT = Path("/proc/sys/kernel/random/boot_id")
 
 
 def pack(arguments: Json) -> Json:
@@ -44,7 +46,7 @@ def load_instance(context: nova_context.RequestContext, server: str) -> objects.
 @contextlib.contextmanager
 def unfinished(notes: Notes, server: str, arguments: Json) -> Iterator[None]:
     """Surrounds a migration."""
-    notes.write(server, Note.UNFINISHED, pack(arguments))
+    notes.write(server, Note.UNFINISHED, pack(arguments | {"boot": BOOT.read_text()}))
     try:
         yield
     except Exception:
@@ -86,11 +88,13 @@ def _try_to_conclude(manager: ComputeManager, handovers: Handovers, server: str,
         return True
     if instance.host != manager.host:
         return True
-    has_migrated = handovers.has_migrated(server)
+    arguments, has_migrated = unpack(context, noted), handovers.has_migrated(server)
+    # A domain that does not run may be about to be undefined, unless a crash of the host has ended it.
+    if arguments.pop("boot") != BOOT.read_text():
+        has_migrated = bool(has_migrated)
     # Nova clears the old task as it starts, and must be done with that.
     if has_migrated is None or instance.task_state is not None:
         return False
-    arguments = unpack(context, noted)
     instance.task_state = task_states.MIGRATING
     instance.save(expected_task_state=[None])
     if has_migrated:

@@ -262,6 +262,25 @@ class Evacuations(Scenario):
     def test_from_a_host_that_still_serves(self):
         self.evacuate("nova-compute")
 
+    def test_one_that_fails_leaves_a_server_that_boots_once_its_host_is_back(self):
+        # The first volume is promoted and attached to the new host before the second one fails.
+        server, root = self.boot(volume_type=volume_type({"tidewater:standby": "sync"}))
+        server.plug(Volume())
+        server.check()
+        until("the standby", lambda: root.disk()["standby"]["can_promote"])
+        service = f"os-services/{cloud.service('ash')['id']}"
+        with killed("ash", "nova-compute", "tidewater-agent"):
+            until("ash to be missed", lambda: not are_hosts_up())
+            nova("PUT", service, {"forced_down": True})
+            server.act("evacuate", {}, "ERROR")
+        nova("PUT", service, {"forced_down": False})
+        heartbeat = cloud.service("ash")["updated_at"]
+        until("nova-compute", lambda: cloud.service("ash")["updated_at"] != heartbeat)
+        server.act("reboot", {"type": "HARD"})
+        server.check(rebooted=True)
+        server.migrate("birch")
+        server.check()
+
 
 class Interrupted(Scenario):
     def begin_copy(self):
@@ -281,6 +300,21 @@ class Interrupted(Scenario):
         self.server.check()
         self.server.wait()
         self.assertEqual(self.hosts_with_qemu(), [self.server.host()])
+
+
+class Arrivals(Interrupted):
+    def test_a_host_must_stay_on_while_a_server_is_on_its_way_to_it(self):
+        self.server = Server(None)
+        self.addCleanup(self.server.delete)
+        qemu = self.begin_copy()
+        self.addCleanup(self.server.wait)
+        self.addCleanup(on, "birch", f"kill -CONT {qemu}")
+        for host in "birch", "cedar":
+            self.finish(self.drain(host))
+        # The report that frees cedar has birch as disabled too.
+        tidewater("host", "wait", "cedar", "--safe")
+        (birch,) = (it for it in tidewater("host", "list") if it["name"] == "birch")
+        self.assertFalse(birch["safe_to_power_off"])
 
 
 class Kills(Interrupted):
@@ -351,6 +385,19 @@ class Kills(Interrupted):
         self.check()
         self.server.migrate("birch")
         self.check()
+
+    def test_the_whole_source(self):
+        self.server, self.root = self.boot()
+        qemu = self.begin_copy()
+        on("ash", "systemd-run -q --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot --force --force")
+        until("Nova to notice", lambda: self.server.migrations()[0]["status"] != "running")
+        on("birch", f"kill -CONT {qemu} || true")
+        until("the rollback", lambda: len(self.root.attachments()) == 1 and self.server.show()["status"] == "SHUTOFF")
+        self.server.wait("SHUTOFF")
+        self.server.act("reboot", {"type": "HARD"})
+        self.server.check(rebooted=True)
+        self.finish(self.drain("ash"))
+        self.server.check()
 
     def test_the_destinations_agent(self):
         with self.migration_without("birch", "tidewater-agent"):

@@ -1,8 +1,10 @@
 """The calls to Nova and Placement."""
 
+import contextlib
 from collections.abc import Iterator
 from typing import Any
 
+from keystoneauth1 import exceptions
 from keystoneauth1.adapter import Adapter
 
 from ..client import Json
@@ -22,7 +24,14 @@ class OpenStack:
         self._nova, self._placement = nova, placement
 
     def nova(self, method: str, path: str, body: Json | None = None, query: Json | None = None) -> Any:
-        reply = self._nova.request(path, method, json=body, params=query, microversion=NOVA_VERSION)
+        reply = self._nova.request(path, method, json=body, params=query, microversion=NOVA_VERSION, raise_exc=False)
+        if not reply.ok:
+            # keystoneauth does not know the form of Nova's errors, and would drop the reason.
+            error = exceptions.from_response(reply, method, path)
+            with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
+                (fault,) = reply.json().values()
+                error.args = (fault["message"],)
+            raise error
         return reply.json() if reply.content else None
 
     def services(self) -> dict[str, Json]:
@@ -41,11 +50,19 @@ class OpenStack:
         return found
 
     def providers(self) -> dict[str, Json]:
-        """Placement's resources and traits for each host that has any memory left."""
+        """Each host's `id` in Placement and, if it has any memory left, its `resources` and `traits`."""
         reply = self._placement.get("allocation_candidates?resources=MEMORY_MB:1", microversion=PLACEMENT_VERSION)
         summaries = reply.json()["provider_summaries"]
         nodes = self._pages("os-hypervisors/detail", "hypervisors", {})
-        return {it["service"]["host"]: summaries[it["id"]] for it in nodes if it["id"] in summaries}
+        return {it["service"]["host"]: summaries.get(it["id"], {}) | {"id": it["id"]} for it in nodes}
+
+    def consumers(self, provider: Json) -> list[str]:
+        """The ids for which a host has set anything aside. The scheduler does that as it chooses the host."""
+        path = f"resource_providers/{provider['id']}/allocations"
+        try:
+            return list(self._placement.get(path, microversion=PLACEMENT_VERSION).json()["allocations"])
+        except exceptions.NotFound:
+            return []
 
     def close_only(self, closed: set[str]) -> None:
         """Disables the `closed` hosts, and enables any other that the bridge has disabled."""

@@ -29,10 +29,13 @@ class Survey:
 
     def take(self, closed: set[str], refusals: dict[str, dict[str, str]]) -> dict[str, Json]:
         """The report on each host."""
-        # The servers are read later, so a host that is reported as disabled has got none since.
-        services = self._api.services()
+        # The order matters. A host that is reported as disabled can only get servers that were sent to it before.
+        services, providers = self._api.services(), self._api.providers()
+        for host, provider in providers.items():
+            if services.get(host, {}).get("status") == "disabled":
+                provider["consumers"] = self._api.consumers(provider)
         self._list_servers()
-        return describe(services, self._api.providers(), self._servers, self._api.groups(), closed, refusals)
+        return describe(services, providers, self._servers, self._api.groups(), closed, refusals)
 
     def _list_servers(self) -> None:
         since, servers = None, {}
@@ -40,7 +43,8 @@ class Survey:
             since, servers = (datetime.fromisoformat(self._latest_change) - OVERLAP).isoformat(), self._servers
         servers = servers | {it["id"]: it for it in self._api.servers(since)}
         self._latest_change = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
-        self._servers = {key: it for key, it in servers.items() if it.get(HOST) and it["status"] != "DELETED"}
+        present = {key: it for key, it in servers.items() if it["status"] != "DELETED"}
+        self._servers = {key: it for key, it in present.items() if it.get(HOST) or it.get(TASK)}
         self._listed_at = time.monotonic()
 
 
@@ -54,25 +58,29 @@ def describe(
 ) -> dict[str, Json]:
     """`refusals` has, for some servers, the hosts that the scheduler has lately turned down."""
     described = {key: _server(it, refusals.get(key, {})) for key, it in servers.items()}
+    places = {key: it[HOST] for key, it in servers.items() if it.get(HOST)}
     for group in groups:
-        _apply_group(group, {it: servers[it][HOST] for it in group["members"] if it in servers}, described)
+        _apply_group(group, {it: places[it] for it in group["members"] if it in places}, described)
     asked = {need for server in servers.values() for need in _prerequisites(server)}
-    hosts = {name: _host(it, providers.get(name), asked, name in closed) for name, it in services.items()}
-    for key, server in servers.items():
-        if server[HOST] in hosts:
-            hosts[server[HOST]]["servers"][key] = described[key]
+    hosts = {name: _host(it, providers.get(name, {}), asked, name in closed) for name, it in services.items()}
+    # Nova names a server's new host only once it has arrived, but that host must stay on until then too.
+    claims = [(key, host) for host, it in providers.items() for key in it.get("consumers", [])]
+    arrivals = [(key, host) for key, host in claims if servers.get(key, {}).get(TASK)]
+    for key, host in [*places.items(), *arrivals]:
+        if host in hosts:
+            hosts[host]["servers"][key] = described[key]
     return {name: host | {"digest": f"{_hash(host):x}"} for name, host in hosts.items()}
 
 
-def _host(service: Json, provider: Json | None, asked: set[tuple[str, str]], is_closed: bool) -> Json:
+def _host(service: Json, provider: Json, asked: set[tuple[str, str]], is_closed: bool) -> Json:
     def free(resource: str) -> int:
-        amounts = provider and provider["resources"].get(resource)
+        amounts = provider.get("resources", {}).get(resource)
         return max(0, amounts["capacity"] - amounts["used"]) if amounts else 0
 
     def meets(kind: str, name: str) -> bool:
         if kind == "zone":
             return service.get("zone") == name
-        return provider is None or (name in provider["traits"]) == (kind == "required")
+        return "traits" not in provider or (name in provider["traits"]) == (kind == "required")
 
     disabler = "Tidewater" if service.get("disabled_reason") == REASON else "Operator"
     return {
