@@ -54,7 +54,7 @@ An empty volume is so placed at its first attachment without any data to send. O
 ## The libvirt service
 
 Its hook and the drivers would both attach and hand over, and it would restart VMs without Nova's knowledge. So it treats a domain with Nova's metadata as having none of Tidewater's disks. Its guards against a start on the wrong host and against outdated memory
-are in the Nova driver, and rest on the registry's checks. Nothing replaces its watch for guests that are stuck. `vm adopt` refuses such a domain, because Nova writes its XML anew at each hard reboot, and would boot the stale original. A unit test covers the rule, but the service has not run beside Nova.
+are in the Nova driver, and rest on the registry's checks. Nothing replaces its watch for guests that are stuck. `vm adopt` refuses such a domain, because Nova writes its XML anew at each hard reboot, and would boot the stale original. A unit test covers the rule, and the service and its hook have run beside Nova once, by hand.
 
 ## What has been shown
 

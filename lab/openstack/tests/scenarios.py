@@ -310,7 +310,8 @@ class Arrivals(Interrupted):
         self.addCleanup(self.server.wait)
         self.addCleanup(on, "birch", f"kill -CONT {qemu}")
         for host in "birch", "cedar":
-            self.finish(self.drain(host))
+            self.addCleanup(reopen, host)
+            tidewater("host", "cordon", host)
         # The report that frees cedar has birch as disabled too.
         tidewater("host", "wait", "cedar", "--safe")
         (birch,) = (it for it in tidewater("host", "list") if it["name"] == "birch")
@@ -392,8 +393,8 @@ class Kills(Interrupted):
         on("ash", "systemd-run -q --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot --force --force")
         until("Nova to notice", lambda: self.server.migrations()[0]["status"] != "running")
         on("birch", f"kill -CONT {qemu} || true")
-        until("the rollback", lambda: len(self.root.attachments()) == 1 and self.server.show()["status"] == "SHUTOFF")
-        self.server.wait("SHUTOFF")
+        until("the rollback", lambda: self.server.migrations()[0]["status"] == "failed")
+        self.assertEqual(self.root.disk()["attached"], ["ash"])
         self.server.act("reboot", {"type": "HARD"})
         self.server.check(rebooted=True)
         self.finish(self.drain("ash"))
