@@ -54,7 +54,9 @@ fn one_order_patches_a_fleet_within_its_rules_and_with_every_byte_right() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads/tiny-fleet.json");
     for options in [&[][..], &["--move-standbys", "--return"]] {
         let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
-        let status = fleet.args(["rollout", "run", file]).args(options).status();
+        // A rollout rightly turns away from a destination whose drive stalls, and other tests stall this machine's.
+        fleet.args(["rollout", "run", file, "--under", "/dev/shm"]);
+        let status = fleet.args(options).status();
         assert!(status.unwrap().success(), "with {options:?}");
     }
 }
