@@ -213,6 +213,7 @@ class Volumes(Scenario):
         path = "snapshots/" + cinder("POST", "snapshots", {"snapshot": {"volume_id": Volume().id}})["snapshot"]["id"]
         until("the refusal", lambda: cinder("GET", path)["snapshot"]["status"] == "error")
         cinder("DELETE", path)
+        until("the deletion", lambda: not cinder("GET", "snapshots")["snapshots"])
 
 
 @contextlib.contextmanager
