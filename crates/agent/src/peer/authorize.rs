@@ -118,7 +118,12 @@ impl PeerAuthorizer {
         if let Some(redirect) = self.redirect(hello, peer).await {
             return Err(PeerResponse::Moved(redirect));
         }
-        let found = timeout(COPY_TIMEOUT, self.find(hello, peer)).await;
+        let patience = match hello.request {
+            // The owner would take a wait for orders, or for the copy to open, for the drive's.
+            PeerRequest::TryDrive { .. } => Duration::ZERO,
+            _ => COPY_TIMEOUT,
+        };
+        let found = timeout(patience, self.find(hello, peer)).await;
         let (disk, copy) = found
             .map_err(|_elapsed| PeerResponse::Refused("this host has no such copy".into()))??;
         // A handshake may come before the first orders, which bring the revocations.
