@@ -161,9 +161,10 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
         );
         browser.screenshot("host").await;
 
+        // The link is on this page only while the VM is on birch.
+        browser.click("#vms a[href$='open=db']").await;
         attach("db", "aspen", "force").await;
         attach("db", "beech", "successor").await;
-        browser.click("#vms a[href$='open=db']").await;
         for (host, right) in [
             ("aspen", "may write"),
             ("beech", "successor"),
