@@ -32,6 +32,15 @@ impl LocalCopy {
             .await
     }
 
+    /// Notes durably the proof of the epoch that the copy has just won. After a failure the next record leads to another try.
+    pub(super) async fn note_proof(&self) {
+        let proof = self.status.borrow().grant.map(|grant| grant.proof);
+        let noted = self.update_notes(move |notes| notes.proof = proof.or(notes.proof));
+        if let Err(error) = noted.await {
+            tracing::warn!(%error, "cannot store the proof of the copy's epoch");
+        }
+    }
+
     /// Brings the notes into line with a new record. An owner forgets the replicas that the record
     /// has dropped, and stores the proof of its epoch. A replica stores its own proof. Any copy notes the gaps that operators have
     /// caused, and whether it is being kept. After a failure the old notes stay, and the next record

@@ -73,6 +73,10 @@ impl CopyTask {
             let become_owner = move |volume: &Volume| volume.become_owner_with(keeps_pins);
             self.retry_until_done("stop being a replica", become_owner)
                 .await;
+            // A guest is paused for a handoff, whose source can vouch for this copy until the proof is stored.
+            if !self.has_asked_for_handoff {
+                copy.note_proof().await;
+            }
         }
         if let Some(tracker) = copy.volume.run_trackers_in_background() {
             self.retry_until_done("start tracking", move |_| tracker.run_in_background())
@@ -111,6 +115,7 @@ impl CopyTask {
     fn start_cas(&mut self, change: Change) {
         if change.target_epoch().is_some() {
             self.set_local_role(LocalRole::Claimant);
+            self.has_asked_for_handoff = matches!(change, Change::Commit { .. });
         }
         match change {
             Change::Commit { .. } => crash::point("destination-before-swap"),

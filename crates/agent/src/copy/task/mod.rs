@@ -76,6 +76,8 @@ struct CopyTask {
     cas: Operation<Option<(Change, CasOutcome)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
     cutover_reply: Option<oneshot::Sender<DiskRecord>>,
+    /// Whether the copy last asked for an epoch as the destination of a handoff.
+    has_asked_for_handoff: bool,
     handoff: Operation<HandoffResult>,
     /// Keeps the final throttle in force from the end of that step until the drain takes it over.
     throttle: Option<ThrottleGuard>,
@@ -147,6 +149,7 @@ pub(crate) fn start(
         inbound: InboundSlot::default(),
         cas: Operation::default(),
         cutover_reply: None,
+        has_asked_for_handoff: false,
         handoff: Operation::default(),
         throttle: None,
         handoff_turn: None,
