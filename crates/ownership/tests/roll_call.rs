@@ -415,6 +415,20 @@ fn a_move_whose_source_is_gone_after_a_cold_start_is_forgotten() {
 }
 
 #[test]
+fn a_forced_start_reuses_no_epoch_that_is_ahead_of_the_generation() {
+    const GENERATION: u64 = 1_800_000_000_000;
+    let record = record_after(&[]);
+    let answers = [
+        replica(BIRCH, at(GENERATION + 7, 5)),
+        replica(CEDAR, at(u64::MAX, 0)),
+    ];
+    let started = hold(GENERATION, &answers, Answered, |call| {
+        record.force_start(&answers[0], call)
+    });
+    assert!((GENERATION + 8..2 * GENERATION).contains(&started.epoch.0));
+}
+
+#[test]
 fn a_forced_start_ends_the_write_session_if_a_replica_may_have_had_the_disk() {
     let record = with_standby_in_sync();
     let mut chosen = owner(ASH, at(1, 5));

@@ -8,6 +8,8 @@ use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, Outcome, Role};
 /// The least by which the epoch rises when an operator overrules the roll call of a registry in
 /// doubt. It is a judgement of how many epochs a registry may have forgotten.
 const EPOCHS_SKIPPED: u64 = 1000;
+/// No real epoch is this far beyond the registry's generation. A host that names one must not use up the numbers.
+const EPOCHS_AHEAD_MAX: u64 = 1 << 32;
 
 impl DiskRecord {
     /// Decides what follows from `call`. It may be called at any time, and changes nothing if
@@ -220,9 +222,13 @@ impl DiskRecord {
     /// A registry in doubt may have forgotten epochs, and even an earlier jump like this one. A
     /// replica from a forgotten epoch would be overwritten if that epoch were given out again. So
     /// the jump goes at least to the number of the generation, which a rollback does not lower.
+    /// It also passes every copy's epoch, because generations rise only by one while the clock is behind.
     fn unused_epoch(&self, epoch: Epoch, call: &RollCall) -> Epoch {
         if self.is_in_doubt(call) {
-            Epoch(epoch.0.saturating_add(EPOCHS_SKIPPED).max(call.generation))
+            let reached = (call.answers.iter().map(|answer| answer.furthest.epoch))
+                .filter(|it| it.0.saturating_sub(call.generation) < EPOCHS_AHEAD_MAX);
+            let last = reached.fold(epoch, Epoch::max);
+            Epoch(last.0.saturating_add(EPOCHS_SKIPPED).max(call.generation))
         } else {
             epoch.next()
         }
