@@ -36,10 +36,12 @@ The verdict only makes the stream count as lost. The owner then claims a new epo
 
 ## Coming back
 
-A standby that nobody waits for catches up, so it would be enrolled again at once. Instead it needs 15 sound seconds. A second costs it ten of those if most of its heartbeats were slow, or if
+A standby that nobody waits for catches up, so it would be enrolled again at once. Instead it needs 10 sound seconds, or 15 once a packet has been lost. A second costs it ten of those if most of its heartbeats were slow, or if
 one of two handshakes that began together took 150 ms longer than the other. A busy processor delays both, and a lost packet only one. After a relapse within a minute it needs 20.
 That need first doubled with each relapse, up to 16 minutes, which broke the promise of recovery within 30 s. It was then 24, which left no slack: in torture, standbys that needed 15 s were current 19.2 s and 19.8 s after their faults.
 The price is that a standby which limps only while it is waited for slows its guest for 6 s in every 26.
+At first every standby needed 15 s. But one that has restarted takes no stream until a controller answers, and that left three runs of torture, at a load of 450, late by 0.5 to 4 s. A slow drive shows in every look, so 10 s is enough for that.
+Two looks in three miss a loss of 5%, and by that arithmetic such a standby would slip back in every few minutes with 10 s.
 Behind a guest that saturates it there is no evidence either way, and it gets another chance after 75 s.
 
 The first version judged heartbeats by the rule for leaving, and was wrong both ways. One stall in ten seconds kept a sound drive out for ever. And a heartbeat follows 200 ms of the guest's writes, which excused every lost packet.

@@ -17,7 +17,9 @@ const HELD_MAX: Duration = Duration::from_secs(3);
 /// A guest that gets this much through, although it is held at times, is saturating its standby.
 const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
 /// A standby stops limping once it has earned this much credit, at a second for each second in which it was sound.
-const PROBATION: Duration = Duration::from_secs(15);
+const PROBATION: Duration = Duration::from_secs(10);
+/// The credit that is needed once a packet has been lost. Most looks at a lossy path see no loss.
+const PROBATION_AFTER_LOSS: Duration = Duration::from_secs(15);
 /// A verdict within this time of the last one's end is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 /// A standby limps at once if it has this many lapses within that time. Sound drives have one now and then.
@@ -92,7 +94,8 @@ pub(super) struct Judge {
     credit: Option<Duration>,
     /// When the last verdict ended.
     cleared_at: Option<Instant>,
-    has_relapsed: bool,
+    /// The credit that ends the present verdict.
+    needed: Duration,
     /// When its recent lapses were.
     lapses: Vec<Instant>,
     /// Whether it has had one since the trouble began.
@@ -120,29 +123,24 @@ impl Judge {
 
     /// For how long a standby that limps has yet to be sound.
     pub(super) fn probation(&self) -> Option<Duration> {
-        Some(self.needed_credit().saturating_sub(self.credit?))
+        Some(self.needed.saturating_sub(self.credit?))
     }
 
     /// Takes over the verdict of an earlier owner.
     pub(super) fn inherit(&mut self, probation: Duration) {
         if !self.is_limping() {
-            self.has_relapsed = probation > PROBATION;
-            self.credit = Some(self.needed_credit().saturating_sub(probation));
-        }
-    }
-
-    fn needed_credit(&self) -> Duration {
-        match self.has_relapsed {
-            true => PROBATION_AFTER_RELAPSE,
-            false => PROBATION,
+            self.needed = probation.max(PROBATION);
+            self.credit = Some(self.needed.saturating_sub(probation));
         }
     }
 
     pub(super) fn observe(&mut self, look: &Look, now: Instant) {
         let allowed = self.allowed_time(look);
         if let Some(credit) = self.credit {
-            let needed = self.needed_credit();
-            self.credit = Some(next_credit(credit, look, allowed)).filter(|it| *it < needed);
+            if look.shows_loss() {
+                self.needed = self.needed.max(PROBATION_AFTER_LOSS);
+            }
+            self.credit = Some(next_credit(credit, look, allowed)).filter(|it| *it < self.needed);
             self.cleared_at = Some(now);
         } else {
             self.lapses.retain(|at| now < *at + RELAPSE_WITHIN);
@@ -152,7 +150,10 @@ impl Judge {
                 (self.held + self.time_failed(look, allowed)).saturating_sub(look.length / 2);
             if self.held >= HELD_MAX || (look.has_lapsed && self.lapses.len() >= LAPSES_MAX) {
                 (self.held, self.credit) = (Duration::ZERO, Some(Duration::ZERO));
-                self.has_relapsed = self.cleared_at.is_some_and(|at| now < at + RELAPSE_WITHIN);
+                self.needed = match self.cleared_at {
+                    Some(at) if now < at + RELAPSE_WITHIN => PROBATION_AFTER_RELAPSE,
+                    _ => PROBATION,
+                };
             }
         }
         if self.is_at_rest() {
@@ -283,7 +284,7 @@ mod tests {
         }
         assert_eq!(looks_until_change(judge, &[prompt()]), None);
         assert_eq!(looks_until_change(judge, &[LIMPING]), Some(6));
-        assert_eq!(looks_until_change(judge, &[prompt()]), Some(15));
+        assert_eq!(looks_until_change(judge, &[prompt()]), Some(10));
     }
 
     fn lapse() -> Look {
