@@ -116,12 +116,16 @@ impl Vigil<'_> {
             // Hosts that are virtual machines may share storage, and then stall together.
             let has_had_time = async {
                 sleep_while_running(BEFORE_OWN_DRIVE + ROUND_TRIPS * round_trip).await;
-                if self.time_own_drive().await.is_none() {
-                    pending().await
-                }
+                let Some(own_drive) = self.time_own_drive().await else {
+                    return pending().await;
+                };
                 sleep_while_running(AFTER_OWN_DRIVE).await;
                 if !has_answered.load(Relaxed) {
                     return "host";
+                }
+                // The replica's trial may be behind two other writes, each as slow as this one.
+                if own_drive >= LATE_AFTER {
+                    pending().await
                 }
                 sleep_while_running(FOR_DRIVE).await;
                 "drive"
