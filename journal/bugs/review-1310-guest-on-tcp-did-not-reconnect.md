@@ -16,9 +16,12 @@ The client then has a connection that the other end does not have. In NBD the se
 | The same counters, on a machine that had run tests for ten hours | There were 32 more drops than overflows. |
 | The story dials a real agent without a pause while that dies. | With 14f354d1, a client was caught after 52 and after 154 kills, and still waited 30 s later. |
 | QEMU 7.2 is put into that state by a stand-in listener with `TCP_DEFER_ACCEPT`, and the agent is started. | It did not reconnect. |
-| QEMU 7.2 with 1 to 32 disks and a real agent that is killed, at a load of 200 | None was caught in 7,666 redials, over 914 kills. Both sides must be on a core in the same microseconds. |
+| QEMU 7.2 with 1 to 64 disks and an unfixed agent that is killed, at a load of 200 to 500 | None was caught in 67,000 redials, over 2,600 kills. Both sides must be on a core in the same microseconds. |
 
 Nobody looked at the sockets of the run that failed, so its cause is inferred from these.
+
+One of the runs with QEMU, on 14f354d1, ended otherwise. From its 246th kill on, all 64 reads hung although no connection was half-open. The script kept no logs, so that is unexplained.
+It did not come again in 240 kills of that version, or in 273 of this one, and the owner's descriptors and threads did not grow.
 
 ## The fix
 
