@@ -71,6 +71,12 @@ Two clouds at a time shared five cores of a machine with a load of 40 to 330. Th
 Tempest skipped 26. They need snapshots (11), backups (3), multi-attach (2), a second back end (2), or else encryption, managing an existing volume, a TPM, a serial console or Nova's manager role (one each).
 Three need trunk ports, which this Neutron lacks. They fail, and Tempest turns that into a skip because it marks them as unstable.
 
+## In the suite
+
+The short scenario first ran beside the model of roll calls, which takes every core, and began by downloading OpenStack and by asking Cargo for a build with other features than the suite's.
+Now `scripts/fetch-openstack` runs with the other downloads, the build tools are pinned too, and the scenario runs last, alone and offline. That adds two to three minutes.
+So it has passed 28 times of 28, three of them with nothing of PyPI cached, at loads of 280 to 630. It has not been repeated on an idle machine.
+
 ## The guest's wait
 
 In `Waits` an emulated guest reads, writes and flushes without a rest, and prints its own clock, which stands still during QEMU's pause. These are the longest rounds around each of nine switches, in milliseconds.
@@ -80,7 +86,7 @@ In `Waits` an emulated guest reads, writes and flushes without a rest, and print
 | a volume | 50 | 340 | 390 | 530 |
 | Nova's local disk, with block migration | 40 | 150 | 220 | 390 |
 
-So the handover costs a guest about 170 ms there. The two series ran one after the other, on a load that varied. The request itself takes about 70 ms, with a new TLS connection and two round trips.
+So the handover costs a guest about 170 ms there. A second run had medians of 400 and 260 ms. The two series ran one after the other, on a load that varied. The request itself takes about 70 ms, with a new TLS connection and two round trips.
 With a service killed at that step, it took 1.8 to 4.5 s. A connection that is opened before the switch would save some of the 70 ms, and has not been tried.
 
 ## Wrong guesses
