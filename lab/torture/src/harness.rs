@@ -3,10 +3,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    net::{Shutdown, SocketAddr, TcpStream},
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU32, Ordering},
     },
     thread,
@@ -128,11 +128,27 @@ pub(crate) struct Subject {
     pub(crate) attaching: Mutex<()>,
     /// The honest guests on this host hang up, so that it can be detached.
     pub(crate) host_being_detached: Mutex<Option<String>>,
+    /// The sockets of its guests' connections.
+    pub(crate) sockets: Mutex<Vec<Weak<TcpStream>>>,
 }
 
 impl Subject {
     pub(crate) fn is_in_use(&self) -> bool {
         !self.retired.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_socket(&self, socket: Weak<TcpStream>) {
+        let mut sockets = self.sockets.lock();
+        sockets.retain(|it| it.strong_count() > 0);
+        sockets.push(socket);
+    }
+
+    /// Ends every connection to the disk, and so the wait of each guest that would get no answer.
+    pub(crate) fn hang_up(&self) {
+        for socket in self.sockets.lock().iter().filter_map(Weak::upgrade) {
+            // This fails only if the connection has ended already.
+            socket.shutdown(Shutdown::Both).ok();
+        }
     }
 }
 

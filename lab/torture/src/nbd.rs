@@ -4,7 +4,7 @@ use std::{
     io::{self, BufRead, BufReader, IoSlice, Read, Write},
     net::{SocketAddr, TcpStream},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -98,7 +98,7 @@ impl Write for TimedSocket {
 pub(crate) struct Client {
     stream: BufReader<Box<dyn Stream>>,
     /// The socket under `stream`.
-    control: TcpStream,
+    control: Arc<TcpStream>,
     timeout: Duration,
     flags: u16,
 }
@@ -159,10 +159,15 @@ impl Client {
         control.set_read_timeout(Some(timeout))?;
         Ok(Self {
             stream: BufReader::new(stream),
-            control,
+            control: Arc::new(control),
             timeout,
             flags,
         })
+    }
+
+    /// The socket, with which another thread can end the connection.
+    pub(crate) fn socket(&self) -> Weak<TcpStream> {
+        Arc::downgrade(&self.control)
     }
 
     pub(crate) fn is_read_only(&self) -> bool {

@@ -85,6 +85,7 @@ impl<'a> Session<'a> {
         let span = harness.since(harness.now());
         let client = Client::connect(address, &name, subject.tls.as_ref(), timeout)
             .with_context(|| format!("cannot open {name} on {host}"))?;
+        subject.note_socket(client.socket());
         let export = match export {
             Export::Copy | Export::Frozen if client.is_read_only() => Export::Frozen,
             Export::Copy | Export::Frozen => Export::Copy,

@@ -224,13 +224,31 @@ impl<'a> Nemesis<'a> {
     /// shares an agent's device does so when that device is full or fails.
     pub(crate) fn revive(&self, node: &Node) -> Result<()> {
         if let Some(status) = node.exit_status() {
-            if node.role() != Role::Etcd || self.mix != Mix::Rollbacks {
+            let is_excused = match node.role() {
+                Role::Etcd => self.mix == Mix::Rollbacks,
+                Role::Agent => status.code() == Some(1) && self.could_not_start(node)?,
+                Role::Controller => false,
+            };
+            if !is_excused {
                 self.harness
                     .surprise(format!("{} ended by itself: {status}", node.name()));
             }
             node.start()?;
         }
         Ok(())
+    }
+
+    /// Whether an agent has refused to start, because its last fault made its files fail just then. Its service
+    /// manager would try again.
+    fn could_not_start(&self, node: &Node) -> Result<bool> {
+        let refusal = "for --data: Input/output error (os error 5)";
+        let has_refused = node.log()?.trim_end().ends_with(refusal);
+        let history = self.harness.history.lock();
+        let last = history.faults.iter().rfind(|fault| {
+            fault.kind != FaultKind::ClockJump && fault.node.as_deref() == Some(node.name())
+        });
+        let kinds = [FaultKind::FailingReads, FaultKind::FailingSyncs];
+        Ok(has_refused && last.is_some_and(|fault| kinds.contains(&fault.kind)))
     }
 
     /// Reboots the machine of a host that a rollout has handed out. That is no fault, so it excuses nothing.

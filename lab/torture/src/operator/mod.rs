@@ -117,6 +117,7 @@ fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
         retired: AtomicBool::new(false),
         attaching: Mutex::default(),
         host_being_detached: Mutex::default(),
+        sockets: Mutex::default(),
     })
 }
 

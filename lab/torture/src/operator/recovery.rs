@@ -35,7 +35,12 @@ impl Operator<'_> {
         let span = self.harness.since(aftermath.ended);
         let fate = fate.and_then(|fate| match fate {
             Fate::Recovered => Ok(fate),
-            Fate::Lost => self.write_off().map(|()| fate),
+            Fate::Lost => {
+                self.write_off()?;
+                // The operator needs its next disk for the next proof, which its guests' timeouts must not delay.
+                self.subject.hang_up();
+                Ok(fate)
+            }
         });
         self.harness.history.lock().recoveries.push(Recovery {
             span,
@@ -193,7 +198,7 @@ impl Operator<'_> {
             history.written_off = Some(self.harness.now())
         });
         self.subject.retired.store(true, Ordering::Relaxed);
-        // Its guests may take long to hang up, and the next round must not depend on it meanwhile.
+        // Its deletion may take long, and the next round must not depend on it meanwhile.
         self.harness.forget(name);
         if waits::alerted_command(self.harness, name)?.is_none() {
             return Ok(());
