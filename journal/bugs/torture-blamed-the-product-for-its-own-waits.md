@@ -1,4 +1,4 @@
-# Torture blamed the product for two things that the rig had caused
+# Torture blamed the product for three things that were right
 
 Date: 2027-01-08. Status: fixed. Each showed once in about a hundred runs.
 
@@ -7,3 +7,6 @@ The agent could wait instead, but an operator who starts it on a dead drive is b
 
 **A recovery "came late"** (seed 886655900). A disk had been written off in the round before. Its guests each waited 20 s for an answer that could not come, and only then did their operator delete it and make the next.
 The round in between was short, so the proof for the new disk began 25 s after the last fault. Guests now hang up once their disk has been written off. Waiting for them before the next round would have made each run a minute longer.
+
+**A move "did not exist"** (seed 981281124). Its source was gone for good and the registry had started cold, so a roll call rightly forgot it. The rig accepted that only if it had not seen the move since the loss. But it had seen it in the 0.2 s between
+the empty host's start and the roll call. It now asks that the move was there before the loss, and that the loss was in the same round.

@@ -157,21 +157,26 @@ impl Operator<'_> {
     }
 
     /// Whether `error` says that the move does not exist, and a roll call was right to forget it.
-    /// That takes a cold start, and the loss of the storage of its source or its destination.
+    /// That takes a cold start, and the loss of the storage of its source or its destination in this round.
+    /// The move is still shown after that loss, until the roll call is complete.
     fn may_be_forgotten(&self, id: &str, error: &Error, aftermath: &Aftermath) -> bool {
-        let last_seen = self.harness.record(&self.subject.name, |history| {
-            let last = history.moves.iter().rfind(|seen| seen.value.id == id);
-            last.map(|seen| (seen.span.start, seen.value.clone()))
+        let seen = self.harness.record(&self.subject.name, |history| {
+            let sightings = || history.moves.iter().filter(|seen| seen.value.id == id);
+            Some((
+                sightings().next()?.span.start,
+                sightings().next_back()?.value.clone(),
+            ))
         });
-        let Some((seen_at, job)) = last_seen else {
+        let Some((first_seen, job)) = seen else {
             return false;
         };
         let history = self.harness.history.lock();
+        let round_began = history.calms.last().map_or(0, |calm| calm.end);
         let parties = job.to.iter().chain([&job.from]);
         let mut destructions = parties.filter_map(|host| history.last_destruction(host));
         aftermath.may_have_started_cold
             && format!("{error:#}").contains(&format!("there is no move {id}"))
-            && destructions.any(|destruction| destruction.end > seen_at)
+            && destructions.any(|destruction| destruction.end > first_seen.max(round_began))
     }
 
     /// A disk whose owner's storage was destroyed may stay unavailable, but an alert must say so.
