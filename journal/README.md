@@ -89,6 +89,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
 | [commit-timeline](commit-timeline.md) | where a commit's time goes on both hosts, its limit, and what each change gained |
+| [checksums](checksums.md) | a design in which no crash makes a block look damaged, what it cost, and why it is not in the product |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
 | [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
@@ -147,6 +148,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
+| [rare-failures](rare-failures.md) | why whole runs of the suite failed, and what found the causes |
 | [races-in-tests](races-in-tests.md) | how races were looked for in the tests, and the two that were the product's |
 | [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
 | [dawdling](dawdling.md) | random pauses in the rig bring out the races of tests |

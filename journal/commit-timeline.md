@@ -130,3 +130,5 @@ The hypervisor withheld 17, 4 and 0 CPU seconds from the old build's runs, and 1
 - **The file `early`** lists a tail's blocks once the log has gone, which happens between any two streams. Formats 3 and 4 have it too.
 - **The empty batch after bulk** is what makes a rollback to before that flush visible, because a bare record proves no data.
 - **`Blocks`** can be cut for lanes, compressed and joined with others, which the owner's record cannot. Sending the record's checksums would not spare the standby its pass over the data, which the parity needs too.
+
+The probes and switches of these experiments are in the seven commits that end at fda7aa53.
