@@ -1,7 +1,9 @@
 """A sync standby whose drive takes 0.6 s for a sync is never marked as in sync again, although guests wait for it and no alert fires (P42, P78).
 
 The standby is current when its drive becomes slow, and stays so. The owner's agent is then restarted, which clears the mark. The owner gives the
-standby a fixed 500 ms to confirm, and tries for ever. When the owner dies, `standby promote` is refused. With `control`, a sync takes 0.1 s."""
+standby a fixed 500 ms to confirm, and tries for ever. When the owner dies, `standby promote` is refused. With `control`, a sync takes 0.1 s.
+
+The owner's drive is as slow, because the standby would otherwise limp, and rightly not be waited for (P180)."""
 import os, sys
 DEFECTS = os.path.dirname(os.path.dirname(os.path.abspath(__file__))); sys.path.insert(0, DEFECTS)
 from rig import *
@@ -15,8 +17,8 @@ int fdatasync(int fd) {
   return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(fd);
 }''')
 sp.check_call(['cc', '-shared', '-fPIC', f'-DMICROSECONDS={100_000 if "control" in sys.argv else 600_000}', '-I', DEFECTS, '-o', f'{ROOT}/slow.so', f'{ROOT}/slow.c', '-ldl'])
-start(names=('ash', 'cedar'))
-ENV.update(LD_PRELOAD=f'{ROOT}/slow.so', ARM=f'{ROOT}/arm'); agent('birch'); del ENV['LD_PRELOAD']
+start(names=('cedar',))
+ENV.update(LD_PRELOAD=f'{ROOT}/slow.so', ARM=f'{ROOT}/arm'); agent('birch'); agent('ash')
 assert until(lambda: sum(host['up'] for host in tw('host list')) == 3)
 tw('disk create db --size 8M --host ash'); tw('standby add db --to birch --sync'); current('db')
 guest, waits = conn('cedar', 'follow/db'), []
