@@ -66,3 +66,45 @@ Date: 2027-01-08. These had been changed without a second reader. The verdicts c
 | The mutants `no-commit-replay` and `unsynced-successor` accept one more message each. | As strict, because each new message also reports a lost write. |
 | The mutant `successor-without-tail` accepts two more. | **Looser, and not restored.** It counts as caught if too much is resent, so it no longer shows that a copy would differ. It excuses nothing in the product. |
 | `prepare_handoff` in the simulation allows more exchanges. | As strict. Nothing fails when they run out, so the higher bound only lets more histories reach a cutover. |
+
+## The tests that changed after 16532bd6
+
+Date: 2027-01-08. Most were changed because they had failed now and then. Their reader had written none of them. No check of a disk's contents is looser. The verdicts come from reading, unless a run is named.
+
+### Looser
+
+| change | what now passes | what would restore it |
+| --- | --- | --- |
+| Eight acceptance tests use `keeping_sync` before they fail an owner. | A `disk show` lies between the last write and the fault, so a standby that gets a write or a fence just after its acknowledgement passes. Any new epoch is excused. Torture still strikes with no gap. | Fail the owner at once. Look at the epoch afterwards, and play the story again only if it has risen. |
+| The benchmark of failovers pauses its host again until every standby has `can_promote`. | Standbys that are often out for no reason. | Allow another try only after a new epoch. |
+| Torture's mix of VMs makes a disk again if it raises `copy_missing`. | It looks neither at the creation's exit code nor for a cold start. So a creation that exits 1 and leaves such a record passes. | Require an unknown outcome. |
+| In torture, a queued or prepared move may give way to a rollout's standby. | That message is believed during any rollout, as it already was after any return. | Require that the disk's standby was due to move. |
+| Torture and the tiny fleet keep their devices in memory. | The registry's syncs take no time, which narrows the races around them. Fewer faults may meet a handoff, as below. | A recorded fault that slows the registry's drive, and a target for `faults:aimed`. |
+
+A power cut loses as much in memory, because the rig shuts the file system down and empties its own model of the drive's cache. These are the means of torture's runs that passed, with the suite's targets.
+They had several builds and a varying load, so a small difference shows nothing.
+
+| mix, and where | runs | faults | aimed at a handoff | power cuts | handoffs |
+| --- | --- | --- | --- | --- | --- |
+| usual, on a drive | 5 | 123 | 11.4 | 17 | 166 |
+| usual, in memory | 18 | 145 | 9.3 | 22 | 159 |
+| rollbacks, on a drive | 11 | 62 | 0.8 | 8 | 65 |
+| rollbacks, in memory | 33 | 66 | 1.2 | 10 | 62 |
+
+### As strict, or stricter
+
+| change | why |
+| --- | --- |
+| Torture restarts an agent that cannot read its data directory. | It is a new excuse, for what the product is right to do. It needs exit code 1, one message as the log's last words, and failing files as that host's last fault. The limit of 30 s stands. |
+| Torture accepts a forgotten move that it had seen after the loss of storage. | The manual allows that forgetting. The excuse is wider by those sightings, and narrower because the loss must be in the same round. |
+| A move may end as deleted after a deletion with an unknown outcome. | Every other such command has the same 60 s. |
+| Torture resumes its own paused rollout, hangs up on a disk that it has written off, and has an idle guest leave a patched host. | Each ends a wait of the rig's own, and skips no check. |
+| Probation lasts 10, 15 or 20 s, and not 15 or 24 s. | The product has changed, and no limit of a fault test. The unit tests still require exact times, and that a lossy path stays out. A standby that keeps relapsing now holds its guest more often. |
+| The story of review 445 slows the owner's drive too. | It was run, and still shows the defect on 7da652d4. It passes on 14f354d1. |
+| Two tests under libvirt wait for the standbys again before the fault. | The guest still writes as the fault comes. |
+| The fleet counts each slow disk's series once. | It allows a few dozen more series, but also requires that at most 20 disks have them. So their number still cannot grow with the fleet. |
+| `committing.rs` copies files with their times. | It had played a rule that was a defect. `restores.rs` requires the opposite without the times. |
+| The test of operators' calls leaves out the bridge's report, and the dashboard's test clicks earlier. | Every earlier call and assertion is still there. |
+| `capacity.rs` trims once more, the simulation damages every byte, and the trial `security` has three more roles. | These only add. |
+| The rig stops no thread that has ended, containers may configure their network, and a scenario of OpenStack waits for its own cleanup. | None concerns a judgement. |
+| `scripts/test` always uses nextest, and plays OpenStack's short scenario. | It leaves out no test that nextest ran. |

@@ -160,7 +160,7 @@ P195 to P207 could have had a trial of their own, with a second cloud and a seco
 So for these promises only the list is independent, and not the check. The part runs only when it is named, because it has about 50 scenarios and plays them one at a time.
 No scenario tests P202, P203, or an evacuation without a sync standby (P198). The trial `security` tries OpenStack's three roles on every call, and needs no cloud for that.
 
-The controller believes the bridge's last report for 60 s. So P202, which is what the manual says, does not hold in the first minute after the bridge has died.
+The controller believes the bridge's last report for 60 s. So P202 and the manual were false for the first minute after the bridge had died. Both were weakened to say so, and the product is unchanged.
 
 ## The limits that the documents stated at 7da652d4
 

@@ -88,6 +88,22 @@ def standby_limps(disk):
             if not judge((78, 180), eventually(lambda: can_promote(disk)), lambda: f'30 s after its repair the standby is {show(disk)["standby"]}'): return
         expect_a_loss(guest); ash.power_off(); judge(46, command(f'standby promote {disk}').code == 0, 'a standby that was taken back cannot be promoted'); ash.power_on()
 
+def standbys_drive_hangs(disk):
+    "It hangs for 2 s, three times, and no host can replace it. Then the disk is moved. A guest without a standby shows whether this machine itself stalled."
+    busy('witness', ash); busy(disk, ash, birch)
+    def hang(): device['hung'] = 1; time.sleep(2); device['hung'] = 0
+    with cordoned(fir):
+        with cordoned(cedar):
+            for n in range(3):
+                is_in = eventually(lambda: can_promote(disk), 8); stalls = longest_stalls(hang); say(stalls)
+                if n == 1: judge(180, is_in, 'one stall has kept the standby out')
+                if is_in and stalls['witness'] < 0.1: judge(179, stalls[disk] <= 1, f'when the drive hung, guests stalled for {stalls}')
+            judge(180, eventually(lambda: 'standby_error' in alerts() and not can_promote(disk), 8), lambda: f'after three stalls the standby is {show(disk)["standby"]}'); slow_birch(6)
+        with cordoned(ash):
+            tw(f'move start {disk} --to cedar --wait')
+            judge(180, not eventually(lambda: can_promote(disk), 5) and command(f'standby promote {disk}').code == 1, 'a handoff has ended the probation'); slow_birch(0)
+            judge((78, 180), eventually(lambda: can_promote(disk)), lambda: f'30 s after its repair the standby is {show(disk)["standby"]}')
+
 def owner_dies_beside_limping_standbys(disk):
     "It loses power just as it gives the first of three up. A promotion may be refused, but may lose no flushed write."
     disks = [f'{disk}-{n}' for n in range(3)]
@@ -176,6 +192,10 @@ def guest_cannot_reach_the_destination(disk):
     deaf.reconnect(); judge(78, eventually(lambda: is_completed(move)), 'the move does not end after the repair')
     drop(deaf, f'ip saddr {unheard.ip}'); judge(182, eventually(lambda: 'owner_unreachable' in alerts()), 'a guest that is cut off from its disk raises no alert')
 
+def guest_cannot_reach_the_standby(disk):
+    guest = busy(disk, ash, cedar); deaf, unheard = draw.sample([elm, cedar], 2); drop(deaf, f'ip saddr {unheard.ip}')
+    judge(182, command(f'standby promote {disk}').code == 1 and guest.goes_on(), 'a standby was promoted that its guest cannot reach')
+
 def source_cannot_hear_the_destination(disk):
     "The guest is on the source, whose stream gets through. Only the large packets that come back are dropped."
     guest = busy(disk, ash)
@@ -242,6 +262,17 @@ def files_come_from_a_live_backup(disk):
             if image := eventually(lambda name=name: read_whole(follow(name)), 5): guest.ledger.check((1, 7, 190), image, name)
         guests.pop().end(); del ballasts[name]; tw(f'disk delete {name} --force')
 
+def files_of_a_stopped_agent_are_copied(disk):
+    "They are copied with their times, and then without. The disk has no standby."
+    guest = busy(disk, ash); expect_a_loss(guest)
+    def copy(flags):
+        ash.signal(signal.SIGTERM); ash.running['agent'].wait(30); ash.kill()
+        sh(f'cd {ash.dir} && cp {flags} agent copied && rm -r agent && mv copied agent'); ash.start()
+    def advice(): return next((alert['command'] for alert in tw('alerts') if alert['kind'] == 'disk_waiting'), None)
+    copy('-a'); judge(79, guest.goes_on(), lambda: f'files that were copied with their times are not served: {tw("alerts")}')
+    copy('-r'); line = eventually(advice)
+    if judge(190, line and not show(disk)['serving'], 'files that were copied without their times did not wait'): tw(line.removeprefix('tidewater '))
+
 def registry_is_patched(disk):
     "Each patch is a power cut. At first one member of etcd is dead, and then two controllers are."
     busy(disk, ash, cedar); sick, *others = draw.sample(registry, 3)
@@ -285,4 +316,5 @@ def clean(): hosts.clean(); drive.clean(); drive.rig.clean()
 background(watch)
 common.play([standby_limps, owner_dies_beside_limping_standbys, drive_is_slow, path_loses_packets, operator_insists_on_a_slow_drive, slow_drive_is_evacuated, sound_fleet_is_busy,
              machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, source_cannot_hear_the_destination, first_address_is_silent, slowness_has_a_cause,
-             source_forgets_its_guest, many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched], clean, settle)
+             source_forgets_its_guest, many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched, standbys_drive_hangs,
+             guest_cannot_reach_the_standby, files_of_a_stopped_agent_are_copied], clean, settle)
