@@ -191,6 +191,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [promise-checks](promise-checks.md) | each run of the check of every promise, with its commit and its results |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
+| [final-timings](final-timings.md) | every run behind the manual's figures, beside 14f354d1 and QEMU, with those that failed |
 | [evacuations-measured-again](evacuations-measured-again.md) | every run of the life-size evacuations once imports had no digest, beside earlier releases |
 | [write-path-measured](write-path-measured.md) | every run of the new write path beside 14f354d1, QEMU and the bare drive |
 | [earlier-performance](earlier-performance.md) | the benchmarks of earlier versions |

@@ -1,4 +1,4 @@
-# Every run at scale, up to 77d8728d
+# The runs at scale of earlier versions
 
 Date: 2027-01-08. Status: a record. [docs/scale.md](../docs/scale.md) has only the latest figures, and [scale](scale.md) has the changes that these runs led to.
 
@@ -383,3 +383,74 @@ is over all at once, and in needing no tuning.
 | one machine, all at once | 6.6 | 6.4 |
 
 So the model is close where machines have CPU to spare, and kindest to a capped rack.
+
+## From 77d8728d to c8a6084b
+
+These sections were in the manual until [the final timings](final-timings.md) replaced them. Their plot had 0.21, 0.31 and 0.47 cores, and 174, 371 and 1,042 MiB, for 500, 1,000 and 2,000 hosts.
+
+### Patching a fleet
+
+    tidewater-fleet rollout run lab/workloads/fleet-mixed.json --under /dev/shm    # as root
+    tidewater-fleet rollout generate full fleet.json --seed 211                    # another fleet to run
+
+The agents are real and their guests write, but a whole fleet holds only about 1 GiB, and a reboot takes seconds. Rollouts have `--keep-standbys` unless the row says otherwise. The *best* is the best schedule known.
+`fleet-mixed` ran alone at 77d8728d, on a virtual machine with 32 cores. The four generated fleets of 18 hosts ran side by side on such a machine at 19315581, three times. In one round that machine's own host was starved.
+
+| fleet | time over the best | when starved | bytes over the best | the dry run's error | hosts' fills afterwards |
+| --- | --- | --- | --- | --- | --- |
+| the target | 1.25 | | 1.1 | 20% | |
+| `fleet-mixed`: median (worst) of three | 1.06 (1.07) | | 0.97 (0.99) | 2% (3%) | 54 to 85% |
+| the same, moving standbys too, as is the default | 1.16 | | 1.26, with no target | 1% | 56 to 86% |
+| `uneven`, seed 401 | 1.16, 1.20 | 1.48 | 1.01 | 3% | 58 to 85% |
+| `standbys`, seed 401 | **1.32**, 1.24 | 1.56 | 0.99 | 11% | 64 to 89% |
+| `full`, seed 211: every host is 90% full | 1.24, **1.28** | 1.48 | 1.05 | 8% | 75 to 95% |
+| `giants`, seed 401: huge VMs | 1.25 to **1.43**, in five runs | 1.50 | 1.03 | 6% | 68 to 91% |
+
+Every byte was right, no guest met an error, and no VM was handed over more than twice. In the generated fleets the time left was off by at most 13% of the whole. When starved, it and the dry run were off by up to **26%**.
+[The journal](rollout-plans.md#against-berths-alone) has every run.
+
+In [the scheduler's model](rollout-schedule.md#at-full-size), 2,000 hosts of 22 TB take 5.5 to 6.9 days with 30 out, and 21 to 25 hours with 300 out and 30 down. The targets are 7 days and 48 hours.
+
+### 6,000 moves among 2,000 hosts
+
+    scripts/fleet-agents start        # on each machine that runs agents
+    tidewater-fleet outside --controller IP:PORT,... --tls DIR --whole-fleet --sources HOST,... --data-mib 2 --link 4Mbit
+
+One order empties 300 of 2,000 real agents, whose guests write twice what the links carry. The fleet has 40,000 sparse disks and 5,000 standbys, none of them on those 300 hosts. The agents keep their data in memory.
+Eight machines ran the agents, three a controller each, and one the guests. Those had eight cores, and etcd had three machines of four. All were virtual, with a round trip of 2 ms or more, and **other tenants took
+up to 17% of their time.** The build was of c8a6084b without link-time optimization, and the first run lacked its last change to placement.
+
+| | target | two runs | the leader is killed |
+| --- | --- | --- | --- |
+| `evacuate` accepted, s | 1 | **2.4, 4.1** | **4.0** |
+| time over the wire limit of 83.9 s | 1.15 | 1.01, **1.154** | 1.09 |
+| `disk show`: p99, ms | 50, without faults | **156, 218** | 220 |
+| standbys with a lag alert | 0 | 0, **5,000** | **2,843** |
+| a guest's longest write, s | | 3.2, 10.2 | 7.0 |
+| another controller leads; it admits a move, s | 5 for the move | | 3.3; 4.98 |
+
+In the second run the controller did not answer for 5 s, for an unknown reason, and the disks were not read back. In the other two, every disk that had a guest read back right. [The journal](controller-cost.md) has the profiles.
+
+### What an agent uses
+
+    tidewater-fleet run --trials none --under /dev/shm
+    tidewater-fleet run --hosts 6 --racks 3 --disks-per-host 8 --trials churn --data-mib 4 --link 2Gbit --under /dev/shm
+
+| the mean of 2,000 agents with 20 disks each, on a virtual machine of 32 cores | threads | % of a core, with a target of 0.2 | MiB |
+| --- | --- | --- | --- |
+| idle | 2.0 | 0.09 | 2.8 |
+| at one end of five idle streams to standbys | 8.0 | **0.29** | 5.9 |
+
+In the second trial, six agents made 18,432 moves. At rest after each quarter of those, an agent had 32, 34, 32 and 35 MiB.
+
+### What the controller uses
+
+    scripts/controller-cost measure 500 1000 2000 > docs/controller-cost.csv
+    scripts/controller-cost plot < docs/controller-cost.csv > docs/controller-cost.svg
+
+These hosts are *light agents*, which speak the real protocol but store nothing. They ran on a busy, shared virtual machine. The cost still grows with the fleet, because each host reports once or twice a second. At 2,000 hosts the leader had **1,042 MiB**, against a target of 1,024.
+
+**This version has finished no run with 10,000 hosts, and no rollout over 2,000 agents.** The first command [needs 96 s](busy-leader.md#on-a-quiet-machine) on 32 cores to set up its fleet, and was stopped soon after. The second ran out of three minutes on a starved machine:
+
+    tidewater-fleet run --light --hosts 10000 --racks 250 --evacuate 300 --trials admitted,leader
+    tidewater-fleet run --hosts 2001 --disks-per-host 4 --evacuate 300 --trials rollout
