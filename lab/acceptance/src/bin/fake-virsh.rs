@@ -217,7 +217,8 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     // libvirt lets a domain have one job at a time.
     let job = fs::File::create_new(domain.path("outgoing"));
     job.context("cannot acquire state change lock")?;
-    let send = || {
+    let mut is_received = false;
+    let mut send = || {
         let xml = domain.running()?;
         domain.put("connecting", "")?;
         answer_peer(&copy.host)?;
@@ -226,7 +227,11 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
             sleep(Duration::from_millis(20));
         }
         let edited = copy.edit("migrate", &xml)?;
-        copy.put("incoming", "")?;
+        // Another migration may have come during that hook. libvirt then refuses this one, and spares that domain.
+        fs::create_dir_all(copy.path(""))?;
+        ensure!(!copy.has("live"), "domain is already active");
+        fs::File::create_new(copy.path("incoming")).context("domain is already being started")?;
+        is_received = true;
         copy.start(&edited)?;
         while domain.host.join("stall").exists() && domain.has("outgoing") {
             sleep(Duration::from_millis(20));
@@ -238,12 +243,13 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
         ensure!(!domain.host.join("fail").exists(), "the link has broken");
         define()
     };
-    let sent = send().inspect_err(|_| {
-        if copy.has("incoming") {
+    let sent = send();
+    if is_received {
+        if sent.is_err() && copy.has("incoming") {
             copy.remove("live");
         }
-    });
-    copy.remove("incoming");
+        copy.remove("incoming");
+    }
     let outcome = sent.and_then(|()| match domain.host.join("lose-reply").exists() {
         true => bail!("End of file while reading data"),
         false => Ok(()),
