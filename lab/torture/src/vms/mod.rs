@@ -11,11 +11,11 @@ mod images;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use fastrand::Rng;
 use rustls::ClientConfig;
 use serde_json::Value;
-use tidewater_rig::{Disk, StandbyState, wait_for};
+use tidewater_rig::{CliError, Disk, StandbyState, wait_for};
 
 use self::history::VmHistory;
 use crate::{
@@ -85,31 +85,33 @@ impl Vm<'_> {
     fn create(&self, random: &mut Rng) -> Result<()> {
         let (name, host) = (&self.name, self.harness.any_host(random));
         let sync = if random.bool() { "--sync" } else { "" };
-        let mut made = 0;
+        let (mut made, mut is_unknown) = (0, false);
         wait_for("the VM to be made", 3 * RECOVERY, || {
             for (disk, _) in &self.disks[made..] {
-                self.ensure_made(disk, host)?;
-                made += 1;
+                self.ensure_made(disk, host, &mut is_unknown)?;
+                (made, is_unknown) = (made + 1, false);
             }
             self.run(&format!("vm protect {name} {sync}")).map(drop)
         })
     }
 
-    /// Creates `disk`, or finds out what has become of an earlier try whose outcome was unknown.
+    /// Creates `disk`, or finds out what has become of an earlier try whose outcome `is_unknown`.
     ///
     /// A cold start of the registry gives up a creation of which the host has no trace. An alert must then say
     /// so, and the disk is deleted.
-    fn ensure_made(&self, disk: &str, host: &str) -> Result<()> {
+    fn ensure_made(&self, disk: &str, host: &str, is_unknown: &mut bool) -> Result<()> {
         let Ok(shown) = self.run(&format!("disk show {disk}")) else {
             let vm = &self.name;
             let create = format!("disk create {disk} --size 4M --host {host} --vm {vm}");
-            return self.run(&create).map(drop);
+            let is_refusal = |error: &Error| error.downcast_ref().is_some_and(CliError::is_refusal);
+            return (self.run(&create).map(drop)).inspect_err(|it| *is_unknown |= !is_refusal(it));
         };
         if shown["serving"] == true {
             return Ok(());
         }
         let alerts = self.harness.ask(|cli| cli.alerts()).value?;
-        if (alerts.iter()).any(|it| it.kind == "copy_missing" && it.disk.as_deref() == Some(disk)) {
+        let mut about_it = alerts.iter().filter(|it| it.disk.as_deref() == Some(disk));
+        if *is_unknown && about_it.any(|it| it.kind == "copy_missing") {
             self.run(&format!("disk delete {disk} --force"))?;
         }
         bail!("its creation has not ended: {shown}, while the alerts are {alerts:?}")
