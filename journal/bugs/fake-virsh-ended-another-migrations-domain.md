@@ -5,4 +5,4 @@ Date: 2027-01-08. Status: fixed. It is a fault of the stand-in, and failed `ever
 A lost reply had left a VM on two hosts, and the test migrated the spare one to a third. The hook there waited for 3 s, in which an evacuation brought the real VM to that host. The late migration then rightly failed,
 but its cleanup removed whichever domain ran at the destination. libvirt refuses such a migration without touching that domain.
 
-A migration now takes the destination's domain exclusively, and cleans up only one that it has taken.
+A migration now looks at its destination again after that hook, and ends only a domain that it has started.

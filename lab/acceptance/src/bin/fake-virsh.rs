@@ -217,7 +217,7 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     // libvirt lets a domain have one job at a time.
     let job = fs::File::create_new(domain.path("outgoing"));
     job.context("cannot acquire state change lock")?;
-    let mut is_received = false;
+    let (mut is_received, mut has_started) = (false, false);
     let mut send = || {
         let xml = domain.running()?;
         domain.put("connecting", "")?;
@@ -228,11 +228,11 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
         }
         let edited = copy.edit("migrate", &xml)?;
         // Another migration may have come during that hook. libvirt then refuses this one, and spares that domain.
-        fs::create_dir_all(copy.path(""))?;
         ensure!(!copy.has("live"), "domain is already active");
-        fs::File::create_new(copy.path("incoming")).context("domain is already being started")?;
+        copy.put("incoming", "")?;
         is_received = true;
         copy.start(&edited)?;
+        has_started = true;
         while domain.host.join("stall").exists() && domain.has("outgoing") {
             sleep(Duration::from_millis(20));
         }
@@ -245,7 +245,7 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     };
     let sent = send();
     if is_received {
-        if sent.is_err() && copy.has("incoming") {
+        if sent.is_err() && has_started && copy.has("incoming") {
             copy.remove("live");
         }
         copy.remove("incoming");
