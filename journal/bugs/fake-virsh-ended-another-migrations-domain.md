@@ -6,3 +6,10 @@ A lost reply had left a VM on two hosts, and the test migrated the spare one to 
 but its cleanup removed whichever domain ran at the destination. libvirt refuses such a migration without touching that domain.
 
 A migration now looks at its destination again after that hook, and ends only a domain that it has started.
+
+## A second failure of that test
+
+Another run left a VM paused. By the logs, the test began `virsh migrate` within 0.3 s of the arrival of an ordered migration, which keeps its guest paused for a moment. The stand-in, like libvirt, notes at the start that a guest is paused,
+and then leaves it so. By the time that the destination's hook asked, the guest had been resumed, so the controller could not tell this from `virsh migrate --suspend`.
+
+The product is unchanged, since resuming a guest that an operator wants paused would be worse. The test's operator now resumes a guest that its own migration has left paused.
