@@ -594,7 +594,8 @@ fn check_standby(
         .is_some_and(|copy| copy.error.is_some());
     // Nearly every standby is well, and needs none of the many look-ups below.
     let measured = standbys::measured_lag(cluster, record, standby);
-    let is_well = |limit| !is_own && measured.is_some_and(|lag| lag <= limit);
+    let has_error = is_own || standbys::is_limping(cluster, record, standby);
+    let is_well = |limit| !has_error && measured.is_some_and(|lag| lag <= limit);
     if is_well(LAG_SECONDS_RESOLVED) {
         return;
     }
@@ -656,7 +657,7 @@ fn check_standby(
     // A connection that breaks for a moment deserves no alert, but an error of the standby itself
     // does.
     let is_lasting =
-        is_own || is_late || !(is_seeded || standbys::awaits_successor(cluster, record));
+        has_error || is_late || !(is_seeded || standbys::awaits_successor(cluster, record));
     if let Some(error) = standbys::standby_error(cluster, record, standby).filter(|_| is_lasting) {
         let message = format!("the standby of {disk} on {host} cannot advance: {error}");
         firing.about_disk(AlertKind::StandbyError, record, host, message);
