@@ -82,6 +82,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [checksums](checksums.md) | a block is written only while a log calls it open, so no crash makes it look damaged |
 | [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
