@@ -84,6 +84,14 @@ pub struct Config {
     /// holes, but after a crash its image may lack flushed writes until the agent has started
     #[arg(long, env = "TIDEWATER_LOG_COMMITS")]
     pub log_commits: bool,
+    // Off by default. A block that a drive has changed, lost or misplaced is then not served or copied, and is repaired
+    // from another copy. It is off because a disk that has a block with no good copy cannot move yet, and because
+    // nothing shows how much of a disk is covered. Turn it on if a wrong block is worse than a stuck move. See
+    // journal/checksums.md.
+    /// Keep a checksum for each 4 KiB of this host's images, check it at every read, and repair damaged blocks from
+    /// other copies. A disk that has a block with no good copy cannot move until that is overwritten
+    #[arg(long, env = "TIDEWATER_CHECKSUMS")]
+    pub checksums: bool,
     // Off by default. Existing images can then become disks. The gain was not measured. It is off because an
     // operator could otherwise make the agent serve any file that it can open. Name only the directories whose
     // images are to be imported. See journal/import.md.

@@ -17,7 +17,7 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The format in which this build writes the files on a host.
-pub const FILE_FORMAT: u32 = 5;
+pub const FILE_FORMAT: u32 = 6;
 
 /// The oldest format of those files that this build reads. Some files are written only once, and so
 /// keep the format of the version that made them for as long as their copy exists.

@@ -83,6 +83,9 @@ pub enum VolumeError {
          If no other copy is as new, copy that `image.raw` elsewhere and give it to `tidewater disk import`"
     )]
     LogDamaged,
+    /// The log of the checksums can be neither written nor removed, so the image must not change.
+    #[error("cannot store which checksums are about to change: {0}")]
+    ChecksumLog(io::Error),
     /// The tracker has halted, and logs no more batches.
     #[error("change tracking has stopped")]
     TrackingStopped,
@@ -115,6 +118,9 @@ pub enum VolumeError {
     /// A standby has dropped damaged files, which held writes of the stream that is running.
     #[error("the standby's staged writes were damaged, so it must be compared with the owner")]
     StagingDropped,
+    /// A replica has found damage in its image since its stream began.
+    #[error("the replica has found damaged blocks, and will ask for them again")]
+    ReplicaDamaged,
     /// A standby cannot read a block that it needs, and has not yet taken that for a bad sector.
     #[error(
         "the drive cannot read the block at byte {offset} of one of the copy's files. Nothing is given up unless that lasts"
@@ -198,6 +204,7 @@ impl VolumeError {
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::LogDamaged
+            | Self::ChecksumLog(_)
             | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::GrewDuringMigration
@@ -208,6 +215,7 @@ impl VolumeError {
             | Self::PointTooLarge { .. }
             | Self::Recovering
             | Self::StagingDropped
+            | Self::ReplicaDamaged
             | Self::UnreadableForNow { .. }
             | Self::SnapshotTooLarge { .. }
             | Self::SnapshotWithoutRoom

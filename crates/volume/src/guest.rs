@@ -13,7 +13,7 @@ use tokio::sync::MutexGuard;
 
 use crate::extents::extents;
 use crate::gate::GatePermit;
-use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
+use crate::storage::{block_on, is_media_error, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
@@ -435,7 +435,15 @@ impl Volume {
         // the pipeline by then is in the image.
         let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
         let _wait = self.io_wait.begin();
-        let mut buffer = self.image().submit_read(bytes.clone()).await?;
+        let may_replace_damage =
+            self.image().checksums().is_some() && staged.iter().flatten().next().is_some();
+        let mut buffer = match self.image().submit_read(bytes.clone()).await {
+            Err(error) if may_replace_damage && is_media_error(&error) => {
+                Box::pin(self.run_blocking(Self::apply_staged)).await?;
+                return self.image().submit_read(bytes).await;
+            }
+            read => read?,
+        };
         for write in staged.iter().flatten() {
             write.overlay(&mut buffer, bytes.start);
         }

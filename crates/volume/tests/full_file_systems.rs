@@ -54,6 +54,7 @@ impl Drive {
         Arc::new(WithReserve {
             directory: LocalDirectory(self.path()),
             reserve: Arc::clone(&self.reserve),
+            keeps_checksums: false,
         })
     }
 
@@ -293,6 +294,7 @@ fn an_idle_snapshot_gives_its_space_to_the_guest_of_another_disk() {
     let directory = Arc::new(WithReserve {
         directory: LocalDirectory(drive.path().join("other")),
         reserve: Arc::clone(&drive.reserve),
+        keeps_checksums: false,
     });
     let other = Arc::new(Volume::create(directory, &common::identity(), MIB).unwrap());
     drive.reserve.reclaim();

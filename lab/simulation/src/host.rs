@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
-use tidewater_volume::storage::{Reserve, WithReserve};
+use tidewater_volume::storage::{Directory, Reserve, WithReserve};
 use tidewater_volume::{Identity, SnapshotReader, Succession, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
+use crate::drives::Drives;
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 
 /// This is a judgement of what the logs of a simulated disk need, a few times over.
@@ -93,6 +94,7 @@ fn boot(
         let directory = Arc::new(WithReserve {
             directory: disk.clone(),
             reserve: Arc::clone(&reserve),
+            keeps_checksums: disk.keeps_checksums(),
         });
         let result = Volume::open(directory.clone()).and_then(|volume| {
             let volume =
@@ -195,6 +197,25 @@ impl Host {
         self.volume = volume;
         self.reserve = reserve;
         losses
+    }
+
+    /// Does a part of the background work on the image's checksums. No history damages an image in silence.
+    pub(crate) fn keep_checksums(&self) {
+        let checksums = self
+            .volume
+            .image()
+            .checksums()
+            .expect("there are checksums");
+        crate::tolerate(match fastrand::u8(..4) {
+            0 => checksums.prove_some().map(drop),
+            1 if Drives::current() != Drives::WithBadSectors => checksums.scrub_some(0).map(drop),
+            _ => checksums.keep_up(),
+        });
+        assert_eq!(
+            checksums.damaged_blocks(),
+            [0_u64; 0],
+            "no sound block is called damaged"
+        );
     }
 
     /// Reads the whole image, with no fault striking.

@@ -294,6 +294,7 @@ fn kill(disk: &Disk, volume: Arc<Volume>) -> impl Fn() -> std::io::Result<Arc<Vo
     let directory = Arc::new(WithReserve {
         directory: disk.clone(),
         reserve: Arc::<Reserve>::default(),
+        keeps_checksums: false,
     });
     move || Ok(Arc::new(Volume::open(directory.clone())?.unwrap()))
 }

@@ -165,7 +165,10 @@ impl LocalCopy {
                 .or(fault)
                 .or(status.errors.into_values().next())
                 .or_else(|| self.stale_role_error(epochs.validity))
-                .or_else(|| (self.bad_sector_error()).filter(|_| state == CopyState::Serving))
+                .or_else(|| {
+                    (self.bad_sector_error().or_else(|| self.damage_error()))
+                        .filter(|_| state == CopyState::Serving)
+                })
                 .or_else(|| meters.deletion.error(volume, state, now)),
         });
 

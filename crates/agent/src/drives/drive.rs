@@ -102,6 +102,10 @@ pub(crate) struct Drive {
     pub start_permits: Semaphore,
     /// Held by the one copy that is being migrated from here, so that it can count on the free space.
     pub migrating: tokio::sync::Mutex<()>,
+    /// Whether the images here have checksums.
+    keeps_checksums: bool,
+    /// Held by the one copy that is reading its image to compute those.
+    pub proving: tokio::sync::Mutex<()>,
     /// See [`tidewater_api::drives::SpaceReport::arriving`].
     pub arriving: Mutex<BTreeMap<CopyId, Result<u64, String>>>,
     /// Whoever is making a copy here holds a clone of this, so that a drive which hangs meanwhile is noticed.
@@ -231,7 +235,11 @@ impl Candidate {
     }
 
     /// Makes the directory ready to hold copies. `reserve` is its reserve, if that is open already.
-    pub(crate) fn open(self, reserve: Option<Arc<Reserve>>) -> io::Result<Drive> {
+    pub(crate) fn open(
+        self,
+        reserve: Option<Arc<Reserve>>,
+        keeps_checksums: bool,
+    ) -> io::Result<Drive> {
         let root = copies_root(&self.path);
         if self.is_new && !root.is_dir() {
             fs::DirBuilder::new().mode(0o700).create(&root)?;
@@ -256,6 +264,8 @@ impl Candidate {
             meter: DriveMeter::under(&self.directory),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
+            keeps_checksums,
+            proving: tokio::sync::Mutex::default(),
             arriving: Mutex::default(),
             making: Arc::default(),
             directory: self.directory,
@@ -314,6 +324,7 @@ impl Drive {
         Arc::new(WithReserve {
             directory: LocalDirectory(path),
             reserve: Arc::clone(&self.reserve),
+            keeps_checksums: self.keeps_checksums,
         })
     }
 

@@ -68,6 +68,7 @@ impl Index<'_> {
         let directory = WithReserve {
             directory: LocalDirectory(directory),
             reserve: Arc::clone(self.reserve),
+            keeps_checksums: false,
         };
         Slot::create(&directory, &name, identity).map(drop)
     }

@@ -214,7 +214,8 @@ async fn attach(context: &Arc<Context>, mount: usize) -> Result<Vec<Identity>, P
     let shared = Arc::clone(context);
     let opened = unblock(move || -> Result<_, Problem> {
         let needs_saving = candidate.is_new || candidate.label.is_some();
-        let drive = candidate.open((mount == DATA).then(|| Arc::clone(&shared.reserve)))?;
+        let reserve = (mount == DATA).then(|| Arc::clone(&shared.reserve));
+        let drive = candidate.open(reserve, shared.config.checksums)?;
         if let Err(error) = reserve::prepare(&shared.config, &drive) {
             tracing::warn!(path = ?drive.path, %error, "cannot set space aside; will try again");
         }

@@ -42,7 +42,7 @@ pub struct ReceiverHello {
     /// that has restarted corrects its count with this.
     pub bytes_received: u64,
     /// The blocks that must be sent again, because the receiver has writes to them which the sender
-    /// may not have logged.
+    /// may not have logged, or because its own are damaged.
     pub early_blocks: Runs,
 }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::{BACKUPS_MAX, CopyId, Epoch, UNIT_DISKS_MAX};
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ReceivedAhead, ResumeState, Runs,
-    Volume, WriteOp, block_count, crash,
+    BLOCK_BYTES, BlockRange, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ReceivedAhead,
+    ResumeState, Runs, Volume, VolumeError, WriteOp, block_count, crash,
 };
 
 use crate::protocol::compression::decompress_frame;
@@ -58,6 +58,8 @@ pub enum Step {
 #[derive(Debug)]
 pub struct Inbound {
     volume: Arc<Volume>,
+    /// The damaged blocks that the hello has asked for, in order.
+    requested: Vec<u64>,
     /// The stream's lineage and hash key, once [`Message::Start`] has arrived.
     start: Option<(u64, Key)>,
     /// How many frames have arrived.
@@ -98,6 +100,10 @@ impl PendingWrites {
     }
 }
 
+fn damaged_blocks(volume: &Volume) -> Vec<u64> {
+    (volume.image().checksums()).map_or(Vec::new(), |sums| sums.damaged_blocks())
+}
+
 impl Inbound {
     /// Starts a stream, and returns the hello for the sender. A standby discards what an earlier
     /// stream left unfinished. No other stream may be writing to `volume`.
@@ -105,7 +111,10 @@ impl Inbound {
         let replica = volume.replica();
         replica.begin_stream()?;
         // This may forget the checkpoint.
-        let early_blocks = replica.tail()?.blocks().iter().collect();
+        let mut lacking = replica.tail()?.blocks();
+        let requested = damaged_blocks(volume);
+        (requested.iter()).for_each(|block| lacking.insert(BlockRange::single(*block)));
+        let early_blocks = lacking.iter().collect();
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
@@ -119,6 +128,7 @@ impl Inbound {
             Self {
                 volume: Arc::clone(volume),
                 start: None,
+                requested,
                 frames: 0,
                 has_sealed_point: false,
                 turns: CopyQueue::default(),
@@ -279,6 +289,16 @@ impl Inbound {
             return Ok(Step::Done {
                 differing: self.apply_blocks(vec![(spans, payload)])?.concat(),
             });
+        }
+        // Only a hello can ask for blocks, so new damage ends the stream.
+        if matches!(
+            message,
+            Message::Ping | Message::Checkpoint(_) | Message::Prepare(_)
+        ) {
+            let is_new = |block: &u64| self.requested.binary_search(block).is_err();
+            if damaged_blocks(&self.volume).iter().any(is_new) {
+                return Err(VolumeError::ReplicaDamaged.into());
+            }
         }
         let replica = self.volume.replica();
         let frames_before = self.frames;

@@ -48,7 +48,7 @@ pub use memory::{Mapping, Memory, Piece};
 pub(crate) use memory::{checked_word, free_memory};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
-pub(crate) use range_lock::Access;
+pub(crate) use range_lock::{Access, RangeLock};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::{Borrower, Reservation, expect_room};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
@@ -331,6 +331,11 @@ pub trait Directory: Debug + Send + Sync {
     /// data that passes for a record.
     fn salt(&self) -> io::Result<u64> {
         getrandom::u64().map_err(|error| VolumeError::NoRandomness(error).into())
+    }
+
+    /// Whether the image in this directory is to have [`crate::Checksums`].
+    fn keeps_checksums(&self) -> bool {
+        false
     }
 
     /// Returns the size limits for the copy in this directory.

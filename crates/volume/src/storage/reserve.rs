@@ -379,6 +379,8 @@ pub struct WithReserve<D> {
     pub directory: D,
     /// What [`Directory::reserve`] returns.
     pub reserve: Arc<Reserve>,
+    /// What [`Directory::keeps_checksums`] returns.
+    pub keeps_checksums: bool,
 }
 
 impl<D: Directory> Directory for WithReserve<D> {
@@ -432,6 +434,10 @@ impl<D: Directory> Directory for WithReserve<D> {
 
     fn salt(&self) -> io::Result<u64> {
         self.directory.salt()
+    }
+
+    fn keeps_checksums(&self) -> bool {
+        self.keeps_checksums
     }
 
     fn limits(&self) -> Limits {

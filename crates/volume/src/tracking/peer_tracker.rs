@@ -313,6 +313,7 @@ impl PeerTracker {
             for data in self.image.data_in(self.bytes(hole)) {
                 self.backlog().mark(BlockRange::covering(data?));
             }
+            self.image.check_hole(hole).await?;
             writes.push(WriteOp::zero(self.bytes(hole)));
         }
         writes.extend(self.read_data(copy_batch, turns).await?);

@@ -14,6 +14,7 @@ use super::closed_image::{self, Edit};
 use super::in_place::sync_counter::{ROLLED_BACK, SyncCounter};
 use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
+use crate::checksums::Checksums;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
@@ -171,14 +172,29 @@ pub(super) fn open(
     }
     let sync_counter = sync_counter.filter(|_| is_live);
     let allocation = directory.allocation(&identity.image, &*file);
-    let mut image = Image::new(file, stored.size_bytes, Some(Arc::clone(state)))
-        .with_allocation(allocation)
-        .with_place(is_in_place)
-        .with_sync_counter(sync_counter);
+    let mut image = Image::new(
+        Arc::clone(&file),
+        stored.size_bytes,
+        Some(Arc::clone(state)),
+    )
+    .with_allocation(allocation)
+    .with_place(is_in_place)
+    .with_sync_counter(sync_counter);
     if shares_space {
         image = image.with_reserve(directory.reserve());
     }
+    let has_checksums = directory.keeps_checksums() && !is_in_place && !needs_counter;
+    // Files that were copied while in use may each be from another moment, and sound blocks would then look damaged.
+    if !has_checksums || fit != Fit::Matches || files == FileEvidence::Replaced {
+        Checksums::forget(directory)?;
+    }
+    if has_checksums {
+        image = image.with_checksums(Checksums::open(shared_directory, file)?.into());
+    }
     let image = Arc::new(image);
+    if let Some(checksums) = image.checksums() {
+        checksums.attach(&image);
+    }
     if let Some(unsynced) = image.file().unsynced_writes() {
         // Only an owner that was closed in good order is known to have left nothing unsynced.
         if stored.cache != Cache::Empty || stored.epochs.won == Epoch::UNINITIALIZED {

@@ -24,6 +24,7 @@ mod backups;
 mod bad_input;
 mod calm;
 mod capacity;
+mod checksums;
 mod clients;
 mod clocks;
 mod command_line;

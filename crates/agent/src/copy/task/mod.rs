@@ -129,6 +129,7 @@ pub(crate) fn start(
         lent: Arc::default(),
         verifications: watch::Sender::default(),
         provisioning_due: Default::default(),
+        repairing: Default::default(),
         migrating: Default::default(),
         shared_attachments: Default::default(),
         doubts_renewed: 0.into(),
@@ -180,6 +181,7 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
+                super::checksums::keep_checked(&copy),
                 space::keep_provisioned(&copy),
                 rebuild::rebuild_if_asked(&copy)
             )

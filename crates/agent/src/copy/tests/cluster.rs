@@ -195,7 +195,7 @@ impl Node {
         let host = Host::new(Arc::clone(&context));
         let disk = host.ensure_disk(record.id);
         let candidate = Candidate::inspect(data.path(), context.name(), false).unwrap();
-        let drive = Arc::new(candidate.open(None).unwrap());
+        let drive = Arc::new(candidate.open(None, false).unwrap());
         let copy = copy::start(&context, &disk.record_cache, volume, drive, 0);
         disk.copies.send_modify(|copies| {
             copies.insert(copy.id(), Arc::clone(&copy));
