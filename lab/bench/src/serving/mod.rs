@@ -8,7 +8,7 @@ use std::{fs::File, path::PathBuf, slice, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustix::fs::{Advice, fadvise};
-use tidewater_rig::{Network, Sandbox, StandbyState};
+use tidewater_rig::{Network, Sandbox, StandbyState, TIMEOUT, wait_until};
 
 use self::surroundings::{ALONE, ASYNC_STANDBY, HELD_MOVE, SERVED, SYNC_STANDBY, Surroundings};
 use crate::{
@@ -279,6 +279,11 @@ impl<'a> Comparison<'a> {
             let mut disk = Imported::new(cluster, DISK, state.first_host(), &self.content)?;
             let _neighbours = state.arrange(cluster, product.guests)?;
             disk.host = cluster.node(HOSTS[0]);
+            // With `TIDEWATER_CHECKSUMS=true`, reads of an imported disk are checked only after this.
+            wait_until("any checksums to be computed", TIMEOUT, || {
+                let log = disk.host.log()?;
+                Ok(log.contains("computing checksums") == log.contains("done computing checksums"))
+            })?;
             // Seeding may have warmed the cache.
             fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
             let at = disk.following(product.guests)?;
