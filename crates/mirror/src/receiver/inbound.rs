@@ -291,14 +291,9 @@ impl Inbound {
             });
         }
         // Only a hello can ask for blocks, so new damage ends the stream.
-        if matches!(
-            message,
-            Message::Ping | Message::Checkpoint(_) | Message::Prepare(_)
-        ) {
-            let is_new = |block: &u64| self.requested.binary_search(block).is_err();
-            if damaged_blocks(&self.volume).iter().any(is_new) {
-                return Err(VolumeError::ReplicaDamaged.into());
-            }
+        let is_new = |block: &u64| self.requested.binary_search(block).is_err();
+        if damaged_blocks(&self.volume).iter().any(is_new) {
+            return Err(VolumeError::ReplicaDamaged.into());
         }
         let replica = self.volume.replica();
         let frames_before = self.frames;
