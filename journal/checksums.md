@@ -38,8 +38,59 @@ and a mismatch takes the paths that bad sectors already had. The header of that 
 - **A repair could undo a flushed write.** CRCs are linear, so a partial write can update a damaged block's right checksum without knowing its right data. But a write that is replayed changes nothing in the image, so the checksum stayed that
   of the old version, which a lagging standby has. Reading the code found that. The first test for it let the mutant `repair-undoes-a-sector` live, because a tracker's first flush is never replayed.
 - **A drain held the whole image while it waited for the file's own drain,** which hung the simulation.
+- **An idle standby never asked for its damaged block.** It looked only at pings and checkpoints, and an idle stream may carry neither. The first run of its test passed by luck.
 
-FIGURES
+## The figures
+
+These are three alternating runs of one release build without and with `TIDEWATER_CHECKSUMS=true`, on a virtual machine with 32 cores, in requests a second. No check of the data failed, and the last run with checksums was disturbed.
+The commands were `serving --guests vhost --size-gib 1 --seconds 1`, whose random requests are skewed, and `mirroring --seconds 2` for the last row. Runs this short hardly meet the upkeep, and a disk of 1 GiB has all its checksums in memory.
+
+| pattern | replica | without | with | ratio of the medians (worst pair) |
+| --- | --- | --- | --- | --- |
+| `read_d32` | none | 116901, 112237, 111925 | 98033, 94294, 89392 | 0.84 (0.80) |
+| `read_d32` | async | 110639, 109281, 117162 | 108459, 104936, 99529 | 0.95 (0.85) |
+| `read_d32` | sync | 92894, 76109, 94529 | 81871, 83376, 55632 | 0.88 (0.59) |
+| `read_d1` | none | 16684, 15044, 14553 | 16355, 15171, 15552 | 1.03 (0.98) |
+| `read_d1` | async | 18253, 14862, 16358 | 14200, 16604, 11661 | 0.87 (0.71) |
+| `read_d1` | sync | 8757, 7442, 7960 | 8636, 8305, 6258 | 1.04 (0.79) |
+| `write_d1` | none | 13138, 12551, 13320 | 13204, 11640, 11497 | 0.89 (0.86) |
+| `write_d1` | async | 23199, 19435, 24223 | 23499, 21662, 17219 | 0.93 (0.71) |
+| `write_d1` | sync | 8161, 7187, 7626 | 7868, 7523, 6147 | 0.99 (0.81) |
+| `write_d32` | none | 106389, 114303, 97907 | 94407, 91578, 80011 | 0.86 (0.80) |
+| `write_d32` | async | 126662, 104291, 120551 | 98796, 91558, 68502 | 0.76 (0.57) |
+| `write_d32` | sync | 63908, 57255, 63547 | 61934, 62444, 43004 | 0.97 (0.68) |
+| `write_flushed` | none | 6624, 7069, 5855 | 6868, 6340, 5638 | 0.96 (0.90) |
+| `write_flushed` | async | 4562, 4544, 4883 | 5405, 4798, 3957 | 1.05 (0.81) |
+| `write_flushed` | sync | 2991, 2704, 2738 | 2728, 2363, 2312 | 0.86 (0.84) |
+| `sequential_1m` | none | 9937, 9774, 9872 | 5404, 4627, 3766 | 0.47 (0.38) |
+| `sequential_1m` | async | 1846, 2108, 2073 | 1561, 1613, 1141 | 0.75 (0.55) |
+| `sequential_1m` | sync | 1355, 1200, 1221 | 1147, 1161, 1043 | 0.94 (0.85) |
+| `write_d1`, into the holes of 2 TiB | none | 5272, 5349, 4257 | 4445, 4224, 3684 | 0.80 (0.79) |
+
+The target is 0.9. **It is missed for large writes, for most requests at depth 32, and narrowly for several others.** Nothing has been tuned since. Uniform reads over 2 TiB and evacuations were not measured.
+
+- A lone disk's thread took 101 µs for a MiB, and now takes 216. A CRC at about 30 GB/s needs 35 of those, so one thread cannot exceed about 0.75. The rest was not profiled. The next step is to compute the checksums while the data is copied from the guest.
+- A tracked write's checksums are computed twice, for the log and for the image. With a sync standby, 1 MiB costs the owner 0.92 syncs instead of 0.51. Opening a batch's blocks by its record in the log would save both.
+
+Memory and CPU time were measured with a stand-in for an image of 1 TiB, in a debug build on a busy machine, in one run each. It got up to 1.8 million random writes, with upkeep after every 200,000.
+
+| pending checksums | added peak memory | a write of 1 MiB, and its upkeep | a write of 4 KiB, and its upkeep |
+| --- | --- | --- | --- |
+| one `BTreeMap`, and a list for each write | 79 MiB | 101 and 55 µs | 3.3 and 2.0 µs |
+| **a sorted list for each 16 MiB, and shared lists** | 45 MiB | 54 and 27 µs | 3.0 and 0.7 µs |
+
+The second run had half as many large writes between two rounds of upkeep, so part of its gain in memory may come from that. Twenty such disks would take 0.9 GiB of the 1 GiB that is allowed. That is an extrapolation, and a tracked disk's open blocks come on top.
+
+Torture's usual mix passed one run of 200 s with checksums, with 98 faults, 12 power cuts and 313 handoffs, and no agent reported damage. It showed that a drive which failed during a start cost the checksums, so that start is now tried again.
+
+## What they do for the known defects
+
+| defect | with checksums |
+| --- | --- |
+| review 42, a flush that fails for another program | The lost write reads as an I/O error instead of as old data. The guest's flush still succeeds, so the limit stays. |
+| review 141, an older image | It was fixed before, and its stories still pass. |
+| review 1045, a bad sector under a log | No change. It concerns writes. |
+| review 1193, a backup of live files that is put back | No change, because such files lose their checksums. Checking the whole image against them before it is served, and quarantining it at a mismatch, should catch all but the open blocks. |
 
 ## What is not caught
 
@@ -59,4 +110,6 @@ One pair of faults can still raise a false report: the drive loses or damages th
 3. An old copy is still dropped without its successor having been read back. Handovers from standbys and returns still compare everything first.
 4. The samples and the sampled last write stay, because disks without checksums need them.
 5. Torture has no silent faults. The simulation's histories run with checksums, but then without steps in the middle of an operation, and its failovers do not.
-6. The scrub keeps no place across restarts, and has no flags.
+6. The scrub keeps no place across restarts, and has no flags. No test runs the agent's loop for it.
+7. A standby that has repaired itself keeps `copy_differs` until the next verification. The acceptance tests that make a difference by writing to a standby's image fail with checksums, and need replacing before those become the default.
+8. The missed targets above.

@@ -86,7 +86,7 @@ pub struct Config {
     pub log_commits: bool,
     // Off by default. A block that a drive has changed, lost or misplaced is then not served or copied, and is repaired
     // from another copy. It is off because a disk that has a block with no good copy cannot move yet, and because
-    // nothing shows how much of a disk is covered. Turn it on if a wrong block is worse than a stuck move. See
+    // large writes lose up to half of their rate. Turn it on if a wrong block is worse than a stuck move. See
     // journal/checksums.md.
     /// Keep a checksum for each 4 KiB of this host's images, check it at every read, and repair damaged blocks from
     /// other copies. A disk that has a block with no good copy cannot move until that is overwritten
