@@ -83,6 +83,13 @@ The second run had half as many large writes between two rounds of upkeep, so pa
 
 Torture's usual mix passed one run of 200 s with checksums, with 98 faults, 12 power cuts and 313 handoffs, and no agent reported damage. It showed that a drive which failed during a start cost the checksums, so that start is now tried again.
 
+## What was tested
+
+- `lab/simulation/tests/checksums.rs` raised no false report in 8,668 power cuts, and catches four mutants. No existing test was changed or replaced.
+- With checksums, the acceptance tests of moves, returns and standbys pass. So did those of restarts, resizing and reverted images, and the run of torture, before `pending.rs` was written.
+  One test of scrubbing and eight of verifying failed before that run was stopped. They seem to rely on damage staying in a standby, but their messages were not read.
+- Without checksums, the tests of `volume`, `mirror`, `agent` and the simulation pass, as do the acceptance tests of upgrades. No cluster has mixed this build with one of file format 5, or agents with and without the flag.
+
 ## What they do for the known defects
 
 | defect | with checksums |
@@ -111,5 +118,5 @@ One pair of faults can still raise a false report: the drive loses or damages th
 4. The samples and the sampled last write stay, because disks without checksums need them.
 5. Torture has no silent faults. The simulation's histories run with checksums, but then without steps in the middle of an operation, and its failovers do not.
 6. The scrub keeps no place across restarts, and has no flags. No test runs the agent's loop for it.
-7. A standby that has repaired itself keeps `copy_differs` until the next verification. The acceptance tests that make a difference by writing to a standby's image fail with checksums, and need replacing before those become the default.
+7. A standby that has repaired itself keeps `copy_differs` until the next verification. The failures of the tests of scrubbing and verifying must be understood before checksums become the default.
 8. The missed targets above.
