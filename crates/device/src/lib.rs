@@ -225,3 +225,12 @@ impl From<std::io::Error> for Error {
         }
     }
 }
+
+/// EXPERIMENT
+pub fn off(switch: char) -> bool {
+    static NAME: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        let path = std::env::current_exe().unwrap();
+        path.file_name().unwrap().to_string_lossy().strip_prefix("tw-").unwrap_or("").to_owned()
+    });
+    NAME.contains(switch)
+}

@@ -78,7 +78,7 @@ impl Polling {
 
     /// Chooses between the default limit, and that for requests which wait for another host.
     pub fn allow_for_round_trips(&mut self, is_remote: bool) {
-        self.poll_max = if is_remote { REMOTE_POLL_MAX } else { POLL_MAX };
+        self.poll_max = if is_remote || !crate::off('l') { REMOTE_POLL_MAX } else { POLL_MAX };
     }
 
     /// Records that the server has taken a request.
@@ -102,7 +102,7 @@ impl Polling {
     /// `has_running` says whether any of its requests are running.
     pub fn should_poll(&mut self, now: Instant, has_running: bool) -> bool {
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
-        self.experiment.allows_polling()
+        (self.experiment.allows_polling() || crate::off('x'))
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
             && now - start < self.poll_max
     }

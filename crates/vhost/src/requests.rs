@@ -146,6 +146,7 @@ impl<D: Disk> Requests<D> {
                 self.load.count_work(now - began);
             }
             if now >= end {
+                if !has_worked && tidewater_device::off('y') { std::thread::yield_now(); }
                 return true;
             }
         }

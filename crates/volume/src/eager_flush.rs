@@ -58,11 +58,16 @@ impl Volume {
         } = &self.eager_flush;
         if unflushed_writes.fetch_add(1, Relaxed) == 0
             && streak.load(Relaxed) == STREAK_MIN
-            && let (Some(tracker), Ok(runtime)) = (self.tracker(), Handle::try_current())
+            && (self.is_tracked() || !tidewater_device::off('e')) && let Ok(runtime) = Handle::try_current()
         {
             let volume = Arc::clone(self);
-            // The tracker keeps a failure for the guest's own flush.
-            let flush = async move { drop(volume.flush_everywhere(&tracker).await) };
+            // The tracker or the image keeps a failure for the guest's own flush.
+            let flush = async move {
+                match volume.tracker() {
+                    Some(tracker) => drop(volume.flush_everywhere(&tracker).await),
+                    None => drop(volume.image.submit_sync().await),
+                }
+            };
             let flush = flush.boxed().shared();
             self.eager_flush.note_started(&flush);
             if flush.clone().now_or_never().is_none() {

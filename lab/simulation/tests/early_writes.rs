@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::Peer::Standby;
 use tidewater_simulation::{Disk, Fault, World, new_identity, seeds};
-use tidewater_volume::storage::Limits;
+use tidewater_volume::storage::{Directory, Limits, Piece};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteOp};
 
 const EARLY_BLOCK: BlockRange = BlockRange { start: 0, end: 1 };
@@ -162,4 +162,95 @@ fn a_standby_that_is_killed_after_a_failed_sync_still_admits_the_loss() {
     disk.restart();
     let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
     assert!(volume.lost_writes(), "the standby admits the loss");
+}
+
+/// Writes `block`, and seals a point whose tail has it. The write is acknowledged if this succeeds.
+fn write_to_tail(volume: &Volume, block: u64) -> std::io::Result<()> {
+    let (offset, data) = (block * BLOCK_BYTES, vec![1; 4096].into());
+    volume.replica().apply(WriteOp::Data { offset, data })?;
+    (volume.replica()).seal_with_tail(point(1), Sequence(3), false)
+}
+
+/// Returns a standby that has acknowledged a write of block 1, which is only in its log's buffer.
+fn standby_with_buffered_write() -> (Disk, Volume) {
+    let (disk, volume) = standby_with_early_write();
+    volume.rely_on_cache().unwrap();
+    write_to_tail(&volume, 1).unwrap();
+    assert!(disk.used_memory(Piece::Frames).len() > 4096);
+    (disk, volume)
+}
+
+fn after_kill(disk: &Disk) -> Volume {
+    disk.crash(Fault::Kill);
+    disk.restart();
+    Volume::open(Arc::new(disk.clone())).unwrap().unwrap()
+}
+
+/// Returns how many of the first blocks have been written. All others must be untouched.
+fn written_blocks(volume: &Volume) -> u64 {
+    let image = volume.image().read(0..volume.size_bytes()).unwrap();
+    let (written, rest) = image.split_at(image.iter().take_while(|it| **it == 1).count());
+    assert!(written.len() % 4096 == 0 && rest == vec![0; rest.len()]);
+    written.len() as u64 / BLOCK_BYTES
+}
+
+#[test]
+fn kills_at_any_two_moments_lose_no_buffered_write() {
+    seeds(0..300, || {
+        let (disk, volume) = standby_with_buffered_write();
+        disk.fill_memory(fastrand::bool());
+        let flushed_every = [1, 3, 100][fastrand::usize(..3)];
+        disk.arm(Fault::Kill, fastrand::u32(..600));
+        let mut acknowledged = 2;
+        while acknowledged < 200 && write_to_tail(&volume, acknowledged).is_ok() && !disk.is_down() {
+            acknowledged += 1;
+            if acknowledged % flushed_every == 0 && volume.replica().sync_sealed_writes().is_err() {
+                break;
+            }
+        }
+        disk.crash(Fault::Kill);
+        drop(volume);
+        disk.restart();
+        disk.arm(Fault::Kill, fastrand::u32(..60));
+        drop(Volume::open(Arc::new(disk.clone())));
+
+        let volume = after_kill(&disk);
+        let is_whole = written_blocks(&volume) >= acknowledged && !volume.lost_writes();
+        assert!(is_whole, "a kill loses no acknowledged write");
+    });
+}
+
+#[test]
+fn a_standby_whose_buffer_is_gone_admits_the_loss() {
+    let (disk, _volume) = standby_with_buffered_write();
+    disk.memory().remove(Piece::Frames).unwrap();
+    let volume = after_kill(&disk);
+    assert!(volume.lost_writes() && written_blocks(&volume) == 1);
+}
+
+#[test]
+fn damage_to_a_standbys_buffer_is_repaired_or_admitted() {
+    seeds(0..200, || {
+        let (disk, _volume) = standby_with_buffered_write();
+        let mut used = disk.used_memory(Piece::Frames);
+        used.retain(|offset| offset % BLOCK_BYTES < 64);
+        let offset = fastrand::choice(used).unwrap();
+        disk.damage_memory(Piece::Frames, offset, fastrand::bool());
+        let volume = after_kill(&disk);
+        assert_eq!(written_blocks(&volume), 2 - u64::from(volume.lost_writes()));
+    });
+}
+
+#[test]
+fn a_flush_covers_buffered_writes_and_those_that_have_left_the_buffer() {
+    seeds(0..30, || {
+        let (disk, volume) = standby_with_buffered_write();
+        let blocks = fastrand::u64(2..150);
+        (2..blocks).for_each(|block| write_to_tail(&volume, block).unwrap());
+        volume.replica().sync_sealed_writes().unwrap();
+        disk.crash(Fault::PowerCut);
+        disk.restart();
+        let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
+        assert_eq!(written_blocks(&volume), blocks);
+    });
 }

@@ -12,6 +12,7 @@ use futures_util::FutureExt;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
 use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
+use tidewater_volume::storage::Piece;
 use tidewater_volume::storage::Directory;
 use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp, block_on};
 
@@ -222,13 +223,13 @@ fn damage_to_any_byte_or_any_page_of_a_staged_write_is_admitted_after_a_kill() {
         (disk, contents(&volume))
     };
     let mut admissions = 0;
-    for offset in prepare().0.used_memory() {
+    for offset in prepare().0.used_memory(Piece::Writes) {
         for erases in [false, true]
             .into_iter()
             .filter(|erases| !erases || offset % 512 < 8)
         {
             let (disk, written) = prepare();
-            disk.damage_memory(offset, erases);
+            disk.damage_memory(Piece::Writes, offset, erases);
             let volume = reopen(&disk, Fault::Kill).unwrap();
             admissions += usize::from(volume.lost_writes());
             assert!(volume.lost_writes() || contents(&volume) == written);
@@ -237,17 +238,17 @@ fn damage_to_any_byte_or_any_page_of_a_staged_write_is_admitted_after_a_kill() {
     assert!(admissions > 0);
 
     let (disk, _) = prepare();
-    disk.memory().remove().unwrap();
+    disk.memory().remove(Piece::Writes).unwrap();
     assert!(reopen(&disk, Fault::Kill).unwrap().lost_writes());
 }
 
 #[test]
 fn damage_to_the_write_buffer_undoes_no_flushed_write() {
-    let mut offsets = with_commits().0.used_memory();
+    let mut offsets = with_commits().0.used_memory(Piece::Writes);
     offsets.dedup_by_key(|offset| *offset / BLOCK_BYTES);
     for offset in offsets {
         let (disk, written) = with_commits();
-        disk.damage_memory(offset, true);
+        disk.damage_memory(Piece::Writes, offset, true);
         let found = contents(&reopen(&disk, Fault::Kill).unwrap());
         assert!(found == written, "flushed writes survive");
     }
@@ -318,6 +319,6 @@ fn a_log_goes_with_the_last_reason_to_keep_it() {
     let (disk, volume) = owner(64 << 10);
     commit(&volume, &data(0, 4096, 1)).unwrap();
     volume.stop_tracking_if_unused().unwrap();
-    assert!(disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory().is_empty());
+    assert!(disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory(Piece::Writes).is_empty());
     assert_eq!(contents(&reopen(&disk, Fault::PowerCut).unwrap())[0], 1);
 }

@@ -3,22 +3,44 @@
 use std::fmt::Debug;
 use std::io;
 
+use super::Directory;
 use crate::units::ByteRange;
 
-/// The one piece of such memory that belongs to a copy. No method waits for a drive.
-pub trait Memory: Debug + Send + Sync {
-    /// Atomically replaces it with `length` bytes that begin with `start`, and of which only those are allocated.
-    /// If there is no room even for them, it is *blank* until the first [`Mapping::allocate`] succeeds.
-    fn create(&self, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>>;
-
-    /// Returns what an earlier process has left, if anything.
-    fn open(&self) -> io::Result<Option<Box<dyn Mapping>>>;
-
-    /// Removes it, and also succeeds if there is none.
-    fn remove(&self) -> io::Result<()>;
+/// One of the pieces of such memory that a copy may have. A standby has both just before it is promoted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Piece {
+    /// The write buffer of a tracker.
+    Writes,
+    /// The buffer of a standby's log.
+    Frames,
 }
 
-/// An open [`Memory`]. Several threads may write to it at once, but not to the same bytes.
+/// Returns a word that holds `value`, which has 32 bits, and its complement. So an erased word does not pass for 0.
+pub(crate) fn checked_word(value: u64) -> u64 {
+    value | !value << 32
+}
+
+/// Removes a `piece` that is no longer needed.
+pub(crate) fn free_memory(directory: &dyn Directory, piece: Piece) {
+    if let Err(error) = directory.memory().remove(piece) {
+        tracing::warn!(%error, "cannot free a buffer in shared memory");
+    }
+}
+
+/// The memory that belongs to a copy. No method waits for a drive.
+pub trait Memory: Debug + Send + Sync {
+    /// Atomically replaces `piece` with `length` bytes that begin with `start`, and of which only those are allocated.
+    /// If there is no room even for them, it is *blank* until the first [`Mapping::allocate`] succeeds.
+    fn create(&self, piece: Piece, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>>;
+
+    /// Returns what an earlier process has left, if anything.
+    fn open(&self, piece: Piece) -> io::Result<Option<Box<dyn Mapping>>>;
+
+    /// Removes `piece`, and also succeeds if there is none.
+    fn remove(&self, piece: Piece) -> io::Result<()>;
+}
+
+/// An open [`Piece`]. Several threads may write to it at once, but not to the same bytes.
 pub trait Mapping: Debug + Send + Sync {
     /// Gives `bytes` their pages, which they need before they are written.
     fn allocate(&self, bytes: ByteRange) -> io::Result<()>;

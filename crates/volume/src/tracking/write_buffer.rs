@@ -24,7 +24,7 @@ use tidewater_ownership::Sequence;
 use super::batch::{HELD_BYTES, PIECE_BYTES_MAX};
 use crate::log::checksums;
 use crate::state::IDENTITY_FILE;
-use crate::storage::{Directory, Mapping};
+use crate::storage::{Directory, Mapping, Piece, checked_word};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
 
@@ -85,10 +85,6 @@ fn key_for(directory: &dyn Directory, salt: u64) -> u64 {
         .unwrap_or(0)
 }
 
-fn word_for(entry: u64) -> u64 {
-    entry | !entry << 32
-}
-
 fn word_offset(sequence: Sequence) -> u64 {
     8 * (sequence.0 % SLOTS)
 }
@@ -102,9 +98,9 @@ impl WriteBuffer {
     pub(super) fn create(directory: &dyn Directory, salt: u64) -> Self {
         let batch_bytes = directory.limits().batch_bytes;
         let slot_bytes = (batch_bytes + 2 * PIECE_BYTES_MAX).next_multiple_of(STEP_BYTES);
-        let empty = [word_for(0).to_le_bytes(); 3];
+        let empty = [checked_word(0).to_le_bytes(); 3];
         let length = BLOCK_BYTES + SLOTS * slot_bytes;
-        let mapping = directory.memory().create(length, empty.as_flattened());
+        let mapping = directory.memory().create(Piece::Writes, length, empty.as_flattened());
         if let Err(error) = &mapping {
             tracing::warn!(%error, "cannot use /dev/shm, so each write waits for a sync");
         }
@@ -126,7 +122,7 @@ impl WriteBuffer {
 
     fn point_at(&self, sequence: Sequence, entry: u64) {
         if let Some(mapping) = &self.mapping {
-            mapping.publish(word_for(entry), word_offset(sequence));
+            mapping.publish(checked_word(entry), word_offset(sequence));
         }
     }
 
@@ -218,14 +214,14 @@ pub(super) fn recover(
     salt: u64,
     sequence: Sequence,
 ) -> io::Result<Remains> {
-    let Some(mapping) = directory.memory().open()? else {
+    let Some(mapping) = directory.memory().open(Piece::Writes)? else {
         return Ok(Remains::LOST);
     };
     let key = key_for(directory, salt);
     let mut word = [0; 8];
     mapping.read(&mut word, word_offset(sequence))?;
     let mut entry = u64::from((&word[..]).get_u32_le());
-    if word_for(entry).to_le_bytes() != word && !mapping.is_blank()? {
+    if checked_word(entry).to_le_bytes() != word && !mapping.is_blank()? {
         return Ok(Remains::LOST);
     }
     let (mut remains, mut cost_bytes) = (Remains::default(), 0);

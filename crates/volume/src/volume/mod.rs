@@ -39,7 +39,7 @@ use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
-use crate::storage::{Directory, Slot, block_on};
+use crate::storage::{Directory, Piece, Slot, block_on, free_memory};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::{BLOCK_BYTES, block_count};
@@ -170,7 +170,10 @@ impl Volume {
     /// any other file, because a copy that lacks one is taken for damaged, and may be waited for.
     pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {
         directory.remove(Path::new(IDENTITY_FILE))?;
-        directory.sync().map(|()| free_write_buffer(directory))
+        directory.sync()?;
+        free_memory(directory, Piece::Writes);
+        free_memory(directory, Piece::Frames);
+        Ok(())
     }
 
     /// Returns which copy `directory` holds, if any, without opening the copy.
@@ -219,7 +222,7 @@ impl Volume {
                 tracker.distrust_backlogs()?;
             }
         } else {
-            free_write_buffer(&*directory);
+            free_memory(&*directory, Piece::Writes);
         }
         Ok(Some(Self {
             open_id: directory.salt()?,
@@ -680,7 +683,7 @@ impl Volume {
         }
         flushed.and(in_image)?;
         if was_tracked {
-            free_write_buffer(&*self.directory);
+            free_memory(&*self.directory, Piece::Writes);
         }
         Ok(())
     }
@@ -704,11 +707,5 @@ impl Volume {
         self.writes.fetch_add(1, Ordering::Relaxed);
         let bytes = write.payload().len() as u64;
         (self.commits).note_write(self.written_bytes.fetch_add(bytes, Ordering::Relaxed));
-    }
-}
-
-fn free_write_buffer(directory: &dyn Directory) {
-    if let Err(error) = directory.memory().remove() {
-        tracing::warn!(%error, "cannot free the write buffer");
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_volume::storage::{Mapping, Memory};
+use tidewater_volume::storage::{Mapping, Memory, Piece};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, ByteRange};
 
 use super::{Disk, Fault, index};
@@ -25,9 +25,9 @@ impl Disk {
         self.0.lock().is_memory_full = is_full;
     }
 
-    /// Returns the offsets of the bytes of shared memory that are not 0.
-    pub fn used_memory(&self) -> Vec<u64> {
-        let pages = self.0.lock().memory.clone().unwrap_or_default();
+    /// Returns the offsets of the bytes of `piece` that are not 0.
+    pub fn used_memory(&self, piece: Piece) -> Vec<u64> {
+        let pages = self.0.lock().memory.get(&piece).cloned().unwrap_or_default();
         let pages = pages.lock();
         let bytes = pages
             .iter()
@@ -36,8 +36,8 @@ impl Disk {
     }
 
     /// Flips bits in one of [`Disk::used_memory`], or with `erases` makes its whole page read as zeroes.
-    pub fn damage_memory(&self, offset: u64, erases: bool) {
-        let pages = self.0.lock().memory.clone().expect("there is memory");
+    pub fn damage_memory(&self, piece: Piece, offset: u64, erases: bool) {
+        let pages = self.0.lock().memory.get(&piece).cloned().expect("there is memory");
         let mut pages = pages.lock();
         let page = pages.get_mut(&(offset / BLOCK_BYTES)).expect("it is used");
         match erases {
@@ -66,24 +66,24 @@ impl Disk {
 }
 
 impl Memory for Disk {
-    fn create(&self, _length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
+    fn create(&self, piece: Piece, _length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
         let mut page = start.to_vec();
         page.resize(index(BLOCK_BYTES), 0);
         let pages = Pages::new(BTreeMap::from([(0, page)]).into());
         if self.survives_access() {
-            self.0.lock().memory = Some(Arc::clone(&pages));
+            self.0.lock().memory.insert(piece, Arc::clone(&pages));
         }
         Ok(self.map(pages))
     }
 
-    fn open(&self) -> io::Result<Option<Box<dyn Mapping>>> {
-        let pages = self.0.lock().memory.clone();
+    fn open(&self, piece: Piece) -> io::Result<Option<Box<dyn Mapping>>> {
+        let pages = self.0.lock().memory.get(&piece).cloned();
         Ok(pages.map(|pages| self.map(pages)))
     }
 
-    fn remove(&self) -> io::Result<()> {
+    fn remove(&self, piece: Piece) -> io::Result<()> {
         if self.survives_access() {
-            self.0.lock().memory = None;
+            self.0.lock().memory.remove(&piece);
         }
         Ok(())
     }

@@ -62,7 +62,7 @@ pub struct Disk(Arc<Mutex<State>>);
 struct State {
     files: Files,
     /// The host's shared memory, which is no part of any snapshot of the device.
-    memory: Option<memory::Pages>,
+    memory: BTreeMap<tidewater_volume::storage::Piece, memory::Pages>,
     is_memory_full: bool,
     limits: Limits,
     /// It takes the place of the one in `limits`. No time passes in a history, so by default it is zero.
@@ -349,7 +349,7 @@ impl Disk {
         let lost_power = state.crash.take() == Some(Fault::PowerCut);
         if lost_power {
             state.files.lose_power();
-            state.memory = None;
+            state.memory.clear();
             state.boots += 1;
             state.has_met_fault = true;
         }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
+use super::buffer::{Frames, LogBuffer};
 use super::segment::Records;
 use crate::error::Corruption;
 use crate::log::Record;
@@ -79,6 +80,7 @@ impl Waiter {
         let result = block_on(poll_fn(|context| {
             let polled = work.as_mut().poll(context);
             if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX {
+                if tidewater_device::off('y') { poll_ring(); std::thread::yield_now(); }
                 poll_ring();
                 context.waker().wake_by_ref();
             }
@@ -103,14 +105,16 @@ impl LogFile {
     }
 
     /// Appends `records`, which then survive a crash of the agent. Those that end by `kept_end` stay in memory too.
+    /// Those that a guest waits for go no further than `buffer`, while that has room.
     pub(super) fn append(
         &self,
         end: &mut End,
+        buffer: &mut LogBuffer,
         records: Vec<Record>,
         kept_end: u64,
         is_awaited: bool,
     ) -> io::Result<()> {
-        let mut writes = Vec::with_capacity(records.len());
+        let mut frames = Vec::new();
         for mut record in records {
             let offset = end.offset;
             record.header.sequence = Sequence(offset);
@@ -122,21 +126,40 @@ impl LogFile {
             };
             let (parts, _) = encode(&record, link)?;
             end.offset += parts.iter().map(|part| part.len() as u64).sum::<u64>();
-            let durably = false;
-            writes.push(Arc::clone(&self.file).submit(Operation::Write {
-                offset,
-                parts,
-                durably,
-            }));
+            let frame = offset..end.offset;
+            if !(is_awaited && frames.is_empty() && !tidewater_device::off('b') && buffer.hold(&frame, &parts)) {
+                frames.push((frame.clone(), parts));
+            }
             if end.offset <= kept_end {
-                self.recent.lock().push_back((offset..end.offset, record));
+                self.recent.lock().push_back((frame, record));
             }
         }
-        self.writes
-            .wait(is_awaited, join_all(writes))
-            .into_iter()
+        if frames.is_empty() {
+            return Ok(());
+        }
+        buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited))
+    }
+
+    /// Writes all of `frames` at once.
+    fn write(
+        &self,
+        frames: impl IntoIterator<Item = Frames>,
+        durably: bool,
+        is_awaited: bool,
+    ) -> io::Result<()> {
+        let mut end = 0;
+        let writes = join_all(frames.into_iter().map(|(place, parts)| {
+            end = place.end;
+            Arc::clone(&self.file).submit(Operation::Write {
+                offset: place.start,
+                parts,
+                durably,
+            })
+        }));
+        let waiter = if durably { &self.syncs } else { &self.writes };
+        (waiter.wait(is_awaited, writes).into_iter())
             .try_for_each(|result| result.map(drop))
-            .inspect_err(|error| self.keep_blocks_if_bad(error, end.offset))
+            .inspect_err(|error| self.keep_blocks_if_bad(error, end))
     }
 
     /// A file system frees the blocks of a failed append, and would give the same ones to the next log.
@@ -149,7 +172,13 @@ impl LogFile {
         }
     }
 
-    pub(super) fn sync(&self, is_awaited: bool) -> io::Result<()> {
+    /// Makes everything before `end` durable. If `buffer` has all that is not, that takes one durable write.
+    pub(super) fn sync(&self, end: End, buffer: &mut LogBuffer, is_awaited: bool) -> io::Result<()> {
+        let has_all = buffer.start() == Some(end.synced_bytes) && !tidewater_device::off('d');
+        buffer.drain(|held| self.write(held, has_all, is_awaited))?;
+        if has_all {
+            return Ok(());
+        }
         self.syncs
             .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync))
             .map(drop)

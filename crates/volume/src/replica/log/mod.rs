@@ -8,6 +8,7 @@
 //! takes records while the other is folded and the image is synced. After that sync the older segment is
 //! *retired*, and its file may be overwritten.
 
+mod buffer;
 mod file;
 mod segment;
 
@@ -18,6 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
+use self::buffer::{LogBuffer, Remains};
 use self::file::{End, LogFile, RECORD_BYTES_MAX, RECORD_WRITES_MAX};
 use self::segment::Marks;
 pub(super) use self::segment::{Progress, Records, Segment};
@@ -27,7 +29,7 @@ use crate::crash;
 use crate::error::{Corruption, VolumeError};
 use crate::log::Record;
 use crate::state::{JournalOffset, RecoveryPoint, Staging};
-use crate::storage::{Directory, File, Limits};
+use crate::storage::{Directory, File, Limits, Operation, block_on};
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -55,6 +57,7 @@ pub(super) struct StandbyLog {
     older: Option<Arc<Segment<LogFile>>>,
     current: Arc<Segment<LogFile>>,
     end: End,
+    buffer: LogBuffer,
     /// The current file is at least this long.
     prepared_bytes: u64,
     /// Where the current segment's last recovery point ends.
@@ -122,10 +125,11 @@ impl StandbyLog {
         let mut limits = directory.limits();
         limits.segment_bytes = (limits.segment_bytes)
             .min((directory.free_bytes()? / SEGMENTS_PER_FREE_SPACE).max(SEGMENT_BYTES_MIN));
-        Ok(Self::new(files, salt, 0, limits, size_bytes))
+        Ok(Self::new(directory, files, salt, 0, limits, size_bytes))
     }
 
     fn new(
+        directory: &dyn Directory,
         files: [Arc<dyn File>; 2],
         salt: u64,
         first: u64,
@@ -145,6 +149,7 @@ impl StandbyLog {
             size_bytes: size,
             older: None,
             end: End::default(),
+            buffer: LogBuffer::create(directory),
             prepared_bytes: 0,
             sealed_bytes: 0,
             unwritten: Vec::new(),
@@ -156,6 +161,28 @@ impl StandbyLog {
             tail: TailStarts::default(),
             durable_tail: None,
         }
+    }
+
+    /// Writes the frames that an earlier writer has left in the log's buffer to their file. Returns `false` if
+    /// any may have been lost. Call this before [`StandbyLog::open`], which empties the buffer.
+    pub(super) fn save_buffer(directory: &dyn Directory, salt: u64, first: u64) -> io::Result<bool> {
+        let Some(remains) = Remains::read(directory)? else {
+            return Ok(false);
+        };
+        if remains.frames.is_empty() {
+            return Ok(true);
+        }
+        let mut numbers = first..=first.saturating_add(1);
+        let Some(number) = numbers.find(|it| remains.belong_to(salt.wrapping_add(*it))) else {
+            return Ok(false);
+        };
+        let file = directory.open(Path::new(LOG_FILES[usize::from(number % 2 == 1)]))?;
+        let file = file.ok_or(Corruption::JournalMissing)?;
+        file.claim()?;
+        let write = Operation::write(remains.offset, remains.frames);
+        let written = block_on(file.submit(write))
+            .inspect_err(|error| tracing::warn!(%error, "cannot save a standby's unflushed writes"));
+        Ok(written.is_ok())
     }
 
     /// Opens the segments from `first` on, with all their recovery points durable and unfolded.
@@ -171,7 +198,7 @@ impl StandbyLog {
             let file = directory.open(Path::new(name))?;
             file.ok_or_else(|| io::Error::from(Corruption::JournalMissing))
         });
-        let mut log = Self::new([even?, odd?], salt, first, directory.limits(), size_bytes);
+        let mut log = Self::new(directory, [even?, odd?], salt, first, directory.limits(), size_bytes);
         log.saved = saved;
         log.end = log.recover(&Arc::clone(&log.current))?;
         let next = log.next_segment();
@@ -430,7 +457,7 @@ impl StandbyLog {
         };
         self.current
             .file
-            .append(&mut self.end, records, kept_end, is_awaited)
+            .append(&mut self.end, &mut self.buffer, records, kept_end, is_awaited)
     }
 
     /// Notes that the writes so far make the disk equal to `cut`.
@@ -489,7 +516,8 @@ impl StandbyLog {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
-        self.current.file.sync(self.tail.end().is_some())?;
+        let is_awaited = self.tail.end().is_some();
+        (self.current.file).sync(self.end, &mut self.buffer, is_awaited)?;
         self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {

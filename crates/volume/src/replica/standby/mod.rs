@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
-use super::log::{LOG_FILES, Segment, StandbyLog};
+use super::log::{Segment, StandbyLog};
 use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::snapshot::CopyOnWriteImage;
@@ -499,7 +499,7 @@ impl Replica {
                 state.staging = Staging::Nothing;
             })?;
             inner.area = StagingArea::Empty;
-            self.remove_files(LOG_FILES)?;
+            self.remove_log()?;
             self.remove_files(SPILL_FILES)?;
         }
         Ok(())

@@ -10,7 +10,7 @@ use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::replica::log::{LOG_FILES, StandbyLog};
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
-use crate::storage::{is_corrupt, set_log_aside_if_bad};
+use crate::storage::{Piece, free_memory, is_corrupt, set_log_aside_if_bad};
 
 impl Replica {
     /// Takes note of an error, after which the files must be read again.
@@ -98,7 +98,7 @@ impl Replica {
                     &rustix::io::Errno::IO.into(),
                 );
             }
-            self.remove_files(LOG_FILES)?;
+            self.remove_log()?;
             self.remove_files(SPILL_FILES)?;
             self.remove_files(JOURNAL_FILES)?;
         }
@@ -156,7 +156,27 @@ impl Replica {
         })?;
         folder.segment = None;
         inner.area = StagingArea::Spill(spill);
+        self.remove_log()
+    }
+
+    /// The state file must no longer name the log.
+    pub(super) fn remove_log(&self) -> io::Result<()> {
+        free_memory(&*self.directory, Piece::Frames);
         self.remove_files(LOG_FILES)
+    }
+
+    /// Puts what the log's buffer holds into the log, or else admits a loss.
+    ///
+    /// After a loss the buffer is ignored. The files may have been rolled back, and its frames would not fit those.
+    fn save_log_buffer(&self, salt: u64, first: u64) -> io::Result<()> {
+        let cache = self.state.get().cache;
+        if cache == Cache::Lost
+            || StandbyLog::save_buffer(&*self.directory, salt, first)?
+            || cache == Cache::Empty
+        {
+            return Ok(());
+        }
+        self.state.update(|state| state.cache = Cache::Lost)
     }
 
     pub(super) fn remove_files(&self, names: [&str; 2]) -> io::Result<()> {
@@ -175,13 +195,14 @@ impl Replica {
         match staging {
             Staging::Nothing | Staging::CutOver => Ok((None, StagingArea::Empty)),
             Staging::Journal { salt, first, saved } => {
-                self.remove_files(LOG_FILES)?;
+                self.remove_log()?;
                 self.empty_journal(folder, salt, first, saved)
             }
             Staging::Log { salt, first, saved } => {
                 // A crash during a catch-up's move may have left the files at its other end.
                 self.remove_files(SPILL_FILES)?;
                 self.remove_files(JOURNAL_FILES)?;
+                self.save_log_buffer(salt, first)?;
                 let log = StandbyLog::open(directory, size_bytes, salt, first, saved)?;
                 self.empty_log(folder, log)
             }
@@ -190,7 +211,7 @@ impl Replica {
                 index_bytes,
                 is_sealed,
             } => {
-                self.remove_files(LOG_FILES)?;
+                self.remove_log()?;
                 let spill = Spill::open(directory, SPILL_FILES, size_bytes, salt, index_bytes)?;
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));

@@ -1,6 +1,6 @@
 //! The files in `/dev/shm` through which a killed agent leaves things to the next one.
 //!
-//! A copy's [`Memory`] is such a file. Its first page has the path of the copy's directory, so that the
+//! Each piece of a copy's [`Memory`] is such a file. Its first page has the path of the copy's directory, so that the
 //! file of a copy that was never opened again can be told from one that is still needed.
 
 use std::ffi::OsStr;
@@ -18,11 +18,10 @@ use rustix::fs::FallocateFlags;
 
 use super::LocalDirectory;
 use crate::storage::queue::read_all;
-use crate::storage::{Mapping, Memory};
+use crate::storage::{Mapping, Memory, Piece};
 use crate::units::{ByteRange, in_memory};
 
 pub(super) const DIRECTORY: &str = "/dev/shm";
-const PREFIX: &str = "tidewater-writes-";
 /// The room for the path of the copy's directory.
 const PATH_BYTES: u64 = 4096;
 /// Write buffers leave this much for the record of flushes, without which a kill during a sync counts as a power
@@ -80,14 +79,27 @@ pub(super) fn remove_unused(
     }
 }
 
+fn prefix_of(piece: Piece) -> &'static str {
+    match piece {
+        Piece::Writes => "tidewater-writes-",
+        Piece::Frames => "tidewater-frames-",
+    }
+}
+
 /// Frees the memory of the copies that were removed while no agent was running. It blocks.
 pub fn remove_orphaned_memory() {
-    remove_unused(Path::new(DIRECTORY), PREFIX, |name, file| {
+    for piece in [Piece::Writes, Piece::Frames] {
+        remove_orphans(prefix_of(piece));
+    }
+}
+
+fn remove_orphans(prefix: &str) {
+    remove_unused(Path::new(DIRECTORY), prefix, |name, file| {
         let mut path = vec![0; in_memory(PATH_BYTES)];
         read_all(file, &mut path, 0)?;
         path.retain(|byte| *byte != 0);
         let is_found =
-            name_for(PREFIX, OsStr::from_bytes(&path).as_ref()).is_ok_and(|it| *it == *name);
+            name_for(prefix, OsStr::from_bytes(&path).as_ref()).is_ok_and(|it| *it == *name);
         let metadata = file.metadata()?;
         if is_found {
             return Ok(false);
@@ -104,8 +116,8 @@ pub fn remove_orphaned_memory() {
 }
 
 impl LocalDirectory {
-    fn memory_path(&self) -> io::Result<PathBuf> {
-        Ok(Path::new(DIRECTORY).join(name_for(PREFIX, &self.0)?))
+    fn memory_path(&self, piece: Piece) -> io::Result<PathBuf> {
+        Ok(Path::new(DIRECTORY).join(name_for(prefix_of(piece), &self.0)?))
     }
 }
 
@@ -117,8 +129,8 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Memory for LocalDirectory {
-    fn create(&self, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
-        let path = self.memory_path()?;
+    fn create(&self, piece: Piece, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
+        let path = self.memory_path(piece)?;
         // The file is a new one, because a stalled thread may still write to the last.
         let draft = path.with_extension("new");
         unless_missing(fs::remove_file(&draft))?;
@@ -137,8 +149,8 @@ impl Memory for LocalDirectory {
         Ok(Box::new(mapping))
     }
 
-    fn open(&self) -> io::Result<Option<Box<dyn Mapping>>> {
-        let path = self.memory_path()?;
+    fn open(&self, piece: Piece) -> io::Result<Option<Box<dyn Mapping>>> {
+        let path = self.memory_path(piece)?;
         // Anybody can take a name that is free, and that must not keep the copy from being opened.
         if !fs::symlink_metadata(&path).is_ok_and(|found| is_own(&found)) {
             return Ok(None);
@@ -149,8 +161,8 @@ impl Memory for LocalDirectory {
         )?)))
     }
 
-    fn remove(&self) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.memory_path()?)).map(drop)
+    fn remove(&self, piece: Piece) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.memory_path(piece)?)).map(drop)
     }
 }
 

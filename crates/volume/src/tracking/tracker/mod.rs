@@ -37,7 +37,7 @@ use crate::image::Image;
 use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::StateFile;
-use crate::storage::{Directory, block_on, unblock};
+use crate::storage::{Directory, Piece, block_on, unblock};
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
@@ -273,7 +273,7 @@ fn remove_files(directory: &dyn Directory) {
     let names = [file_name(0), file_name(1), LOG_FILE.into()];
     let removals = names.iter().map(|name| directory.remove(name));
     for error in removals
-        .chain([directory.memory().remove()])
+        .chain([directory.memory().remove(Piece::Writes)])
         .filter_map(Result::err)
     {
         tracing::warn!(%error, "cannot remove a log");
