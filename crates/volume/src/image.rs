@@ -375,7 +375,7 @@ impl Image {
             })
         });
         // Every write has ended by the time that this returns, also after an error.
-        let results = stream::iter(results).buffer_unordered(WRITE_DEPTH);
+        let results = stream::iter(results).buffer_unordered(if !gentle() { WRITE_DEPTH } else if data.first().is_some_and(|it| it.payload().len() > 100_000) { 1 } else { 16 });
         block_on(results.fold(Ok(()), async |all, result| all.and(result)))
     }
 
@@ -427,8 +427,8 @@ impl Image {
         loop {
             while let Some((run, bytes)) = runs.next_if(|_| {
                 result.is_ok()
-                    && in_flight.len() < WRITE_DEPTH
-                    && bytes_in_flight < WRITE_DEPTH_BYTES
+                    && in_flight.len() < if gentle() { 16 } else { WRITE_DEPTH }
+                    && bytes_in_flight < if gentle() { 1 << 19 } else { WRITE_DEPTH_BYTES }
             }) {
                 let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
                 let written = self.submit_write(run[0].bytes().start, parts);
@@ -760,3 +760,4 @@ fn adjacent_runs(
         Some((run, bytes.end - bytes.start))
     })
 }
+fn gentle() -> bool { tidewater_device::off('f') && std::thread::current().name() == Some("helper-receive") }

@@ -204,7 +204,7 @@ fn kills_at_any_two_moments_lose_no_buffered_write() {
         let mut acknowledged = 2;
         while acknowledged < 200 && write_to_tail(&volume, acknowledged).is_ok() && !disk.is_down() {
             acknowledged += 1;
-            if acknowledged % flushed_every == 0 && volume.replica().sync_sealed_writes().is_err() {
+            if acknowledged % flushed_every == 0 && volume.replica().sync_sealed_writes(|| ()).is_err() {
                 break;
             }
         }
@@ -247,7 +247,7 @@ fn a_flush_covers_buffered_writes_and_those_that_have_left_the_buffer() {
         let (disk, volume) = standby_with_buffered_write();
         let blocks = fastrand::u64(2..150);
         (2..blocks).for_each(|block| write_to_tail(&volume, block).unwrap());
-        volume.replica().sync_sealed_writes().unwrap();
+        volume.replica().sync_sealed_writes(|| ()).unwrap();
         disk.crash(Fault::PowerCut);
         disk.restart();
         let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();

@@ -134,8 +134,9 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Sends and flushes the frames that have been held.
     pub(crate) async fn write_held(&mut self) -> io::Result<()> {
-        let frames = std::mem::take(&mut self.held);
-        self.stream.write_all(&frames).await?;
+        self.stream.write_all(&self.held).await?;
+        self.held.clear();
+        if tidewater_device::off('h') { self.held = Vec::new(); }
         self.stream.flush().await
     }
 

@@ -9,9 +9,11 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
@@ -369,7 +371,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 .iter()
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
-                <= INLINE_BYTES_MAX;
+                <= if tidewater_device::off('i') && batch.iter().any(|(it, _)| matches!(it, Message::Tail{..})) || tidewater_device::off('i') && self.volume.replica().point().is_some() && !inbound.is_catching_up() { 4 << 20 } else { INLINE_BYTES_MAX };
         let apply = move |_: &Volume| {
             let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
@@ -381,8 +383,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         for (index, differing) in differing.into_iter().enumerate() {
             // A guest that waits for its write can then send its flush while the drive works.
             if first_sync == Some(index) {
-                replies.write_held().await?;
-                inbound.sync()?;
+                if tidewater_device::off('s') { replies.write_held().await?; }
+                let (mut sending, mut sent) = (pin!(replies.write_held()), None);
+                inbound.sync(|| sent = sending.as_mut().now_or_never())?;
+                match sent {
+                    Some(result) => result?,
+                    None => sending.await?,
+                }
                 durable = self.volume.durable_position();
             }
             replies.hold(&Reply::Applied { differing, durable }, &[])?;
@@ -409,7 +416,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
 
     /// Waits for `work`, and tells the sender now and then that this end is busy.
     async fn while_busy<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
-        let mut running = std::pin::pin!(work);
+        let mut running = pin!(work);
         loop {
             match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
                 Ok(result) => return Ok(result),

@@ -213,9 +213,9 @@ impl Inbound {
         Ok(differing)
     }
 
-    /// Carries out each [`Message::Sync`] of the last batch.
-    pub fn sync(&self) -> io::Result<()> {
-        self.volume.replica().sync_sealed_writes()
+    /// Carries out each [`Message::Sync`] of the last batch. It may call `meanwhile` while the drive works.
+    pub fn sync(&self, meanwhile: impl FnOnce()) -> io::Result<()> {
+        self.volume.replica().sync_sealed_writes(meanwhile)
     }
 
     /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
@@ -337,7 +337,7 @@ impl Inbound {
             Message::EarlyPoint { point, early, .. } => {
                 replica.seal_with_tail(point, early.through, true)?
             }
-            Message::Sync => replica.sync_sealed_writes()?,
+            Message::Sync => replica.sync_sealed_writes(|| ())?,
             Message::Point { point, durably } => {
                 self.is_catching_up = false;
                 replica.seal_point(point, durably || !self.has_sealed_point)?;

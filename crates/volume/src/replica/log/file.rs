@@ -74,12 +74,18 @@ impl Waiter {
     /// Waking a thread takes up to a fifth of this (`journal/parallel-flush.md`).
     const POLL_MAX: Duration = Duration::from_micros(250);
 
-    fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>) -> T {
+    /// Calls `meanwhile` once the drive has been given its work.
+    fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>, meanwhile: impl FnOnce()) -> T {
         let (mut work, started) = (pin!(work), Instant::now());
         let polls = is_awaited && self.was_quick.load(Relaxed);
+        let mut meanwhile = Some(meanwhile);
         let result = block_on(poll_fn(|context| {
             let polled = work.as_mut().poll(context);
-            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX {
+            if let Some(meanwhile) = meanwhile.take() {
+                poll_ring();
+                meanwhile();
+            }
+            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && !tidewater_device::off('p') {
                 if tidewater_device::off('y') { poll_ring(); std::thread::yield_now(); }
                 poll_ring();
                 context.waker().wake_by_ref();
@@ -137,7 +143,7 @@ impl LogFile {
         if frames.is_empty() {
             return Ok(());
         }
-        buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited))
+        buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited, || ()))
     }
 
     /// Writes all of `frames` at once.
@@ -146,6 +152,7 @@ impl LogFile {
         frames: impl IntoIterator<Item = Frames>,
         durably: bool,
         is_awaited: bool,
+        meanwhile: impl FnOnce(),
     ) -> io::Result<()> {
         let mut end = 0;
         let writes = join_all(frames.into_iter().map(|(place, parts)| {
@@ -157,7 +164,7 @@ impl LogFile {
             })
         }));
         let waiter = if durably { &self.syncs } else { &self.writes };
-        (waiter.wait(is_awaited, writes).into_iter())
+        (waiter.wait(is_awaited, writes, meanwhile).into_iter())
             .try_for_each(|result| result.map(drop))
             .inspect_err(|error| self.keep_blocks_if_bad(error, end))
     }
@@ -173,14 +180,14 @@ impl LogFile {
     }
 
     /// Makes everything before `end` durable. If `buffer` has all that is not, that takes one durable write.
-    pub(super) fn sync(&self, end: End, buffer: &mut LogBuffer, is_awaited: bool) -> io::Result<()> {
+    pub(super) fn sync(&self, end: End, buffer: &mut LogBuffer, is_awaited: bool, meanwhile: impl FnOnce()) -> io::Result<()> {
         let has_all = buffer.start() == Some(end.synced_bytes) && !tidewater_device::off('d');
-        buffer.drain(|held| self.write(held, has_all, is_awaited))?;
+        buffer.drain(|held| self.write(held, has_all, is_awaited, meanwhile))?;
         if has_all {
             return Ok(());
         }
         self.syncs
-            .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync))
+            .wait(is_awaited, Arc::clone(&self.file).submit(Operation::Sync), || ())
             .map(drop)
     }
 

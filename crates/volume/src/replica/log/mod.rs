@@ -502,22 +502,22 @@ impl StandbyLog {
     /// Makes the sealed recovery points durable, if they are not yet.
     pub(super) fn sync_points(&mut self) -> io::Result<()> {
         self.write_heard()?;
-        self.sync_sealed_writes()
+        self.sync_sealed_writes(|| ())
     }
 
     /// Like [`StandbyLog::sync_points`], but the newest position may stay in memory.
-    pub(super) fn sync_sealed_writes(&mut self) -> io::Result<()> {
-        self.unsynced_point.map_or(Ok(()), |_| self.sync())
+    pub(super) fn sync_sealed_writes(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
+        self.unsynced_point.map_or(Ok(()), |_| self.sync(meanwhile))
     }
 
     /// Makes all records durable, so that the sealed ones may be folded, and starts a new segment if
     /// one is due.
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, meanwhile: impl FnOnce()) -> io::Result<()> {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
         let is_awaited = self.tail.end().is_some();
-        (self.current.file).sync(self.end, &mut self.buffer, is_awaited)?;
+        (self.current.file).sync(self.end, &mut self.buffer, is_awaited, meanwhile)?;
         self.prepare_for_small_syncs()?;
         self.end.synced_bytes = self.end.offset;
         let Some(point) = self.unsynced_point.take() else {
@@ -570,7 +570,7 @@ impl StandbyLog {
     /// Makes the catch-up so far durable. It survives a restart once [`StandbyLog::staging`] is stored.
     pub(super) fn save_catch_up(&mut self) -> io::Result<()> {
         self.write_unsealed()?;
-        self.sync()?;
+        self.sync(|| ())?;
         self.saved = Some(self.current.place(self.end.offset));
         Ok(())
     }

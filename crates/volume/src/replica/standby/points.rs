@@ -36,11 +36,12 @@ impl Replica {
         self.seal(point, Some(through), durably)
     }
 
-    /// Makes the writes of every recovery point durable. The newest position may not be.
-    pub fn sync_sealed_writes(&self) -> io::Result<()> {
+    /// Makes the writes of every recovery point durable. The newest position may not be. If that needs the drive,
+    /// `meanwhile` is called while it works, and must not use this replica.
+    pub fn sync_sealed_writes(&self, meanwhile: impl FnOnce()) -> io::Result<()> {
         self.run_step(|inner| {
             if let StagingArea::Log(log) = &mut inner.area {
-                log.sync_sealed_writes()?;
+                log.sync_sealed_writes(meanwhile)?;
                 self.note_durable(log);
             }
             Ok(())

@@ -211,6 +211,27 @@ impl MappedFile {
     }
 }
 
+/// Copies `data` to `target`, where nobody is going to read it. An ordinary copy would first fetch the old bytes.
+///
+/// # Safety
+///
+/// `target` must be valid for writes of that length, and must not overlap `data`.
+unsafe fn copy_past_cache(data: &[u8], target: *mut u8) {
+    #[cfg(target_arch = "x86_64")]
+    if data.len() >= 4096 && (target.addr() | data.len()).is_multiple_of(16) && !tidewater_device::off('n') {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        // SAFETY: each piece is aligned and within both ranges. The fence orders the stores before any later one.
+        return unsafe {
+            for at in (0..data.len()).step_by(16) {
+                _mm_stream_si128(target.add(at).cast(), _mm_loadu_si128(data.as_ptr().add(at).cast()));
+            }
+            _mm_sfence();
+        };
+    }
+    // SAFETY: the caller has promised this.
+    unsafe { target.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
+}
+
 impl Mapping for MappedFile {
     /// A page that a full file system could not supply at its first use would kill the process.
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
@@ -248,7 +269,7 @@ impl Mapping for MappedFile {
     fn write(&self, data: &[u8], offset: u64) {
         let target = self.address(offset, data.len());
         // SAFETY: the bytes are mapped, and no reference to them exists, because reads go through the file.
-        unsafe { target.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
+        unsafe { copy_past_cache(data, target) };
     }
 
     fn publish(&self, word: u64, offset: u64) {
