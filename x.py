@@ -3,7 +3,36 @@ import sys,os,json,subprocess,shutil,tempfile
 bench,new,old,secs=sys.argv[1:5]
 d=tempfile.mkdtemp(dir=os.path.dirname(os.path.abspath(new)))
 steal=lambda:int(open('/proc/stat').readline().split()[8])
+import struct,collections,statistics as st
+def timeline(P,pat):
+    raw=open(P,'rb').read(); ev=sorted((t/1e3,n.decode(),c,i) for t,n,c,i in struct.iter_unpack('<Q4sHH',raw[64:64+16*struct.unpack('<Q',raw[:8])[0]]) if t)
+    tk=[e for e in ev if e[1]=='tak0']
+    if not tk: return
+    vh=tk[0][3]; ev=[e for e in ev if tk[0][0]+3e5<e[0]<tk[0][0]+9.5e5]; rx={e[3] for e in ev if e[1]=='frm_'}
+    nm=lambda e:e[1] if e[3]==vh else e[1].upper() if e[3] in rx else '.'+e[1]
+    if 'flushed' in pat or 'd1' in pat:
+        T=collections.defaultdict(list); n=0; t0=None; same=[]
+        for e in ev:
+            if e[1]=='tak0':
+                if n==0: n=tk.index(e)
+                if n%2==0 or 'd1' in pat: t0=e[0]; k=collections.Counter(); cpu=e[2]
+                n+=1
+            if t0 and nm(e)[0]!='.' and e[1][:3]!='lck': k[nm(e)]+=1; T[nm(e),k[nm(e)]].append(e[0]-t0)
+            if t0 and e[1]=='frm_': same.append(e[2]==cpu)
+        N=len(T['tak0',1]); print(*(f'{k[0].strip("_")}:{m:.0f}' for m,k in sorted((st.median(v),k) for k,v in T.items() if len(v)>N*.5)),'slp%.2f same%.2f'%(len(T['slp_',1])/N,st.mean(same or [0])))
+    else:
+        D=collections.defaultdict(list); o={}
+        for e in ev:
+            if e[1][3]=='0': o[e[1][:3],e[3]]=e[0]
+            elif (e[1][:3],e[3]) in o: D[nm(e)[:-1]].append(e[0]-o.pop((e[1][:3],e[3])))
+        print(*(f'{k}:{len(v)}x{st.median(v):.0f}={sum(v)/6500:.0f}%' for k,v in D.items()))
+        ev=[e for e in ev if nm(e)[:4] not in('.cqe','.sub') and e[1] not in('lck0','lck1','tak1','stg0','irq1','rep0','lrx0','sub0','sub1') and (e[1]!='stg1' or '1m' in pat)]
+        ev=[e for p,e in zip(ev,ev[1:]) if nm(p)!=nm(e)]; h=len(ev)//2; print(*(f'{nm(e).strip("_")}:{e[0]-ev[h][0]:.0f}' for e in ev[h:h+int(os.environ['P'])]))
 for spec in sys.argv[5:]:
+    P=os.environ.get('P') and '/dev/shm/commit-probe'
+    if P:
+        open(P,'wb').write(bytes(16<<20))
+        if not os.path.lexists(d+'/probe'): os.symlink(P,d+'/probe')
     v,only,pat,*fl=spec.split('/'); b=[]; s=steal()
     for x in v.split(','):
         p=old if x=='old' else f'{d}/tw-{x}'
@@ -22,4 +51,5 @@ for spec in sys.argv[5:]:
                 o.append(t)
             elif pat=='pg': o.append(f'{m[n]:.4g}')
         print(k.replace('+tls','').replace(' standby',''),*o,flush=True)
+    if P: timeline(P,pat); os.remove(P)
 shutil.rmtree(d)

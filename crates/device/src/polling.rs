@@ -102,9 +102,11 @@ impl Polling {
     /// `has_running` says whether any of its requests are running.
     pub fn should_poll(&mut self, now: Instant, has_running: bool) -> bool {
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
-        (self.experiment.allows_polling() || crate::off('x')) && !crate::off('p')
+        let polls = (self.experiment.allows_polling() || crate::off('x')) && !crate::off('p')
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
-            && now - start < self.poll_max
+            && now - start < self.poll_max;
+        if polls && crate::off('z') { std::thread::yield_now(); }
+        polls
     }
 }
 

@@ -130,7 +130,8 @@ impl<D: Disk> Requests<D> {
         loop {
             let mut has_worked = self.take_requests(setup);
             if !has_worked && !self.polling.should_poll(now, !self.running.is_empty()) {
-                return false;
+tidewater_device::mark(b"slp_");
+return false;
             }
             // The first look starts the new requests, which gives the drive something to do.
             let ended = self.next_finished().or_else(|| {
@@ -181,7 +182,9 @@ impl<D: Disk> Requests<D> {
                     self.polling.found_work(Instant::now);
                     self.polling.count_request(Instant::now);
                     self.load.count_request(self.last_ring);
-                    self.start(setup, self.last_ring, head);
+                    tidewater_device::mark(b"tak0");
+self.start(setup, self.last_ring, head);tidewater_device::mark(b"tak1");
+
                     empty_rings = 0;
                 }
                 Ok(None) => {}
@@ -258,9 +261,11 @@ impl<D: Disk> Requests<D> {
                 disable_broken_ring(setup, job.ring, &error);
             }
         }
-        for ring in &mut setup.rings {
+        tidewater_device::mark(b"irq0");
+for ring in &mut setup.rings {
             ring.call_if_due(&setup.memory);
-        }
+        }tidewater_device::mark(b"irq1");
+
     }
 }
 

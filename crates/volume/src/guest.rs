@@ -405,7 +405,9 @@ impl Volume {
             Staging::OnThisThread => Patience::Brief,
             Staging::OnHelper => Patience::None,
         };
-        let staged = tracker.stage(write, patience)?;
+        tidewater_device::mark(b"stg0");
+let staged = tracker.stage(write, patience)?;tidewater_device::mark(b"stg1");
+
         if staged == Staged::Yes {
             self.count_write(write);
         }

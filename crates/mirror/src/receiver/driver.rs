@@ -256,7 +256,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 // The acknowledgement of a recovery point takes the earlier ones along.
                 let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
                 if !is_point_next || inbound.is_catching_up() {
-                    self.replies.lock().await.write_held().await?;
+                    tidewater_device::mark(b"rep0");
+self.replies.lock().await.write_held().await?;tidewater_device::mark(b"rep1");
+
                     if follows_point {
                         self.pause(retire).await;
                     }
@@ -376,7 +378,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
         };
-        let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
+        tidewater_device::mark(b"app0");
+let (inbound, differing) = self.run_in_order(is_quick, apply).await?;tidewater_device::mark(b"app1");
+
         self.order.borrow_mut().applied(differing.len());
         let mut durable = self.volume.durable_position();
         let mut replies = self.replies.lock().await;
@@ -385,7 +389,10 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if first_sync == Some(index) {
                 if tidewater_device::off('s') { replies.write_held().await?; }
                 let (mut sending, mut sent) = (pin!(replies.write_held()), None);
-                inbound.sync(|| sent = sending.as_mut().now_or_never())?;
+                inbound.sync(|| {tidewater_device::mark(b"rep0");
+sent = sending.as_mut().now_or_never();tidewater_device::mark(b"rep1");
+})?;tidewater_device::mark(b"syn_");
+
                 match sent {
                     Some(result) => result?,
                     None => sending.await?,

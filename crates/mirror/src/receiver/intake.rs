@@ -112,7 +112,8 @@ impl Intake<'_> {
                 earlier_bytes = *bytes_sent;
                 admission = Some(self.lanes.admit(self.table, StreamId::of(key)));
             }
-            let bytes_read = frames.bytes_read() + self.lanes.bytes_read();
+            tidewater_device::mark(b"frm_");
+let bytes_read = frames.bytes_read() + self.lanes.bytes_read();
             target.heard(earlier_bytes.saturating_add(bytes_read));
 
             let clearance = self.order.borrow_mut().arrive(&message, self.volume);

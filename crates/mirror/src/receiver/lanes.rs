@@ -173,7 +173,9 @@ impl IncomingLane {
                 let bytes_before = frames.bytes_read();
                 let ((number, message), payload) = frames.read().await?;
                 (junction.bytes_read).fetch_add(frames.bytes_read() - bytes_before, Relaxed);
-                let Ticket { clearance, done } = junction.ticket(number).await?;
+                tidewater_device::mark(b"lrx0");
+let Ticket { clearance, done } = junction.ticket(number).await?;tidewater_device::mark(b"lrx1");
+
                 done.send(junction.take_in((message, payload), clearance))
                     .ok();
             }

@@ -123,7 +123,9 @@ impl Jobs {
                     self.read(number, &copy_batch)?
                 }
             };
-            let sent_bytes = writer.write(&(number, message), &payload).await?;
+            tidewater_device::mark(b"lan0");
+let sent_bytes = writer.write(&(number, message), &payload).await?;tidewater_device::mark(b"lan1");
+
             self.uncounted_bytes.fetch_add(sent_bytes, Relaxed);
             fare.settle(sent_bytes);
         }

@@ -249,7 +249,8 @@ impl Line {
             self.changed.notify_one();
         }
         if let Some((frames, mut writer)) = frames.filter(|(frames, _)| !frames.is_empty()) {
-            for frame in frames {
+            tidewater_device::mark(b"snd0");
+for frame in frames {
                 outbound.sending(now);
                 writer.hold(&frame.message, &frame.payload)?;
             }
@@ -258,7 +259,8 @@ impl Line {
             if writing.poll_unpin(context)?.is_pending() {
                 wire.writing = Some(writing);
             }
-            outbound.count_sent(bytes);
+            tidewater_device::mark(b"snd1");
+outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
         (self.is_busy).store(
@@ -287,7 +289,8 @@ impl Wire {
             let Poll::Ready(Some(reply)) = self.replies.poll_next_unpin(context) else {
                 return false;
             };
-            self.unhandled.push_back(reply.map_err(Error::from));
+            tidewater_device::mark(b"ack_");
+self.unhandled.push_back(reply.map_err(Error::from));
         }
         true
     }

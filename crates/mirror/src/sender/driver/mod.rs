@@ -275,7 +275,8 @@ impl Stream<'_> {
         let placeholder = item.placeholder(self.mirror.volume.size_bytes());
         self.lanes.measure(item.payload_bytes(), Instant::now());
         let fare = self.budget.fare(item.payload_bytes(), charged);
-        self.lanes.jobs.push(Job { number, item, fare });
+        tidewater_device::mark(b"job_");
+self.lanes.jobs.push(Job { number, item, fare });
         placeholder.into()
     }
 

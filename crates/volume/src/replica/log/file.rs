@@ -78,7 +78,8 @@ impl Waiter {
     fn wait<T>(&self, is_awaited: bool, work: impl Future<Output = T>, meanwhile: impl FnOnce()) -> T {
         let (mut work, started) = (pin!(work), Instant::now());
         let polls = is_awaited && self.was_quick.load(Relaxed);
-        let mut meanwhile = Some(meanwhile);
+        tidewater_device::mark(b"wai0");
+let mut meanwhile = Some(meanwhile);
         let result = block_on(poll_fn(|context| {
             let polled = work.as_mut().poll(context);
             if let Some(meanwhile) = meanwhile.take() {
@@ -86,13 +87,14 @@ impl Waiter {
                 meanwhile();
             }
             if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && !tidewater_device::off('p') {
-                if tidewater_device::off('y') { poll_ring(); std::thread::yield_now(); }
+                if tidewater_device::off('z') { poll_ring(); std::thread::yield_now(); }
                 poll_ring();
                 context.waker().wake_by_ref();
             }
             polled
         }));
-        self.was_quick
+        tidewater_device::mark(b"wai1");
+self.was_quick
             .store(started.elapsed() < Self::POLL_MAX, Relaxed);
         result
     }

@@ -28,7 +28,9 @@ impl Replica {
     /// folded. Returns false if there was nothing to do. The stream can go on meanwhile.
     pub fn fold_some(&self) -> io::Result<bool> {
         let mut folder = self.folder.lock();
-        let result = self.fold_or_retire(&mut folder);
+        tidewater_device::mark(b"fol0");
+let result = self.fold_or_retire(&mut folder);tidewater_device::mark(b"fol1");
+
         if result.is_err() {
             folder.segment = None;
             self.distrust_staging(&mut self.inner.lock());
@@ -107,7 +109,9 @@ impl Replica {
             StagingArea::Log(log) => log.is_fold_overdue(),
             _ => false,
         };
-        while is_overdue() && self.fold_some()? {}
+        tidewater_device::mark(b"lck0");
+while is_overdue() && self.fold_some()? {}tidewater_device::mark(b"lck1");
+
         Ok(())
     }
 

@@ -542,7 +542,9 @@ impl Ring {
             field.store(value, SeqCst);
         }
         let before = self.word(self.places.submitted).fetch_add(1, SeqCst);
-        self.enter(1, 0);
+        tidewater_device::mark(b"rec0");
+self.enter(1, 0);tidewater_device::mark(b"rec1");
+
         self.word(self.places.accepted).load(SeqCst) != before
     }
 

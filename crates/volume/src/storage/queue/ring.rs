@@ -180,7 +180,9 @@ impl Ring {
         }
         self.take_completions();
         while self.has_unsubmitted() {
-            self.enter(0);
+tidewater_device::mark(b"sub0");
+self.enter(0);tidewater_device::mark(b"sub1");
+
             self.take_completions();
         }
     }
@@ -316,7 +318,8 @@ impl Entry {
     }
 
     fn complete(mut self, result: i32) {
-        let result = self
+if !super::is_blocking() || self.transfer.flush.is_some() {tidewater_device::mark(b"cqe_");
+}        let result = self
             .receipt
             .result()
             .unwrap_or(match self.transfer.direction {
