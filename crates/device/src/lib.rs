@@ -11,7 +11,7 @@ use std::ops::Range;
 
 pub use buffer::Buffer;
 use bytes::Bytes;
-pub use polling::Polling;
+pub use polling::{Polling, give_way};
 
 /// The size of a sector. Every request's offset and length is a multiple of it.
 pub const SECTOR_BYTES: u64 = 512;

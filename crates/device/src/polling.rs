@@ -9,6 +9,7 @@
 //! an experiment tells it from one that goes as fast as it is answered. So now and then a few
 //! requests are served in the other way, and the two rates are compared.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 /// The longest time for which a thread polls (see `journal/serving.md`).
@@ -33,6 +34,34 @@ const DOUBTS_MAX: u8 = 3;
 const GAIN_MIN: f64 = 1.08;
 /// Polling also pays from this many requests a second on, because a sleep would save little.
 const ALWAYS_FROM_RATE: f64 = 40_000.0;
+
+/// A thread that has to wait this long for its processor has lost it to unrelated work, for a time slice.
+const CROWDED_AFTER: Duration = Duration::from_micros(500);
+/// It then does not poll for this many times as long, which bounds what polling costs on a starved machine.
+const CROWDED_FACTOR: u32 = 50;
+const CROWDED_TIME_MAX: Duration = Duration::from_millis(500);
+
+thread_local! {
+    static CROWDED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Lets any thread run that wants this one's processor, and returns whether this one may go on polling.
+///
+/// The kernel often wakes the guest's thread, or a worker of the drive, on the very processor that polls for it.
+/// But where other work wants the processor too, a thread that sleeps gets it back sooner than one that polls.
+pub fn give_way() -> bool {
+    if crate::off('z') { return true; }
+    let before = Instant::now();
+    if CROWDED_UNTIL.get().is_some_and(|until| before < until) {
+        return false;
+    }
+    std::thread::yield_now();
+    let lost = before.elapsed();
+    if lost >= CROWDED_AFTER && !crate::off('c') {
+        CROWDED_UNTIL.set(Some(before + lost + (lost * CROWDED_FACTOR).min(CROWDED_TIME_MAX)));
+    }
+    true
+}
 
 /// The recent waits of one connection.
 #[derive(Debug)]
@@ -105,8 +134,7 @@ impl Polling {
         let polls = (self.experiment.allows_polling() || crate::off('x')) && !crate::off('p')
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
             && now - start < self.poll_max;
-        if polls && crate::off('z') { std::thread::yield_now(); }
-        polls
+        polls && give_way()
     }
 }
 

@@ -84,6 +84,9 @@ fn on_tidewater(
     } = comparison;
     let builder = product.on_drives(options.link_mbit, &HOSTS[..2], comparison.empty_drives()?);
     with_cluster(builder.nbd_sockets(true), |cluster| {
+        if !options.shared_processors && !product.label.contains('u') {
+            super::surroundings::separate_processors(cluster, &HOSTS[..2])?;
+        }
         let disk = Imported::new(cluster, DISK, HOSTS[0], content)?;
         let Endpoint::Nbd { uri, .. } = disk.following(Protocol::NbdSocket)?.endpoint else {
             bail!("the disk has no NBD export");

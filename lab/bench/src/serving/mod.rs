@@ -51,6 +51,9 @@ pub(crate) struct Options {
     /// Put the disks in --dir, and not on a drive in memory for each host
     #[arg(long)]
     shared_disk: bool,
+    /// Let the agents of all hosts use the same processors, instead of a share each
+    #[arg(long)]
+    shared_processors: bool,
 }
 
 #[derive(Debug)]
@@ -270,6 +273,9 @@ impl<'a> Comparison<'a> {
         let builder =
             product.on_drives(self.options.link_mbit, &HOSTS[..state.host_count()], drives);
         with_cluster(builder, |cluster| {
+            if !self.options.shared_processors && !product.label.contains('u') {
+                surroundings::separate_processors(cluster, &HOSTS[..state.host_count()])?;
+            }
             let mut disk = Imported::new(cluster, DISK, state.first_host(), &self.content)?;
             let _neighbours = state.arrange(cluster, product.guests)?;
             disk.host = cluster.node(HOSTS[0]);

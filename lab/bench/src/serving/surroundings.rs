@@ -1,12 +1,14 @@
 //! What else happens to a disk, or on its host, while its guest is measured.
 
 use std::{
+    process::Command,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
 
-use anyhow::Result;
-use tidewater_rig::{Cluster, MoveState, StandbyState, TIMEOUT, wait_for};
+use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use tidewater_rig::{Cluster, MoveState, Run, StandbyState, TIMEOUT, wait_for};
 
 use super::{DISK, HOSTS};
 use crate::{
@@ -158,4 +160,23 @@ impl Surroundings {
             Ok(cluster.cli().move_start(DISK, &flags)?.id)
         })
     }
+}
+
+/// Gives the agent of each of `hosts` an equal share of the processors, which the others' agents do not use.
+///
+/// The kernel wakes the reader of a local socket on its writer's processor. An owner and its standby would then take
+/// turns, where two real hosts work at once.
+pub(super) fn separate_processors(cluster: &Cluster, hosts: &[&str]) -> Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let all = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu));
+    let all = Vec::from_iter(all.map(|cpu| cpu.to_string()));
+    for (host, share) in hosts.iter().zip(all.chunks(all.len().div_ceil(hosts.len()))) {
+        let agent = (cluster.node(host).process_id()).context("an agent has ended")?;
+        // This fails if one of the agent's threads ends meanwhile.
+        wait_for("an agent to get its processors", TIMEOUT, || {
+            let arguments = ["-acp", &share.join(","), &agent.to_string()];
+            Command::new("taskset").args(arguments).run()
+        })?;
+    }
+    Ok(())
 }

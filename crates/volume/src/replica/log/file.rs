@@ -86,8 +86,7 @@ let mut meanwhile = Some(meanwhile);
                 poll_ring();
                 meanwhile();
             }
-            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && !tidewater_device::off('p') {
-                if tidewater_device::off('z') { poll_ring(); std::thread::yield_now(); }
+            if polls && polled.is_pending() && started.elapsed() < Self::POLL_MAX && !tidewater_device::off('p') && tidewater_device::give_way() {
                 poll_ring();
                 context.waker().wake_by_ref();
             }
