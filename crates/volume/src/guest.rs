@@ -83,8 +83,8 @@ impl Volume {
         let mut reply = Reply::Done;
         // A read may take effect at any moment after it has arrived, so the standby's sign of life
         // can travel while the drive works.
-        let ticket = matches!(request, Request::Read { .. })
-            .then(|| self.sync_acks().take_ticket())
+        let mut ticket = matches!(request, Request::Read { .. })
+            .then(|| self.sync_acks().take_ticket(0))
             .flatten();
         match request {
             Request::Read { offset, length } => {
@@ -142,6 +142,8 @@ impl Volume {
                 .map_or(Sequence::ZERO, |it| it.front().logged);
             needed.synced = needed.received;
         } else if is_write {
+            // The write and its flush then share a packet.
+            ticket = self.sync_acks().take_ticket(self.backpressure.written());
             self.flush_if_expected();
         }
         // Even a read waits until the standby has every write that it may have seen.

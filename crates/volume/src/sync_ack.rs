@@ -60,8 +60,8 @@ pub(crate) struct Ticket {
 /// A stream that guests' own threads can drive, so that their requests need no change of thread.
 pub trait StandbyLine: Debug + Send + Sync {
     /// Has the stream send what guests want. Returns `false` if that is left to the stream's own thread.
-    /// Guests have written `new_bytes` since the last call.
-    fn call(self: Arc<Self>, new_bytes: u64) -> bool;
+    /// Guests have written `new_bytes` since the last call, which may also be one that `starts_flush`.
+    fn call(self: Arc<Self>, new_bytes: u64, starts_flush: bool) -> bool;
 }
 
 /// Where guests' requests and the stream to a sync standby meet.
@@ -195,10 +195,14 @@ impl SyncAckWaiter {
         }
     }
 
-    /// Asks the standby for a sign of life, without waiting. Returns `None` if guests wait for no
-    /// standby.
-    pub(crate) fn take_ticket(&self) -> Option<Ticket> {
-        self.ask(StandbyProgress::default(), None, Asker::Guest)
+    /// Asks the standby for a sign of life and for the writes up to `written`, without waiting. Returns `None` if
+    /// guests wait for no standby.
+    pub(crate) fn take_ticket(&self, written: u64) -> Option<Ticket> {
+        let needed = StandbyProgress {
+            written,
+            ..StandbyProgress::default()
+        };
+        self.ask(needed, None, Asker::Guest)
     }
 
     /// Asks the standby to sync the batches up to `sealed`, which no more writes can join, without waiting.
@@ -219,13 +223,14 @@ impl SyncAckWaiter {
             return;
         }
         let new_bytes = needed.written.saturating_sub(state.wanted.written);
+        let starts_flush = needed.synced > state.wanted.synced && !tidewater_device::off('o');
         state.wanted = state.wanted.join(needed);
         let lines = Arc::clone(&state.lines);
         let has_line = |(standby, _): &(CopyId, _)| lines.iter().any(|(copy, _)| copy == standby);
         let mut is_handled = asker == Asker::Guest && state.standbys.iter().all(has_line);
         drop(state);
         for (_, line) in lines.iter().filter(|_| asker == Asker::Guest) {
-            is_handled &= Arc::clone(line).call(new_bytes);
+            is_handled &= Arc::clone(line).call(new_bytes, starts_flush);
         }
         if !is_handled {
             self.wanted.notify_waiters();

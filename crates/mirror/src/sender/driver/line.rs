@@ -297,7 +297,7 @@ self.unhandled.push_back(reply.map_err(Error::from));
 }
 
 impl StandbyLine for Line {
-    fn call(self: Arc<Self>, new_bytes: u64) -> bool {
+    fn call(self: Arc<Self>, new_bytes: u64, starts_flush: bool) -> bool {
         let thread = THIS_THREAD.with(|thread| *thread);
         let mut post = self.post.lock();
         let is_here = post
@@ -333,8 +333,9 @@ impl StandbyLine for Line {
         drop(post);
         if let Some((runtime, shift)) = new {
             runtime.spawn(shift.run());
-        } else if is_here && new_bytes > BYTES_MAX {
-            // The lanes can then carry this write while the next is being staged.
+        } else if is_here && (new_bytes > BYTES_MAX || starts_flush) {
+            // The lanes can then carry a large write while the next is being staged. Of a flush's two syncs, the
+            // standby's has the longer way, so it starts first.
             poll_lines();
         }
         true
