@@ -11,15 +11,22 @@ def timeline(P,pat):
     vh=tk[0][3]; ev=[e for e in ev if tk[0][0]+3e5<e[0]<tk[0][0]+9.5e5]; rx={e[3] for e in ev if e[1]=='frm_'}
     nm=lambda e:e[1] if e[3]==vh else e[1].upper() if e[3] in rx else '.'+e[1]
     if 'flushed' in pat or 'd1' in pat:
-        T=collections.defaultdict(list); n=0; t0=None; same=[]
+        C=[]; n=0; same=[]
         for e in ev:
             if e[1]=='tak0':
                 if n==0: n=tk.index(e)
-                if n%2==0 or 'd1' in pat: t0=e[0]; k=collections.Counter(); cpu=e[2]
+                if n%2==0 or 'd1' in pat: C.append([]); cpu=e[2]
                 n+=1
-            if t0 and nm(e)[0]!='.' and e[1][:3]!='lck': k[nm(e)]+=1; T[nm(e),k[nm(e)]].append(e[0]-t0)
-            if t0 and e[1]=='frm_': same.append(e[2]==cpu)
-        N=len(T['tak0',1]); print(*(f'{k[0].strip("_")}:{m:.0f}' for m,k in sorted((st.median(v),k) for k,v in T.items() if len(v)>N*.5)),'slp%.2f same%.2f'%(len(T['slp_',1])/N,st.mean(same or [0])))
+            if C and nm(e)[0]!='.' and e[1][:3] not in('lck','sub','wai') and e[1] not in('tak1','stg0') and not(C[-1] and C[-1][-1][0]==nm(e)): C[-1].append((nm(e),e[0]))
+            if C and e[1]=='frm_': same.append(e[2]==cpu)
+        L=sorted((b[0][1]-a[0][1],a) for a,b in zip(C,C[1:]))
+        print('p10/50/90/99/mean',*(round(L[int(len(L)*q)][0]) for q in(.1,.5,.9,.99)),round(st.mean(l for l,_ in L)),'slp%.2f same%.2f'%(st.mean(any(k=='slp_' for k,_ in c) for c in C),st.mean(same or [0])))
+        mid=L[int(len(L)*.35):int(len(L)*.65)]; T=collections.defaultdict(list)
+        for _,c in mid:
+            k=collections.Counter()
+            for a,t in c: k[a]+=1; T[a,k[a]].append(t-c[0][1])
+        print(*(f'{k[0].strip("_")}:{m:.0f}' for m,k in sorted((st.median(v),k) for k,v in T.items() if len(v)>len(mid)*.5)))
+        for i in range(int(os.environ.get('R',0))): c=L[len(L)//2+i][1]; print(' raw',*(f'{a.strip("_")}:{t-c[0][1]:.0f}' for a,t in c))
     else:
         D=collections.defaultdict(list); o={}
         for e in ev:
