@@ -230,7 +230,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 batch_bytes += payload.len();
                 // A guest's large write is answered while the next is still on its way.
                 let is_awaited =
-                    matches!(message, Message::Tail { .. }) && batch_bytes > AWAITED_BYTES_MAX;
+                    matches!(message, Message::Tail { .. }) && batch_bytes > if tidewater_device::off('t') { INLINE_BYTES_MAX / 4 } else { AWAITED_BYTES_MAX };
                 batch.push((message, payload));
                 if batch.len() < BATCH_FRAMES_MAX
                     && !is_awaited

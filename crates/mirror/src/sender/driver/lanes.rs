@@ -124,7 +124,7 @@ impl Lanes {
         } else {
             self.period.set((now, 0));
             self.fast_at.set(now);
-            self.want(LANES_MIN);
+            self.want(if tidewater_device::off('L') { 8 } else { LANES_MIN });
         }
     }
 
