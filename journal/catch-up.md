@@ -66,7 +66,7 @@ device in memory. The disk had only 2 GiB, all written before, so a long pause l
 | the same, with the machine overloaded | 48,000 | 0.1 to 0.3 s | 3 s, but 8 s later it fell behind again | not within 16 s |
 
 A reader makes each block cost a read and a write, one phase after the other, which is about all that such a drive can do at this rate. Overlapping those
-phases is the next thing to try. [Later runs](../docs/performance.md#standbys) on a slower processor and a disk of 4 GiB fell 4 to 6 s behind with a reader. The pause of a move whose standby is far behind was not measured.
+phases is the next thing to try. [Later runs](earlier-performance.md#standbys) on a slower processor and a disk of 4 GiB fell 4 to 6 s behind with a reader. The pause of a move whose standby is far behind was not measured.
 
 Twenty standbys of 128 MiB, whose guests wrote twice what the link carried, took 203 MiB on the owner and 64 MiB on their own host, and the guest that was
 looked at kept its rate. Before, with disks of 256 MiB, the figure was 1.5 GiB. That leaves out the journals' page cache, of up to 24 MiB and one unsynced part for each standby.

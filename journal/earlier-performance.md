@@ -370,3 +370,178 @@ These are requests a second on a disk of 4 GiB, at 14f354d1, on twelve cores of 
 | 4 KiB writes, depth 32 | 186,000 | 99,000 | **104,000** | 118,000 | **26,900** |
 | 4 KiB writes, each flushed | 5,400 | 2,760 | **2,180** | **955** | **510** |
 | 1 MiB sequential writes | 6,500 | 7,700 | 9,400 | 1,530 | **759** |
+
+## Up to ccfa821a
+
+These sections were in the manual until [the final timings](final-timings.md) replaced them. "Today" and "this version" mean ccfa821a.
+
+### Evacuating a host
+
+    tidewater-bench evacuate lab/workloads/life-*.json --tls --guests vhost --only tidewater --scale 0.25 --repeat 3
+
+These runs are of b2fe936b, which has today's copying but the earlier logs of guests' writes. Each moves one disk of 8 GiB, except that `life-host` moves twelve of 512 MiB.
+Only one of the three rounds had a quiet machine. The hypervisor disturbed the other two, and one of those did not end in the two minutes that it was given.
+
+| workload | its guests | time over the wire limit: quiet; disturbed | target | worst guest's share in its worst 2 s: quiet; disturbed | CPU s/GiB, quiet |
+| --- | --- | --- | --- | --- | --- |
+| `life-idle` | none | **1.08; 1.08** | 1.05 | | 1.9 |
+| `life-sequential` | sequential writes at 300 MB/s | 1.10; **1.13** | 1.1 | 1.00; not noted | 2.0 |
+| `life-random` | random writes at 300 MB/s | **1.33; 2.18** | 1.15 | 0.99; **0.84** | 3.2 |
+| `life-commits` | one that flushes every write, as fast as it can | 1.08; **1.51** | 1.1 | **0.39; 0.39** | 2.4 |
+| `life-host` | twelve busy ones, and two on the destination | **1.32; 2.12** | 1.15 | **0.92; 0.34** | 3.7 |
+
+- Stalls and handoffs were last recorded at bbfd955f, with targets of 25 and 5 ms. With one disk, the longest were **26** and **8.4** ms. In `life-host` they were 22 (**79**) and **17** (41) ms.
+- The wire limit assumes that 99% of the link carries data. With packets of 1,500 bytes only 96% does, so even a perfect move would take 1.035 times the limit.
+- In `life-random` and `life-host`, the guests and the copy together saturate the source's drive.
+- **The figures depend on a quiet machine.** In [one run of an earlier version](evacuations-measured-again.md), the drives were over ten times slower even for plain fio, and `life-host` took 17 times the limit.
+
+#### At 100 Gb/s
+
+    tidewater-bench evacuate lab/workloads/life-idle.json --link-mbit 100000 --tls --guests vhost --only tidewater,usual --scale 0.25 --repeat 3
+    tidewater-bench evacuate lab/workloads/three-drives.json --tls --guests vhost --only tidewater,usual --scale 0.25 --repeat 3
+
+These runs are of b2fe936b, and the hypervisor disturbed two of the three. Times are over the limit of the link or the drives, with a target of 1.15. The target for CPU time is 1.7.
+
+| drives a host | Tidewater | a plain TCP copy | QEMU without TLS | CPU time over the plain copy's |
+| --- | --- | --- | --- | --- |
+| one | **1.33** (1.48) | 1.31 (1.38) | 5.5 (5.7) | 1.61 (**1.71**) |
+| three | **1.91** (1.94) | 1.69 (2.07) | 2.8 (2.8) | 1.46 (1.51) |
+
+[The journal](lanes-that-write.md) has the profiles.
+
+#### Guests during a move
+
+    tidewater-bench evacuate lab/workloads/life-{commits,readers}.json --tls --guests vhost --only tidewater --scale 0.125
+
+**A guest that waits for each request loses two thirds of its rate.** These are its shares in its worst 2 s, with a target of 0.8. Plain fio keeps 0.23 beside a plain copy. [The journal](rests.md) has the traces.
+
+| guest | by default | with `TIDEWATER_GUEST_SLOWDOWN=15`, in one run of an earlier tuning |
+| --- | --- | --- |
+| commits | **0.32** (0.31) | **0.33** |
+| reads at depth 1 | **0.29** (0.29) | **0.68** |
+| a reading neighbour on the source | **0.33** (0.31) | **0.69** |
+| one on the destination | **0.39** (0.38) | **0.68** |
+| *the readers' evacuation, over the wire limit* | 1.21 (1.22) | 6.3 |
+
+#### When a machine fails
+
+In `tidewater-bench faults`, a destination, a standby's host, the leading controller or etcd's leader dies, freezes or slows tenfold during an evacuation of a minute, at 100 Mb/s.
+No guest whose disk was elsewhere stalled for more than 0.79 s, and the evacuation took at most 1.06 times as long. A handoff that is under way when etcd's leader fails waits 1 to 2 s for the election.
+[The journal](silent-hosts.md#measured) has each case.
+
+### Faster than the wire limit
+
+    tidewater-bench evacuate lab/workloads/protected.json --tls --guests vhost --only tidewater --scale 0.5 --device-gib 2 --repeat 3
+    tidewater-bench return --tls --guests vhost --scale 0.5 --device-gib 6 --repeat 3
+
+These runs are of bbfd955f too. Their links are slow, because the gain is in bytes that are not sent.
+
+| evacuation | link | time over the wire limit | target | worst guest's share | longest stall, ms | longest handoff, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| eight disks of 96 MiB with standbys, until all are protected again | 400 Mb/s | 0.18 (0.22) | 0.25 | 0.98 (0.98) in its worst 2 s | 47 (81); 34 with no move | 11 (31) |
+| the return of eight disks of 256 MiB, after 2% has changed | 1 Gb/s | **0.18** (0.45) | 0.1 | 1.00 (1.00) | 40 (54) | 9.4 (18) |
+
+Both compare the two copies of a disk before they trust the one that is already there, and so read each in full. Each took about 3 s here. A faster link does not shorten that reading, so expect less of a gain on one.
+
+### Serving guests
+
+    tidewater-bench serving --tls --guests vhost --size-gib 2 --seconds 2 --repeat 3    # add --flush-us 1000 for slow flushes
+    tidewater-bench database --tls --size-gib 1 --seconds 2 --repeat 3
+
+A *commit* is a write of 4 KiB and a flush, and the *bare drive* is plain fio with the same jobs. These runs are of ccfa821a. They had disks of up to 1 GiB and lasted 1 or 2 s a pattern, and such runs differ by up to 20%.
+[The journal](commit-timeline.md#the-result) has every run, and says where the time goes.
+
+| what | as a share of | target | measured |
+| --- | --- | --- | --- |
+| commits, with no replica | the bare drive | 0.8 | **0.74** (0.58) |
+| the same, if a flush takes 1 ms | qemu-storage-daemon | 1 | **0.93** (0.92) |
+| commits, with an async standby | the bare drive | 0.8 | **0.61** (0.58) |
+| commits, with a sync standby | the bare drive | 0.6 | **0.30** (0.29) |
+| the same, if a flush takes 1 ms | the bare drive | 0.8 | 0.91 (0.87) |
+| writes at depth 1, with a sync standby | the bare drive | | 0.39 (0.35) |
+| writes at depth 32, with a sync standby | the bare drive | 0.55 | **0.39** (0.35) |
+| 1 MiB writes, with a sync standby | the link | 0.9 | **0.35** (0.27) |
+| PostgreSQL with a sync standby, with 1 client; with 8 | its rate with no replica | 0.8 | **0.64** (0.58); **0.74** (0.67) |
+| reads; writes, on four queues | the bare drive | 0.85 | **0.72** (0.67); **0.76** (0.72) |
+| reads; writes, at depth 1 | the bare drive | | 0.82 (0.66); 0.65 (0.59) |
+
+- The sync standby's row with slow flushes is flattered, because fio's file takes 1.5 flushes for each commit. As a share of QEMU with no standby, it is 0.68 (0.65).
+- Reads at depth 1 are 7 to 10% slower than in the last release, 14f354d1.
+- PostgreSQL reaches its disk through nbdfuse, which slows every commit and so flatters its shares.
+
+These figures are [of 262155ac](write-path-measured.md), or older:
+
+- With no replica and fast flushes, Tidewater's median was 1.2 to 2.8 times QEMU's in all nine patterns. The closest was commits on sixteen queues, at 1.21 (**0.97**).
+- Beside 15 idle disks, writes with an async standby kept 0.91 (**0.65**) of their rate. The target is 0.9.
+- During a move, commits kept **0.42** (0.36) of their rate, and reads at depth 1 **0.23** (0.14). PostgreSQL kept **0.51** (0.39) with 1 client, and **0.75** (0.63) with 8. The target is 0.8.
+- In [earlier runs](one-log.md#the-figures), commits into holes got 0.2 of the bare drive, or 0.4 to 0.5 with the agent's `--log-commits`. [The journal](serving.md) also has figures for NBD.
+
+### Not measured on this version
+
+Each of these figures is of the commit beside it. Where a run's commit was not noted, "recorded at" names the commit that wrote its figures down.
+
+#### Other evacuations
+
+    tidewater-bench evacuate lab/workloads/prepared.json --tls --only tidewater --repeat 3
+    tidewater-bench evacuate lab/workloads/realistic.json --tls --guests vhost --only tidewater --compression auto,lz4 --repeat 3
+
+These runs are of 4eba942, on links of 2.5 Gb/s.
+
+| evacuation | time | target | worst guest's worst 2 s | longest stall, ms |
+| --- | --- | --- | --- | --- |
+| prepared, from `evacuation start`; guests on NBD | 0.008 (0.009) of the wire limit | 0.15 | 0.99 | 20 (23) |
+| realistic images | 0.83 (0.83) of the time with LZ4 | 0.85 | 1.00 | 27 (48) |
+
+The prepared evacuation lasted only 0.15 s, and within that time its worst guest kept 0.77.
+
+#### Against QEMU's mirror
+
+    tidewater-bench evacuate lab/workloads/life-random.json --tls --guests vhost --only tidewater,forceful,gentle --scale 0.1
+
+These runs were recorded at 9b0620ef. QEMU 10 ran without TLS, once each with a buffer of 2, 16 and 128 MiB, and each of its rows is that mode's best time.
+
+| | time over the wire limit | the share that the guest keeps |
+| --- | --- | --- |
+| QEMU, one background pass and then write-blocking | 33.9 | 0.20 |
+| QEMU, write-blocking from the start | 3.48 | 0.16 |
+| Tidewater, in separate runs; median of three | 1.65 | 0.99 |
+
+#### Guests during and after a move
+
+These runs were recorded at 9b0620ef.
+
+- **A guest whose disk has already left** kept 1.00 (1.00) of a paced load of 40 MB/s while the next disk filled the link. The target is 0.8. When all the guests of `life-host` stayed on the source (`--keep-guests --scale 0.5`),
+  those whose disks had left kept 1.00 (**0.77**). But the worst guest before its handoff then kept only **0.43** in its worst 2 s, and the evacuation took 1.70 times the wire limit.
+- **Over 300 handoffs** (`tidewater-bench handoff --count 300`), with the machine's own disk in place of drives in memory, the pause had a median of **6.7 ms** and a p99 of 17 ms. The target for the p99 is 20 ms.
+  The guests themselves saw 11 and **23 ms**, because that includes connecting to the new owner.
+- **A disk with backups, or one that is handed to its standby,** pauses for about as long as any other ([journal](records-ahead.md)).
+
+This one run of `tidewater-bench long-move --tls --guests vhost` moved 40 GiB that were scattered over a 2 TiB disk, at 698 Mb/s, under a guest that filled holes at random and flushed every 128 writes. [long-move.txt](../docs/long-move.txt) has the samples.
+The rate was flat, the source's memory grew from 27 to 39 MiB, and the guest kept its rate. Its longest flush grew from 7 to 24 ms, and in the last period it stalled for **150 ms**, for a reason that has not been found.
+
+#### Standbys
+
+    tidewater-bench standby --tls --guests vhost --link-mbit 25000 --device-gib 8 --pattern random --random-mb-s 307 --pause-seconds 2
+
+These are single runs with an asynchronous standby, recorded at 9b0620ef. The command has the first row's guest and the shorter pause. The targets are a lag of 1 s, and a return to it within 10 s of a pause of 2 s and within 120 s of a pause of 60 s.
+
+| the guest | a reader holds a point | lag, p99, s | back after a pause of 2 s, s | after one of 60 s, s |
+| --- | --- | --- | --- | --- |
+| 75,000 random writes a second, on 4 GiB | no | 0.64 | 1.7 | 7.5 |
+| the same | yes | **4.6 to 6.4** | **29** | 11 |
+| 7,000 a second into the holes of 2 TiB, which is half of what plain fio does | yes | 0.41 | 0.3 | 16 |
+
+With a reader, the standby must read and save each block before it first overwrites it, and on this machine it cannot do that 75,000 times a second. The guest kept its rate in every run
+until the pause. From the pause of 60 s onward it kept 0.82 to 1.0, and on the thin disk it once stalled for 371 ms.
+
+#### An agent's size and restart
+
+    tidewater-bench footprint --tls --guests vhost
+    tidewater-bench restart --tls
+
+These runs were recorded at 9b0620ef.
+
+- With 20 busy disks of 2 TiB that were both moving and protected, the source used 394 MiB and 160 threads, in one run. The target is 512 MiB. The threads come from [pools of a fixed size](footprint.md).
+- After ten minutes' worth of scattered writes on 2 TiB, a killed agent served again in 0.47 s (0.54). The target is 1 s.
+
+[The journal](earlier-performance.md) has the measurements of earlier versions, including those at full size and on slower links.
