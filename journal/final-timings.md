@@ -257,3 +257,4 @@ These are requests or transactions a second. The manual's shares are taken withi
 ## Not timed
 
 There was no time for three drives at 100 Gb/s, the footprint, returns or anything at full size. A trial of `handoff --case plain,backups,standby` was stopped after a minute, with no figures.
+[The baseline](baseline.md) was not timed against this code either. [Its last runs](earlier-performance.md#against-earlier-versions-on-zen-3) alternated with b8c408d.
