@@ -130,6 +130,7 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
             .ok()?
     };
     let is_running = entry.state == RolloutState::Running;
+    let is_midway = !rollout.parts.turns.is_empty() && rollout.hosts_left() > 0;
     Rollout {
         id: entry.id.clone(),
         state: entry.state,
@@ -148,7 +149,7 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         seconds_left: match entry.state {
             RolloutState::Completed => Some(0.0),
             _ if !is_running || hindered.values().any(|it| it.is_unforeseen) => None,
-            _ => end().map(|end| end.duration_since(now).as_secs_f64().max(0.0)),
+            _ => end().and_then(|end| seconds_left(end.duration_since(now), is_midway)),
         },
         patch_seconds: forecast.map(|it| it.reboot_seconds),
         options: entry.options.clone(),
@@ -157,6 +158,11 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         ended_at: entry.ended_at,
         revision: entry.version.0,
     }
+}
+
+/// A forecast that has run out while the rollout `is_midway` says nothing of the hosts that are left.
+fn seconds_left(until_end: SignedDuration, is_midway: bool) -> Option<f64> {
+    (until_end.is_positive() || !is_midway).then(|| until_end.as_secs_f64().max(0.0))
 }
 
 fn plain_host(name: &HostName, stage: Stage, times: TurnTimes) -> RolloutHost {
@@ -202,4 +208,17 @@ fn counts(rollout: Stored) -> BTreeMap<RolloutHostState, u64> {
         *counts.entry(stage.shown()).or_default() += rollout.count(&[*stage]) as u64;
     }
     counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forecast_that_has_run_out_midway_gives_no_time() {
+        let left = |seconds, is_midway| seconds_left(SignedDuration::from_secs(seconds), is_midway);
+        assert_eq!(left(5, true), Some(5.0));
+        assert_eq!([left(0, true), left(-5, true)], [None; 2]);
+        assert_eq!(left(-5, false), Some(0.0));
+    }
 }
