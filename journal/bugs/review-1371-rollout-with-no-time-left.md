@@ -1,10 +1,10 @@
 # A rollout with no time left, and two reports from full fleets
 
-All three were seen once, at 8d93bc86, on a quiet machine. None has a story, and none is fixed.
+All three were seen once, at 8d93bc86, on a quiet machine. None has a story. The first is fixed, with a unit test.
 
 **`seconds_left` was 0 for most of a rollout of 2,000 hosts that took 436 s.** That is a wrong answer, and should be null. `Found::forecast` takes the age of the last search off its forecast, and
-`rollout/view.rs` shows what is left as at least 0, however many hosts wait. The likely cause is that a search took longer than the time that it foretold: the disks were nearly empty, and 300 hosts were out at once.
-That was not measured. The fix is to give no time once the forecast has run out and hosts are left. A dry run must still give one, or it fails.
+`rollout/view.rs` showed what was left as at least 0, however many hosts waited. The likely cause is that a search took longer than the time that it foretold: the disks were nearly empty, and 300 hosts were out at once.
+That was not measured. It now gives no time once the forecast has run out and hosts are left. A dry run must still give one, or it fails.
 
 **"vm12 came to h12 while that was out"**, with `rollout generate full --seed 702`. For the rig, a host is out from when any VM first leaves it until the end of its reboot. Two documented last resorts break that rule:
 a draining host may wait again, and VMs may leave a waiting host. So the report does not show that a disk came to a host that was ready or down, and a reading of the code found no way for a rollout to do that.
