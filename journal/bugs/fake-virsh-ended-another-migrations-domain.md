@@ -13,3 +13,6 @@ Another run left a VM paused. By the logs, the test began `virsh migrate` within
 and then leaves it so. By the time that the destination's hook asked, the guest had been resumed, so the controller could not tell this from `virsh migrate --suspend`.
 
 The product is unchanged, since resuming a guest that an operator wants paused would be worse. The test's operator now resumes a guest that its own migration has left paused.
+
+A second reading found this looser than the test was. It resumes any guest that is paused after a migration by hand, and should do so only if the source was paused as that began. That is not mended.
+The outcome is also real: a VM that is migrated by hand in that moment stays paused until somebody runs `virsh resume`.
