@@ -77,7 +77,8 @@ Date: 2027-01-08. Most were changed because they had failed now and then. Their 
 | --- | --- | --- |
 | Eight acceptance tests use `keeping_sync` before they fail an owner. | A `disk show` lies between the last write and the fault, so a standby that gets a write or a fence just after its acknowledgement passes. Any new epoch is excused. Torture still strikes with no gap. | Fail the owner at once. Look at the epoch afterwards, and play the story again only if it has risen. |
 | The benchmark of failovers pauses its host again until every standby has `can_promote`. | Standbys that are often out for no reason. | Allow another try only after a new epoch. |
-| Torture's mix of VMs makes a disk again if it raises `copy_missing`. | It looks neither at the creation's exit code nor for a cold start. So a creation that exits 1 and leaves such a record passes. | Require an unknown outcome. |
+| Torture's mix of VMs makes a disk again if it raises `copy_missing`. | At first a creation that had exited 1 passed too. It now needs an unknown outcome, but still no cold start. | Require a cold start. |
+| The operator of `machines::random` resumes a guest that is paused after its own migration. | Any such guest, whoever has paused it. That excuses a real outcome, in which a VM stays paused although no operator has paused it. | Resume it only if it was paused as the migration began. |
 | In torture, a queued or prepared move may give way to a rollout's standby. | That message is believed during any rollout, as it already was after any return. | Require that the disk's standby was due to move. |
 | Torture and the tiny fleet keep their devices in memory. | The registry's syncs take no time, which narrows the races around them. Fewer faults may meet a handoff, as below. | A recorded fault that slows the registry's drive, and a target for `faults:aimed`. |
 
@@ -101,6 +102,7 @@ They had several builds and a varying load, so a small difference shows nothing.
 | Torture resumes its own paused rollout, hangs up on a disk that it has written off, and has an idle guest leave a patched host. | Each ends a wait of the rig's own, and skips no check. |
 | Probation lasts 10, 15 or 20 s, and not 15 or 24 s. | The product has changed, and no limit of a fault test. The unit tests still require exact times, and that a lossy path stays out. A standby that keeps relapsing now holds its guest more often. |
 | The story of review 445 slows the owner's drive too. | It was run, and still shows the defect on 7da652d4. It passes on 14f354d1. |
+| `fake-virsh` refuses a migration whose destination has got the VM meanwhile, and spares that domain. | The stand-in itself had ended a VM. Each must still run exactly once. It was not compared with libvirt. |
 | Two tests under libvirt wait for the standbys again before the fault. | The guest still writes as the fault comes. |
 | The fleet counts each slow disk's series once. | It allows a few dozen more series, but also requires that at most 20 disks have them. So their number still cannot grow with the fleet. |
 | `committing.rs` copies files with their times. | It had played a rule that was a defect. `restores.rs` requires the opposite without the times. |

@@ -383,3 +383,31 @@ The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the s
 - **Broken:** P182 (in trial-limping).
 - **Not checked:** none.
 - **Held,** with the number of tests: P1 (216719), P2 (122924), P3 (215884), P4 (69581), P5 (122984), P6 (122924), P7 (6), P8 (1), P9 (1), P10 (952), P11 (12863), P12 (53441), P13 (1308), P14 (11062), P15 (62), P16 (69489), P17 (69524), P18 (28), P19 (154), P20 (47), P21 (1), P22 (408), P23 (15), P24 (1), P25 (25), P26 (250819), P27 (250351), P28 (8), P29 (16), P30 (16), P31 (1), P32 (4), P33 (8134), P34 (3), P35 (2), P36 (564), P37 (98), P38 (7286), P39 (535), P40 (65), P41 (1), P42 (68), P43 (4), P44 (250351), P45 (20), P46 (6), P47 (9), P48 (5), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1499), P54 (39), P55 (3), P56 (142), P57 (3), P58 (66), P59 (14), P60 (4), P61 (838), P62 (392), P63 (47), P64 (30), P65 (21), P66 (3), P67 (7899), P68 (5), P69 (2), P70 (125), P71 (83), P72 (31), P73 (2), P74 (1), P75 (14), P76 (3), P77 (1), P78 (267), P79 (13), P80 (1), P81 (6), P82 (99), P83 (3745), P84 (471), P85 (382), P86 (1108), P87 (30), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (399), P94 (4), P95 (4), P96 (4), P97 (7), P98 (39), P99 (5), P100 (1), P101 (4), P102 (8), P103 (3), P104 (64), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (4), P114 (4), P115 (1), P116 (1), P117 (1), P118 (2), P119 (16), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2289), P138 (5), P139 (3), P140 (1294), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P153 (172), P154 (349), P155 (339), P156 (5), P157 (6), P158 (139), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1005), P170 (2), P171 (1), P172 (3), P173 (1), P174 (2), P175 (10), P176 (3), P177 (1), P178 (357), P179 (1), P180 (6), P181 (1), P183 (5), P184 (1), P185 (1), P186 (1), P187 (2), P188 (2), P189 (16), P190 (4), P191 (3), P192 (1), P193 (2), P194 (2).
+
+## d232ac75, three new stories of the trial `limping`
+
+They were played once, at a load of about 350 on 32 cores. Two held, and so did the trials `copies`, `security`, `storage` and `upgrades`. `standbys_drive_hangs` broke two promises.
+
+- **P180.** A standby that limped raised no `standby_error`. That was [review 1370](bugs/review-1370-a-limping-standby-raised-no-alert.md), which has been fixed.
+- **P179.** The guest stalled for 0.93, 1.20 and 1.16 s, where the trial allows 1 s. Its witness waited 0.07 s at most. The hung drive was noticed each time, and the new epoch then took 0.11, 0.27 and 0.24 s.
+  The likely cause is the load, but that was not shown. **Nothing was fixed,** and the limit is unchanged.
+
+## d232ac75, on 2027-01-08 at 23:19
+
+The parts were openstack, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P1 to P194, P202 and P203.
+- **Held,** with the number of tests: P195 (4), P196 (29), P197 (3), P198 (4), P199 (7), P200 (1), P201 (1), P204 (1), P205 (2), P206 (1), P207 (1).
+
+This was that part's first run, and took 45 minutes. All 53 scenarios passed. Tempest passed 180 tests and skipped 26. It was not repeated on afe9c880, which has two more fixes for slow standbys.
+
+## afe9c880, on 2027-01-08 at 23:26
+
+The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P195, P196, P197, P198, P199, P200, P201, P202, P203, P204, P205, P206, P207.
+- **Held,** with the number of tests: P1 (229817), P2 (112453), P3 (228983), P4 (65758), P5 (112516), P6 (112453), P7 (6), P8 (1), P9 (1), P10 (899), P11 (12065), P12 (46799), P13 (1120), P14 (11682), P15 (74), P16 (65662), P17 (65685), P18 (43), P19 (188), P20 (35), P21 (1), P22 (314), P23 (17), P24 (1), P25 (28), P26 (231737), P27 (231059), P28 (8), P29 (18), P30 (13), P31 (1), P32 (3), P33 (8261), P34 (3), P35 (2), P36 (558), P37 (70), P38 (7529), P39 (517), P40 (116), P41 (1), P42 (80), P43 (4), P44 (231059), P45 (13), P46 (8), P47 (11), P48 (9), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1490), P54 (39), P55 (3), P56 (115), P57 (3), P58 (94), P59 (15), P60 (4), P61 (947), P62 (398), P63 (37), P64 (20), P65 (24), P66 (3), P67 (8023), P68 (25), P69 (2), P70 (112), P71 (86), P72 (29), P73 (2), P74 (1), P75 (16), P76 (4), P77 (1), P78 (287), P79 (16), P80 (1), P81 (6), P82 (127), P83 (7715), P84 (539), P85 (430), P86 (1180), P87 (35), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (714), P94 (4), P95 (4), P96 (4), P97 (7), P98 (39), P99 (5), P100 (1), P101 (4), P102 (16), P103 (6), P104 (58), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (8), P114 (4), P115 (1), P116 (1), P117 (1), P118 (2), P119 (32), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2377), P138 (6), P139 (3), P140 (2661), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P153 (209), P154 (368), P155 (358), P156 (5), P157 (6), P158 (145), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1062), P170 (2), P171 (1), P172 (3), P173 (1), P174 (2), P175 (10), P176 (3), P177 (1), P178 (361), P179 (4), P180 (8), P181 (1), P182 (5), P183 (5), P184 (1), P185 (1), P186 (1), P187 (2), P188 (2), P189 (16), P190 (5), P191 (3), P192 (1), P193 (2), P194 (2).
+
+The load was about 280. A hung drive stalled its guest for 0.83, 0.88 and 0.90 s, which does not undo the breach of P179 above. A run on an earlier build had been stopped after two minutes, with no breach.
