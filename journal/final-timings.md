@@ -254,7 +254,21 @@ These are requests or transactions a second. The manual's shares are taken withi
 | 6 | `clients_8` | old sync standby | 570; 628; 638 |
 | 6 | `clients_8` | old before the standby | 1,677; 1,939; 1,602 |
 
+## Against the baseline
+
+[The baseline](baseline.md) and a63fda0d alternated three times on a quiet virtual machine of 32 cores. The baseline has no vhost-user-blk, so it had `--nbd-for`. At this size a run takes a few seconds.
+
+    tidewater-bench evacuate lab/workloads/NAME.json --scale 0.125 --timeout-seconds 15 --no-machine-limit --only tidewater --tls --guests vhost --binary x=BINARY
+
+| workload | figure | 5b6003e | a63fda0d |
+| --- | --- | --- | --- |
+| `life-idle` | time over the wire limit | unfinished; 3.51; 3.90 | 1.12; 1.10; 1.12 |
+| `life-commits` | time over the wire limit | 3.56; 3.79; 3.48 | 1.41; 1.15; 1.16 |
+| | the guest's share in its worst 2 s | 0.29; 0.26; 0.27 | 0.29; 0.27; 0.30 |
+| `life-random` | time over the wire limit | 7.48; 7.28; 7.51 | 1.36; 1.56; 1.38 |
+| | the guest's share in its worst 2 s | 0.55; 0.57; 0.56 | 0.99; 0.99; 0.99 |
+| | longest stall, ms | 548; 501; 320 | 17; 18; 16 |
+
 ## Not timed
 
 There was no time for three drives at 100 Gb/s, the footprint, returns or anything at full size. A trial of `handoff --case plain,backups,standby` was stopped after a minute, with no figures.
-[The baseline](baseline.md) was not timed against this code either. [Its last runs](earlier-performance.md#against-earlier-versions-on-zen-3) alternated with b8c408d.
