@@ -19,7 +19,6 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
-use tidewater_version::Version;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -354,7 +353,7 @@ impl Controller {
     ) -> ApiResult<T> {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
-            let (mark, version, (mut update, outcome)) = {
+            let (mark, (mut update, outcome)) = {
                 let state = self.state.read();
                 let cluster = state.current();
                 let mark = cluster.catalog.mark();
@@ -379,10 +378,9 @@ impl Controller {
                     }
                     Err(failure) => return Err(failure),
                 };
-                (mark, cluster.catalog.cluster_version(), decided)
+                (mark, decided)
             };
-            let order = (caller.order.as_ref()).filter(|_| version >= Version::STORED_EVENTS);
-            if let (Some(order), Ok(result)) = (order, &outcome) {
+            if let (Some(order), Ok(result)) = (&caller.order, &outcome) {
                 update = order.add_to(update, &serde_json::to_value(result).unwrap_or_default());
             }
             if let Some(id) = &caller.request {
@@ -396,8 +394,7 @@ impl Controller {
                     &RequestEntry {
                         at: Timestamp::now(),
                         result: outcome,
-                        digest: (caller.digest.clone())
-                            .filter(|_| version >= Version::REQUEST_DIGESTS),
+                        digest: caller.digest.clone(),
                     },
                 );
             }

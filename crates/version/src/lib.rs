@@ -78,53 +78,13 @@ impl Version {
     const FIRST_UPGRADABLE: Self = Self(8);
 
     /// The oldest version that works with this build.
-    pub const FIRST: Self = Self(9);
+    pub const FIRST: Self = Self(10);
 
     /// The first version in which a disk passes from one guest to the next only by a handover.
     pub const HANDOVERS: Self = Self(10);
 
-    /// The first version in which a new disk with a long name gets a serial number of its own.
-    pub const OWN_SERIALS: Self = Self(10);
-
-    /// The first version whose agents serve only images of their own.
-    pub const OWN_IMAGES: Self = Self(10);
-
-    /// The first version that stores whether a disk is thick, and which drives are cordoned.
-    pub const CAPACITY: Self = Self(10);
-
-    /// The first version that stores which request each result belongs to.
-    pub const REQUEST_DIGESTS: Self = Self(10);
-
-    /// The first version that stores intents, which list no disks.
-    pub const INTENTS: Self = Self(10);
-
-    /// The first version that stores hosts' labels, and rules for where VMs may go.
-    pub const PLACEMENT: Self = Self(10);
-
-    /// The first version that stores events.
-    pub const STORED_EVENTS: Self = Self(10);
-
-    /// The first version whose lanes carry whole frames. A stream with an older agent has no lanes.
-    pub const WHOLE_FRAME_LANES: Self = Self(10);
-
-    /// The first version whose agents measure what their guests wait for.
-    pub const GUEST_WAITS: Self = Self(10);
-    /// The first version whose agents probe a move's destination for their guests, and that stores whether
-    /// an operator has named that destination.
-    pub const DETOURS: Self = Self(10);
-
-    /// The first version that has rollouts.
-    pub const ROLLOUTS: Self = Self(10);
-
-    /// The first version in which an owner and its sync standby sync at the same time. An older standby is sent
-    /// each write only once the owner has applied it.
-    pub const TAILS: Self = Self(10);
-
-    /// The first version in which backlogs are sent, and a standby's log is folded, in the rounds before a cutover.
-    pub const BACKLOGS_AHEAD: Self = Self(10);
-
     /// The version of this build.
-    pub const CURRENT: Self = Self(10);
+    pub const CURRENT: Self = Self(11);
 
     /// Returns the version that follows this one.
     #[must_use]
@@ -203,13 +163,13 @@ mod tests {
 
     #[test]
     fn consecutive_versions_speak_the_older_and_others_are_refused() {
-        assert_eq!(Version(10).agree(Version(10)), Ok(Version(10)));
-        assert_eq!(Version(10).agree(Version(9)), Ok(Version(9)));
-        assert_eq!(Version(9).agree(Version(8)), Err(Mismatch::Unsupported));
-        assert_eq!(Version(7).admit(Version(10)), Err(Mismatch::NotUpgradable));
+        assert_eq!(Version(11).agree(Version(11)), Ok(Version(11)));
+        assert_eq!(Version(11).agree(Version(10)), Ok(Version(10)));
+        assert_eq!(Version(10).agree(Version(9)), Err(Mismatch::Unsupported));
+        assert_eq!(Version(7).admit(Version(11)), Err(Mismatch::NotUpgradable));
         assert_eq!(
-            Version(9).agree(Version(11)),
-            Err(Mismatch::TooFarApart { next: Version(10) })
+            Version(10).agree(Version(12)),
+            Err(Mismatch::TooFarApart { next: Version(11) })
         );
     }
 

@@ -13,7 +13,6 @@ use tidewater_device::Request;
 use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
 use tidewater_simulation::{Disk, Fault, interleaved, new_identity, seeds};
-use tidewater_version::Version;
 use tidewater_volume::storage::{Limits, block_on};
 use tidewater_volume::{BLOCK_BYTES, Runs, StandbyProgress, Volume, pieces};
 
@@ -41,7 +40,7 @@ struct Pair {
 }
 
 impl Pair {
-    fn new(limits: Limits, version: Version) -> Self {
+    fn new(limits: Limits) -> Self {
         let disks = [Disk::new(limits), Disk::new(limits)];
         let [owner, standby] = [(&disks[0], CopyId(1)), (&disks[1], STANDBY)].map(|(disk, id)| {
             Arc::new(Volume::create(Arc::new(disk.clone()), &new_identity(id), SIZE_BYTES).unwrap())
@@ -57,8 +56,7 @@ impl Pair {
         owner.gate().open();
         let now = Instant::now();
         let (inbound, hello) = Inbound::open(&standby, 0).unwrap();
-        let mut outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
-        outbound.limit_to(version);
+        let outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
         let mut pair = Self {
             disks,
             owner,
@@ -147,7 +145,7 @@ fn restart(disk: &Disk, fault: Fault) -> Arc<Volume> {
 
 #[test]
 fn an_owner_takes_over_no_sector_that_was_not_written() {
-    let mut pair = Pair::new(Limits::default(), Version::CURRENT);
+    let mut pair = Pair::new(Limits::default());
     let mut write = |offset, fua| {
         let data = vec![1; 512].into();
         pair.execute(Request::Write { offset, data, fua })
@@ -168,7 +166,7 @@ fn an_owner_takes_over_no_sector_that_was_not_written() {
 
 #[test]
 fn a_commit_waits_for_one_sync_and_adds_no_batch() {
-    let mut pair = Pair::new(Limits::default(), Version::CURRENT);
+    let mut pair = Pair::new(Limits::default());
     for _ in 0..2 {
         pair.owner.trust_tails(EPOCH);
         pair.write(0, 1);
@@ -219,7 +217,7 @@ fn a_commit_waits_for_one_sync_and_adds_no_batch() {
 
 #[test]
 fn no_flush_rests_on_the_tail_of_a_standby_that_is_known_to_differ() {
-    let mut pair = Pair::new(Limits::default(), Version::CURRENT);
+    let mut pair = Pair::new(Limits::default());
     pair.outbound.spare_peers_blocks(0);
     for mark in 1..4 {
         pair.write(0, mark);
@@ -237,16 +235,11 @@ fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_f
             log_step_bytes: 64 << 10,
             ..Limits::default()
         };
-        let version = if fastrand::u8(..8) == 0 {
-            Version(9)
-        } else {
-            Version::CURRENT
-        };
-        let mut pair = Pair::new(limits, version);
+        let mut pair = Pair::new(limits);
         let (mut written, mut flushed) = ([0; BLOCKS], [0; BLOCKS]);
         let mut snapshot = None;
         for mark in 1..fastrand::u8(2..30) {
-            let messages = match fastrand::u8(..8) {
+            match fastrand::u8(..8) {
                 0 => {
                     snapshot = Some((
                         pair.disks[0].snapshot_beside_image(),
@@ -269,8 +262,6 @@ fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_f
                     pair.write(block, mark)
                 }
             };
-            let is_new = |message| matches!(message, Message::Tail { .. } | Message::Sync);
-            assert!(version == Version::CURRENT || !messages.into_iter().any(is_new));
         }
 
         let is_rolled_back = snapshot.is_some();

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use tidewater_mirror::{LATE_AFTER, Mirror, Presence};
 use tidewater_ownership::{CopyLocation, Mode};
-use tidewater_version::Version;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -197,12 +196,9 @@ impl Vigil<'_> {
     }
 
     async fn tell_verdict(&self, probation: Option<Duration>) {
-        // An older agent may be the next owner until then, and would not understand the standby.
-        if *self.copy.context.cluster_version.borrow() >= Some(Version::DETOURS) {
-            let from = self.copy.id();
-            let told = self.ask(PeerRequest::Verdict { from, probation });
-            timeout(LOOK_INTERVAL, told).await.ok();
-        }
+        let from = self.copy.id();
+        let told = self.ask(PeerRequest::Verdict { from, probation });
+        timeout(LOOK_INTERVAL, told).await.ok();
     }
 
     /// A standby that is to be promoted must be able to catch up, however slow it is.

@@ -114,7 +114,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 /// Starts listening on `path`, for the disk that has this `name`. It blocks.
 fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Socket> {
     // A cluster of version 9 records no runs, so only the file says that a hypervisor may be about to reconnect.
-    let is_old = *disk.host.context.cluster_version.borrow() == Some(Version::FIRST);
+    let is_old = *disk.host.context.cluster_version.borrow() == Some(Version(9));
     let mut returning = (is_old && path.exists()).then(|| disk.count_hypervisor());
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {

@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_api::agent::IMAGE_FILE;
 use tidewater_ownership::{DriveId, Role, Validity};
-use tidewater_version::Version;
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{Migration, unblock};
 use tokio::time::sleep;
@@ -58,7 +57,6 @@ enum Goal {
 impl Disk {
     pub(super) async fn migrate_copies(&self) -> Infallible {
         let mut copies = self.copies.subscribe();
-        let mut versions = self.context.cluster_version.subscribe();
         let mut orders = self.context.drives.orders.subscribe();
         loop {
             let with_goal = |copy: &Arc<LocalCopy>| Some((self.goal(copy)?, Arc::clone(copy)));
@@ -68,7 +66,6 @@ impl Disk {
                 Some((goal, copy)) => Box::pin(self.try_to_migrate(copy, goal)).await,
                 None => tokio::select! {
                     _ = copies.changed() => {}
-                    _ = versions.changed() => {}
                     _ = orders.changed() => {}
                 },
             }
@@ -79,8 +76,7 @@ impl Disk {
         if copy.volume.epochs().validity != Validity::Live {
             return None;
         } else if copy.volume.identity().is_in_place() {
-            let is_allowed = *self.context.cluster_version.borrow() >= Some(Version::OWN_IMAGES);
-            return is_allowed.then_some(Goal::OwnImage);
+            return Some(Goal::OwnImage);
         }
         let to = *self
             .context
@@ -96,6 +92,7 @@ impl Disk {
     async fn try_to_migrate(&self, copy: Arc<LocalCopy>, goal: Goal) {
         let turn = copy.drive.migrating.lock().await;
         let to = match goal {
+            Goal::OwnImage if tidewater_volume::crash::is_held("own-image") => None,
             Goal::OwnImage => Some(Arc::clone(&copy.drive)),
             Goal::Drive(id) => {
                 (self.context.drives.usable().into_iter()).find(|it| it.id() == Some(id))

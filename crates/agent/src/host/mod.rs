@@ -247,14 +247,12 @@ impl Host {
 }
 
 impl GuestConnection {
-    /// Whether the guest's disk is thin, as far as this host knows. None is until the cluster can store that a
-    /// disk is sparse, because an adoption would fill its disks.
+    /// Whether the guest's disk is thin, as far as this host knows.  
     pub(crate) fn has_thin_disk(&self) -> bool {
         let (host, id) = (&self.host, self.disk.1);
         let attached = || host.attached.lock().get(&id)?.record();
         let record = (host.disk(id).and_then(|disk| disk.record_cache.record())).or_else(attached);
-        *host.context.cluster_version.borrow() >= Some(tidewater_version::Version::CAPACITY)
-            && record.is_none_or(|record| record.provisioning.is_thin())
+        record.is_none_or(|record| record.provisioning.is_thin())
     }
 }
 

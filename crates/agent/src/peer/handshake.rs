@@ -399,7 +399,6 @@ async fn connect(
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
     let version = exchange_versions(&mut connection).await?;
-    expect_understood(hello, version)?;
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
@@ -439,31 +438,9 @@ async fn ask(
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<PeerHello> {
-    let version = exchange_versions(connection).await?;
+    exchange_versions(connection).await?;
     let (hello, _) = FrameReader::new(connection, BYTES_MAX).read().await?;
-    expect_understood(&hello, version).map(|()| hello)
-}
-
-/// Fails if the two ends, which have agreed on `version`, would mean different things by `hello`.
-fn expect_understood(hello: &PeerHello, version: Version) -> io::Result<()> {
-    let why = match hello.request {
-        PeerRequest::Lane { .. } if version < Version::WHOLE_FRAME_LANES => {
-            "a stream has only one connection until both of its agents have been upgraded"
-        }
-        PeerRequest::Tail { .. } if version < Version::TAILS => {
-            "no flush rests on the tail of so old a standby"
-        }
-        PeerRequest::Reach(_)
-        | PeerRequest::Probe(_)
-        | PeerRequest::TryDrive { .. }
-        | PeerRequest::Verdict { .. }
-            if version < Version::DETOURS =>
-        {
-            "so old an agent takes no part in probes"
-        }
-        _ => return Ok(()),
-    };
-    Err(io::Error::new(io::ErrorKind::Unsupported, why))
+    Ok(hello)
 }
 
 /// Completes the accepting side of the handshake.

@@ -12,7 +12,6 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
 use tidewater_transport::Identity;
-use tidewater_version::Version;
 use tokio::time::timeout;
 
 use super::handshake::{PeerHello, PeerRequest, PeerResponse, TIMEOUT, dial_at, knock};
@@ -79,10 +78,6 @@ pub(crate) async fn expect_reachable(
 
 /// The hosts that have told the leader of a guest of the disk. A leader that does not answer holds up no handoff.
 async fn reported_guests_hosts(context: &Context, record: &DiskRecord) -> Vec<HostName> {
-    // An older controller would name every host.
-    if *context.cluster_version.borrow() < Some(Version::DETOURS) {
-        return Vec::new();
-    }
     let asked = context.client.guests_hosts(context.name(), &record.name);
     match timeout(LOOKUP_TIMEOUT, asked).await {
         Ok(Ok(hosts)) => hosts.into_keys().collect(),

@@ -148,9 +148,7 @@ fn overcommit_alert(
     host: &HostName,
     status: &HostStatus,
 ) -> Option<(AlertKind, String)> {
-    // An older command could not read a list of alerts that has this kind.
-    let is_known = cluster.catalog.cluster_version() >= tidewater_version::Version::CAPACITY;
-    (is_known && is_overcommitted_by(cluster, host, 0)).then(|| {
+    is_overcommitted_by(cluster, host, 0).then(|| {
         let message = format!(
             "the disks on {host} add up to {}, which is more than {} times its {}. Their guests' writes will \
              fail long before those disks are full. Move some away with `tidewater move start DISK`, or give \

@@ -4,14 +4,13 @@ use tidewater_api::CreateDisk;
 use tidewater_ownership::{
     CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_own_serial,
 };
-use tidewater_version::Version;
 
 use crate::checks::{expect_settled, expect_usable};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Needs, Seat};
 use crate::reconciler::sites;
-use crate::{capacity, planner, upgrades, vms};
+use crate::{capacity, planner, vms};
 
 /// What a request to create a disk has left open.
 #[derive(Debug)]
@@ -30,9 +29,6 @@ pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<New
     let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
         .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
     let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
-    if !request.provisioning.is_thin() {
-        upgrades::expect_version(cluster, Version::CAPACITY, "a disk that is not thin")?;
-    }
     let is_thick = request.provisioning.is_thick();
     let data_bytes = match is_thick {
         true => size_bytes,
@@ -136,10 +132,7 @@ pub(crate) fn new_record(
         )));
     }
     let catalog = cluster.catalog;
-    let mut id = new_disk_id(cluster);
-    if catalog.cluster_version() >= Version::OWN_SERIALS {
-        id = with_own_serial(id, &name);
-    }
+    let id = with_own_serial(new_disk_id(cluster), &name);
     Ok(DiskRecord {
         vm,
         created_in: Some(catalog.mark().generation),

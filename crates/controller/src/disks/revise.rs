@@ -1,7 +1,6 @@
 //! The rules that every change by a controller keeps to, beyond those of the disk record itself.
 
-use tidewater_ownership::{AttachMode, Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
-use tidewater_version::Version;
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
 
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
 use crate::checks::{expect_no_patch, expect_settled};
@@ -9,7 +8,6 @@ use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::intents::discard_prepared_copies;
 use crate::store::{RegistryUpdate, Versioned};
-use crate::upgrades::expect_version;
 use crate::{changes, standbys};
 
 /// A new registry update that applies `changes` to `record`. See [`revise_within`].
@@ -48,19 +46,6 @@ pub(crate) fn revise_within(
             expect_no_patch(cluster, host)?;
             expect_whole_recovery(cluster, record)?;
         }
-    }
-    let needs_runs = |change: &Change| {
-        matches!(
-            change,
-            Change::Attach(_, AttachMode::Successor) | Change::Resume(..) | Change::Bind { .. }
-        )
-    };
-    if changes.iter().any(needs_runs) {
-        expect_version(
-            cluster,
-            Version::HANDOVERS,
-            "migrating or restoring a guest",
-        )?;
     }
     let mut changes = changes.to_vec();
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);

@@ -2,7 +2,6 @@
 
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{Change, Difference, DiskRecord, HostName, KeepReason, Origin};
-use tidewater_version::Version;
 
 use super::revise::{revise, revise_within};
 use crate::cluster::Cluster;
@@ -32,7 +31,6 @@ pub(crate) fn has_left_import(cluster: &Cluster, record: &DiskRecord) -> bool {
         })
     };
     matches!(record.origin, Origin::Import { .. })
-        && cluster.catalog.cluster_version() >= Version::OWN_IMAGES
         && !record.deleted
         && users.all(|(at, _)| has_own_image(at))
 }

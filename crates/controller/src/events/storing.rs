@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidewater_version::Version;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -29,15 +28,9 @@ pub(crate) async fn run(controller: &Controller) {
 }
 
 async fn store_once(controller: &Controller) -> ApiResult<()> {
-    let (update, batch, version) = controller.read(|cluster| {
-        let version = cluster.catalog.cluster_version();
-        (
-            cluster.new_update(),
-            cluster.fleet.events.next_batch(),
-            version,
-        )
-    });
-    if let Some(first) = batch.first().filter(|_| version >= Version::STORED_EVENTS) {
+    let (update, batch) =
+        controller.read(|cluster| (cluster.new_update(), cluster.fleet.events.next_batch()));
+    if let Some(first) = batch.first() {
         // A batch that is sent again, because its commit got no answer, has the same key.
         let (id, entry) = (log_entry_id(first.at), EventsEntry(batch));
         let update = update.put(id.as_str(), &entry);

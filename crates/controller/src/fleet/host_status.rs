@@ -112,10 +112,8 @@ impl HostStatus {
         measured: Option<Seconds>,
         mut previous: Option<Self>,
     ) -> Self {
-        let measures = report.protocol_version >= tidewater_version::Version::GUEST_WAITS;
         let activities = (previous.as_mut()).map(|it| std::mem::take(&mut it.activities));
-        let activities =
-            (activities.unwrap_or_default()).add(report.activity, measured.filter(|_| measures));
+        let activities = (activities.unwrap_or_default()).add(report.activity, measured);
         let former_incarnation = previous.as_ref().and_then(|previous| {
             let restarted = previous.incarnation != report.incarnation;
             if restarted {

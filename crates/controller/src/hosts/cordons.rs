@@ -60,7 +60,6 @@ pub(crate) fn cordon_drive(
     drive: DriveId,
     is_cordoned: bool,
 ) -> ApiResult<RegistryUpdate> {
-    crate::upgrades::expect_version(cluster, tidewater_version::Version::CAPACITY, "--drive")?;
     let entry = cluster.host_entry(host)?;
     let mut changed = entry.value.clone();
     (changed.cordoned_drives).retain(|it| *it != drive && entry.drives.in_use.contains_key(it));

@@ -176,17 +176,7 @@ async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResu
         controller.reach(Default::default()).await?;
         controller.read(|cluster| upgrades::admit_agent(cluster, host.as_str(), version))?;
     }
-    let report = report.map_err(ApiError::invalid)?;
-    // Early builds of version 9 have its number but lack some of its messages, so that a sync standby
-    // could never be replaced. They also lack the agent's id. A host gets no orders until it is heard.
-    if version == Version::FIRST && report.agent.is_none() {
-        return Err(ApiError::conflict(format!(
-            "{host} runs an early build of protocol {version}, which does not work with version {}. \
-             Install version {0} on it, which opens its files",
-            Version::CURRENT
-        )));
-    }
-    Ok(report)
+    report.map_err(ApiError::invalid)
 }
 
 /// Decides the update that registers `host`, or changes its registration. A different agent may

@@ -15,20 +15,17 @@ use tidewater_api::agent::{
 use tidewater_api::wire::AGENT_HEADER;
 use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, Refusal};
 use tidewater_registry::Revision;
-use tidewater_version::Version;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
-use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
 use crate::failover::companions;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Seconds, WaitingRequest};
 use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
-use crate::upgrades::expect_version;
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
@@ -60,9 +57,6 @@ async fn swap(
     let change = &request.change;
     if change.requesting_copy().is_none() && change.requesting_host() != Some(&host) {
         return Err(not_its_own(&host));
-    } else if matches!(change, Change::Bind { .. }) {
-        let is_due = |cluster: &Cluster| expect_version(cluster, Version::HANDOVERS, "a run");
-        (controller.read_briefly(is_due)).map_err(ApiError::unavailable)?;
     }
     let mut results = swap_each(&controller, &host, &headers, &[request]).await?;
     results.remove(0).map(Json)

@@ -225,11 +225,6 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
     for to in &request.to {
-        crate::upgrades::expect_version(
-            cluster,
-            tidewater_version::Version::PLACEMENT,
-            "`evacuate --to`",
-        )?;
         cluster.host_entry(to)?;
         if hosts.contains(to) {
             return Err(ApiError::invalid(format!(

@@ -123,7 +123,7 @@ async fn start_move(
             to: prepared.map_or(&fresh.to, |job| &job.to).clone(),
             admitted: !record.is_promotion(&fresh),
             held: request.hold,
-            may_go_elsewhere: moves::may_go_elsewhere(cluster, request.to.as_ref()),
+            may_go_elsewhere: request.to.is_none(),
             limit_bytes_per_second: request.limit_bytes_per_second,
             give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
             ..fresh

@@ -9,7 +9,7 @@ use tidewater_version::Version;
 /// Whether the caller has said that it is of an earlier version. A script says nothing, and is told everything.
 pub(super) fn is_old(headers: &HeaderMap) -> bool {
     let version = (headers.get(VERSION_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
-    version.is_some_and(|it| Version(it) < Version::STORED_EVENTS)
+    version.is_some_and(|it| Version(it) < Version::FIRST)
 }
 
 pub(super) fn can_read(event: &Event) -> bool {

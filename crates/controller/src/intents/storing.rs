@@ -1,10 +1,9 @@
-//! Adds, changes and withdraws intents, in whichever form the cluster's version allows.
+//! Adds, changes and withdraws intents, in whichever form each is stored.
 
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::EvacuationState;
-use tidewater_version::Version;
 
 use super::demand::arrivals;
 use super::homes::all_homes;
@@ -69,7 +68,7 @@ fn after(earliest: Timestamp, times: impl Iterator<Item = Timestamp>) -> Timesta
 /// Makes `update` require that the intent `id` is as the catalog has it, or is still absent.
 pub(crate) fn expect(cluster: &Cluster, update: RegistryUpdate, id: &str) -> RegistryUpdate {
     let version = cluster.catalog.intents.get(id).map(|it| it.version);
-    match has_old_form(cluster, id) {
+    match cluster.catalog.intents.is_in_old_form(id) {
         true => update.expect_version::<EvacuationEntry>(id, version),
         false => update.expect_version::<Intent>(id, version),
     }
@@ -79,7 +78,7 @@ pub(crate) fn expect(cluster: &Cluster, update: RegistryUpdate, id: &str) -> Reg
 pub(crate) fn store(cluster: &Cluster, update: RegistryUpdate, intent: &Intent) -> RegistryUpdate {
     let id = intent.id.as_str();
     let update = expect(cluster, update, id);
-    match has_old_form(cluster, id) {
+    match cluster.catalog.intents.is_in_old_form(id) {
         true => update.put(
             id,
             &EvacuationEntry::new(intent, all_homes(cluster, intent)),
@@ -91,23 +90,17 @@ pub(crate) fn store(cluster: &Cluster, update: RegistryUpdate, intent: &Intent) 
 /// Makes `update` delete the intent `id`. The reconciler then drops whatever only that intent has wanted.
 pub(crate) fn withdraw(cluster: &Cluster, update: RegistryUpdate, id: &str) -> RegistryUpdate {
     let update = expect(cluster, update, id);
-    match has_old_form(cluster, id) {
+    match cluster.catalog.intents.is_in_old_form(id) {
         true => update.delete::<EvacuationEntry>(id),
         false => update.delete::<Intent>(id),
     }
 }
 
-fn has_old_form(cluster: &Cluster, id: &str) -> bool {
-    let intents = &cluster.catalog.intents;
-    let is_too_early = cluster.catalog.cluster_version() < Version::INTENTS;
-    intents.is_in_old_form(id) || (is_too_early && intents.get(id).is_none())
-}
-
-/// The next updates that give `intent` the new form, once an upgrade has been finished. Its homes go first, because
+/// The next updates that give `intent` the new form, if version 9 has stored it. Its homes go first, because
 /// they may need many transactions.
 pub(crate) fn migration(cluster: &Cluster, intent: &Intent) -> Vec<RegistryUpdate> {
     let (catalog, id) = (cluster.catalog, intent.id.as_str());
-    if !catalog.intents.is_in_old_form(id) || catalog.cluster_version() < Version::INTENTS {
+    if !catalog.intents.is_in_old_form(id) {
         return Vec::new();
     }
     let taken = intent.hosts().filter(|_| !intent.is_preparing);

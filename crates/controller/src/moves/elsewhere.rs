@@ -2,7 +2,6 @@
 //! of its guest's reach. The planner and the scheduler do the same for the moves of evacuations and rollouts.
 
 use tidewater_ownership::{Change, DiskRecord, HostName, Move};
-use tidewater_version::Version;
 
 use super::state::is_copied;
 use crate::changes::new_copy_on;
@@ -11,11 +10,6 @@ use crate::planner::{self, Purpose};
 use crate::reconciler::{planner_disk, sites};
 use crate::store::{Intent, RegistryUpdate, Versioned, Wish};
 use crate::{disks, health, intents, placement, vms};
-
-/// Whether a move for which an operator has `named` this destination may be given another.
-pub(crate) fn may_go_elsewhere(cluster: &Cluster, named: Option<&HostName>) -> bool {
-    named.is_none() && cluster.catalog.cluster_version() >= Version::DETOURS
-}
 
 /// The update that redirects the move of one disk.
 pub(crate) fn redirect_move(

@@ -13,7 +13,7 @@ mod stuck;
 mod view;
 
 pub(crate) use bottleneck::bottleneck;
-pub(crate) use elsewhere::{may_go_elsewhere, redirect_move, redirect_vm};
+pub(crate) use elsewhere::{redirect_move, redirect_vm};
 pub(crate) use giving_up::{why_fail, why_promotion_fails};
 pub(crate) use grants::rack_grant;
 pub(crate) use state::{

@@ -2,13 +2,11 @@
 
 use tidewater_api::{LABELS_MAX, Label, Labels, SetRules};
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 use crate::checks::expect_vm;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, GroupEntry, HostEntry, RegistryUpdate, RulesEntry};
-use crate::upgrades::expect_version;
 
 /// Each placement of a member looks at all the others, under the lock. The limit is a judgement.
 const MEMBERS_MAX: usize = 256;
@@ -19,7 +17,6 @@ pub(crate) fn set_labels(
     host: &HostName,
     changes: &Labels,
 ) -> ApiResult<(RegistryUpdate, HostEntry)> {
-    expect_version(cluster, Version::PLACEMENT, "`host set`")?;
     let entry = cluster.host_entry(host)?;
     let labelled = HostEntry {
         labels: changed(&entry.labels, changes)?,
@@ -37,7 +34,6 @@ pub(crate) fn set_rules(
     request: &SetRules,
 ) -> ApiResult<RegistryUpdate> {
     request.check_group().map_err(ApiError::invalid)?;
-    expect_version(cluster, Version::PLACEMENT, "`vm set`")?;
     expect_vm(cluster, vm)?;
     let rules = &cluster.catalog.rules;
     let old = (rules.of_vm(vm).map(|it| it.value.clone())).unwrap_or_default();

@@ -6,7 +6,6 @@ mod view;
 use std::sync::Arc;
 
 use tidewater_api::{EvacuationState, Rebalancing};
-use tidewater_version::Version;
 use tokio::task::spawn_blocking;
 
 use crate::changes::new_evacuation_id;
@@ -15,7 +14,7 @@ use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::schedule::Survey;
 use crate::store::{Intent, Producer, Put, Wish};
-use crate::{intents, reconciler, upgrades};
+use crate::{intents, reconciler};
 
 /// The moves that would balance the fleet now.
 struct Plan {
@@ -93,7 +92,6 @@ pub(crate) async fn start(
     let earlier = controller.read_current(|cluster| {
         let id = running_id(cluster);
         if id.is_none() {
-            upgrades::expect_version(cluster, Version::INTENTS, "rebalancing")?;
             expect_no_rollout(cluster)?;
         }
         Ok(id)

@@ -130,9 +130,7 @@ pub(crate) fn record_unknown_disk(
     }
     let owner = new_copy_on(&location.host);
     let mut record = DiskRecord::new(disk, copy.name.clone(), 0, Origin::Zeroes, owner);
-    if cluster.catalog.cluster_version() >= tidewater_version::Version::CAPACITY {
-        record.provisioning = copy.provisioning;
-    }
+    record.provisioning = copy.provisioning;
     let mut update = cluster.new_update().expect(&disk, tombstone);
     if let Some(tombstone) = tombstone {
         // The deletion was not meant for this copy, so the deleted record comes back to keep it.

@@ -7,15 +7,14 @@ use tidewater_api::window::Window;
 use tidewater_api::{RolloutOptions, StartRollout};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
-use tidewater_version::Version;
 
 use super::entries::{RolloutEntry, Roster, Stage};
 use super::update::in_sequence;
 use crate::changes::random_id;
+use crate::checks;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{HostEntry, RegistryUpdate};
-use crate::{checks, upgrades};
 
 /// The roster shares one transaction with a few small entries. This is room for 15,000 names of 63 characters.
 const ROSTER_BYTES_MAX: usize = Transaction::BYTES_MAX - (32 << 10);
@@ -29,7 +28,6 @@ pub(crate) fn propose(
     request: &StartRollout,
     author: &str,
 ) -> ApiResult<(RolloutEntry, Roster)> {
-    upgrades::expect_version(cluster, Version::ROLLOUTS, "a rollout")?;
     let (options, hosts) = (checked(&request.options)?, select(cluster, request)?);
     for other in cluster.catalog.rollouts.active() {
         let (id, state) = (other.id(), other.entry.state);

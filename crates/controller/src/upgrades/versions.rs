@@ -62,6 +62,7 @@ pub(crate) fn admit_agent(cluster: &Cluster, name: &str, version: Version) -> Ap
 }
 
 /// Refuses a `feature` that some daemon may not understand, until the cluster has version `since`.
+#[allow(dead_code)]
 pub(crate) fn expect_version(cluster: &Cluster, since: Version, feature: &str) -> ApiResult<()> {
     let ours = cluster.catalog.cluster_version();
     if ours >= since {

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use tidewater_api::libvirt::{Admission, DomainState};
 use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, Process};
-use tidewater_version::Version;
 
 use super::migration::{arrive, new_migration};
 use super::succession::{self, Disks};
@@ -18,7 +17,6 @@ use crate::disks::revise_within;
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Migration, RegistryUpdate, Stage, Succession, Versioned, VmEntry};
-use crate::upgrades::expect_version;
 use crate::{placement, vms};
 
 type Records<'a> = Vec<&'a Versioned<DiskRecord>>;
@@ -33,8 +31,6 @@ pub(crate) fn hosts_to_ask(
     let records = records(cluster, host, request)?;
     if request.is_arrival {
         return succession::expect_awaited(&records, host, request).map(|()| BTreeSet::new());
-    } else if request.is_migration || request.is_restore {
-        expect_version(cluster, Version::HANDOVERS, "a migration or a restore")?;
     }
     if let Some(entry) = cluster.catalog.machines.get(&request.vm) {
         expect_no_namesake(cluster, host, request, entry)?;

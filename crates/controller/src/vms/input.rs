@@ -1,7 +1,6 @@
 //! Describes to the planner the machines that evacuations want elsewhere.
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::intents::Aim;
@@ -89,8 +88,6 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, aim: &Aim) -> Machine {
     };
     let obstacle = if hindrance.is_some() {
         hindrance
-    } else if cluster.catalog.cluster_version() < Version::HANDOVERS {
-        Some("no VM migrates until `tidewater upgrade finish` has been run".to_owned())
     } else if entry.adopting().is_some() {
         Some("it is being adopted".to_owned())
     } else if entry.bypassed.is_some() {

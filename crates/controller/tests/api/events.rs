@@ -4,11 +4,10 @@ use tidewater_api::*;
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 use crate::evacuations::of;
-use crate::upgrades::{PREVIOUS, set_cluster_version};
+use crate::upgrades::PREVIOUS;
 
 on_both_registries! {
     the_next_leader_lists_each_order_once_with_its_author_and_what_came_of_it,
-    no_order_is_stored_until_an_upgrade_is_finished,
     the_previous_command_line_is_given_only_kinds_that_it_can_read,
 }
 
@@ -93,11 +92,4 @@ async fn the_previous_command_line_is_given_only_kinds_that_it_can_read(cluster:
         let old = until(async || ask(PREVIOUS.0).await).await;
         assert!(!old.contains(kind), "{old}");
     }
-}
-
-async fn no_order_is_stored_until_an_upgrade_is_finished(cluster: Cluster) {
-    set_cluster_version(&cluster, PREVIOUS).await;
-    cluster.create("db", "ash").await;
-    assert!(past(&cluster).await.iter().any(|it| it.state == "created"));
-    assert_eq!(stored(&cluster, "order/").await, "");
 }

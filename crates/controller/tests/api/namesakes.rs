@@ -8,7 +8,6 @@ use tidewater_ownership::AttachmentNumber;
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 use crate::evacuations::{evacuation_until, of};
-use crate::upgrades::{PREVIOUS, set_cluster_version};
 
 on_both_registries!(
     a_host_with_a_namesake_is_no_destination,
@@ -17,7 +16,6 @@ on_both_registries!(
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
     the_hook_refuses_a_migration_that_would_break_a_rule,
-    until_an_upgrade_is_finished_a_machine_boots_but_is_not_migrated_or_restored,
     a_boot_just_after_an_offline_migration_is_kept_and_outdates_earlier_memory,
     a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
     a_migration_does_not_fence_the_guest_of_a_disk_that_only_the_stored_definition_has,
@@ -462,42 +460,4 @@ async fn a_machine_that_was_shut_off_unseen_leaves_a_disk_with_another_guest(clu
     let attachments = cluster.record("root").await.attachments;
     assert!(attachments.on(&name("ash")).is_some());
     assert!(attachments.on(&birch).is_none());
-}
-
-async fn until_an_upgrade_is_finished_a_machine_boots_but_is_not_migrated_or_restored(
-    cluster: Cluster,
-) {
-    let web = make_vm(&cluster).await;
-    let (client, ash, birch) = (&cluster.client, name("ash"), name("birch"));
-    set_cluster_version(&cluster, PREVIOUS).await;
-    until(async || (client.upgrade().await.ok()?.cluster_version == PREVIOUS).then_some(())).await;
-    let restore = Admission {
-        is_restore: true,
-        ..admission(&web, false)
-    };
-    assert_refused(client.admit_domain(&ash, &restore).await, "upgrade finish");
-    let migration = admission(&web, true);
-    assert_refused(
-        client.admit_domain(&birch, &migration).await,
-        "upgrade finish",
-    );
-
-    let boot = admission(&web, false);
-    tokio::select! {
-        _ = until(async || client.admit_domain(&ash, &boot).await.ok()) => {}
-        _ = until(async || cluster.record("root").await.attachments.holder().map(drop)) => {}
-    }
-    report_all(&cluster, "birch", &[]).await;
-    let request = MoveVm {
-        to: Some(birch),
-        ..MoveVm::default()
-    };
-    client.move_vm("web", &request).await.unwrap();
-    until(async || {
-        report(&cluster, "ash", &web).await;
-        report_all(&cluster, "birch", &[]).await;
-        let note = client.vm("web").await.ok()?.machine?.note?;
-        note.contains("upgrade finish").then_some(())
-    })
-    .await;
 }

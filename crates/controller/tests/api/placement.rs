@@ -5,7 +5,6 @@ use tidewater_api::*;
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 use crate::evacuations::{evacuation_until, of};
-use crate::upgrades::{PREVIOUS, set_cluster_version};
 
 on_both_registries! {
     every_request_that_names_a_host_keeps_the_rules,
@@ -18,7 +17,6 @@ on_both_registries! {
     a_standby_goes_to_the_hosts_that_its_own_evacuation_lists,
     a_list_that_has_only_the_standbys_host_is_refused_with_that_cause,
     a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may,
-    nothing_new_is_stored_until_an_upgrade_is_finished,
 }
 
 fn labels(key: &str, value: &str) -> Labels {
@@ -206,13 +204,6 @@ async fn labels_outlive_a_new_registration_and_rules_end_with_their_vm(mut clust
     cluster.create_for(Some("one"), "new", "ash").await;
     let vm = cluster.client.vm("one").await.unwrap();
     assert_eq!((vm.apart, vm.require), (None, Labels::new()));
-}
-
-async fn nothing_new_is_stored_until_an_upgrade_is_finished(cluster: Cluster) {
-    cluster.create_for(Some("one"), "one", "ash").await;
-    set_cluster_version(&cluster, PREVIOUS).await;
-    assert_refused(label(&cluster, "ash", "eu").await, "upgrade finish");
-    assert_refused(require(&cluster, "one", "eu").await, "upgrade finish");
 }
 
 async fn an_evacuation_uses_only_the_listed_hosts_whatever_was_prepared(cluster: Cluster) {

@@ -19,12 +19,12 @@ on_both_registries!(
     the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out,
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
-    only_disks_that_are_made_after_the_upgrade_get_serial_numbers_of_their_own,
+    new_disks_get_serial_numbers_of_their_own_during_and_after_an_upgrade,
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
-    a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are,
-    agents_of_version_8_and_of_an_early_build_of_version_9_are_refused,
+    a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are,
+    agents_of_versions_8_and_9_are_refused,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
@@ -258,25 +258,25 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
     assert_eq!(standing.unwrap().cluster_version, Version::CURRENT);
 }
 
-async fn a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are(
+async fn a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
     let mut backup = cluster.backup().await;
     cluster.kill_controllers().await;
-    set_cluster_version(&cluster, Version(8)).await;
+    set_cluster_version(&cluster, Version(9)).await;
     let contents = async || {
         let entries = cluster.registry.list("").await.unwrap().entries.into_iter();
         let stored = entries.filter(|entry| entry.key.contains('/'));
         Vec::from_iter(stored.map(|entry| (entry.key, entry.value, entry.version)))
     };
     let before = contents().await;
-    let advice = "Run version 9 everywhere first, and then `tidewater upgrade finish`";
+    let advice = "Run version 10 everywhere first, and then `tidewater upgrade finish`";
     let refusal = error_of_controller(&cluster, async {}).await;
     assert!(refusal.contains(advice), "{refusal}");
     assert_eq!(contents().await, before);
 
-    backup["entries"][GENERATION]["format"] = 8.into();
+    backup["entries"][GENERATION]["format"] = 9.into();
     let store = cluster.directory.path().join("restored");
     let json = serde_json::to_vec(&backup).unwrap();
     let restored =
@@ -285,13 +285,13 @@ async fn a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are(
     assert!(!store.exists());
 }
 
-async fn agents_of_version_8_and_of_an_early_build_of_version_9_are_refused(cluster: Cluster) {
+async fn agents_of_versions_8_and_9_are_refused(cluster: Cluster) {
     set_cluster_version(&cluster, PREVIOUS).await;
     let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
     until(async || version().await.filter(|it| *it == PREVIOUS)).await;
     for (host, version, advice) in [
-        ("ash", Version(8), "Run version 9 everywhere first"),
-        ("birch", Version(9), "runs an early build of protocol 9"),
+        ("ash", Version(8), "Run version 10 everywhere first"),
+        ("birch", Version(9), "Run version 10 everywhere first"),
     ] {
         let agent = &cluster.agents[host];
         agent.script(move |report| (report.protocol_version, report.agent) = (version, None));
@@ -301,15 +301,10 @@ async fn agents_of_version_8_and_of_an_early_build_of_version_9_are_refused(clus
     }
 }
 
-async fn only_disks_that_are_made_after_the_upgrade_get_serial_numbers_of_their_own(
-    cluster: Cluster,
-) {
+async fn new_disks_get_serial_numbers_of_their_own_during_and_after_an_upgrade(cluster: Cluster) {
     const LONG: &str = "postgres-production-01";
     let serial = async |disk: &str| cluster.client.disk(&name(disk)).await.unwrap().serial;
-    for (version, disks) in [
-        (PREVIOUS, &["old"][..]),
-        (Version::CURRENT, &["data", "wal"]),
-    ] {
+    for (version, disks) in [(PREVIOUS, &["data"][..]), (Version::CURRENT, &["wal"])] {
         set_cluster_version(&cluster, version).await;
         until(async || {
             (cluster.client.upgrade().await.ok()?.cluster_version == version).then_some(())
@@ -319,7 +314,6 @@ async fn only_disks_that_are_made_after_the_upgrade_get_serial_numbers_of_their_
             cluster.create(&format!("{LONG}-{disk}"), "ash").await;
         }
     }
-    assert_eq!(serial(&format!("{LONG}-old")).await, LONG[..20]);
     let (data, wal) = (
         serial(&format!("{LONG}-data")).await,
         serial(&format!("{LONG}-wal")).await,

@@ -12,7 +12,6 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
 use tidewater_registry::Revision;
-use tidewater_version::Version;
 
 pub(crate) use self::survey::run;
 use super::power_off::{Obstacle, local_obstacles};
@@ -331,8 +330,7 @@ pub(crate) fn note_answer(cluster: &Cluster, host: &HostName) -> Option<Registry
         cluster.catalog.hosts.get(host)?,
     );
     let recent = answered(cluster, host).filter(|it| clock::age(it.at) < Question::RENEWAL);
-    let is_due = cluster.catalog.cluster_version() >= Version::ROLLOUTS
-        && cluster.fleet.control_plane.rests_on(host).is_none()
+    let is_due = cluster.fleet.control_plane.rests_on(host).is_none()
         && counts(cluster, host, Some(&question))
         && !counts(cluster, host, recent);
     let noted = is_due.then(|| HostEntry {

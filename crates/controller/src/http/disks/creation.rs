@@ -11,8 +11,7 @@ use axum::{Extension, Json};
 use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
-use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
-use tidewater_version::Version;
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
@@ -25,7 +24,7 @@ use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::placement;
 use crate::store::RegistryUpdate;
-use crate::{checks, hosts, upgrades};
+use crate::{checks, hosts};
 
 /// Linux's `PATH_MAX`.
 const PATH_BYTES_MAX: usize = 4096;
@@ -104,7 +103,7 @@ async fn import_disk(
     let owner = new_copy_on(host);
     controller.await_hosts().await;
     let id = controller.decide(&caller, |cluster| {
-        let (origin, vm) = (origin_of(cluster, &request, &owner)?, request.vm.clone());
+        let (origin, vm) = (origin_of(&request), request.vm.clone());
         let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
         checks::expect_usable(cluster, host)?;
         crate::capacity::expect_may_provision(cluster, host, 0)?;
@@ -122,32 +121,15 @@ fn placed(cluster: &Cluster, record: &DiskRecord) -> ApiResult<(RegistryUpdate, 
     ))
 }
 
-/// Returns the origin of an import, in a form that every daemon of the cluster can read.
-fn origin_of(cluster: &Cluster, request: &ImportDisk, owner: &CopyLocation) -> ApiResult<Origin> {
-    let (path, host) = (request.path.clone(), &owner.host);
-    let (is_declared_raw, is_moved) = (request.is_declared_raw, request.is_moved);
-    if is_moved {
-        upgrades::expect_version(cluster, Version::OWN_IMAGES, "`disk import --move`")?;
-    }
-    if request.is_qcow2 {
-        Ok(Origin::Qcow2 { path })
-    } else if cluster.catalog.cluster_version() >= Version::OWN_IMAGES {
-        Ok(Origin::Raw {
+fn origin_of(request: &ImportDisk) -> Origin {
+    let path = request.path.clone();
+    match request.is_qcow2 {
+        true => Origin::Qcow2 { path },
+        false => Origin::Raw {
             path,
-            is_declared_raw,
-            is_moved,
-        })
-    } else if cluster.host_entry(host)?.protocol_version >= Version::OWN_IMAGES {
-        Ok(Origin::Import {
-            copy: owner.copy,
-            path,
-            is_declared_raw,
-        })
-    } else {
-        Err(ApiError::conflict(format!(
-            "the agent of {host} would serve the file in place instead of copying it. Upgrade that \
-             agent, and try again"
-        )))
+            is_declared_raw: request.is_declared_raw,
+            is_moved: request.is_moved,
+        },
     }
 }
 

@@ -6,7 +6,6 @@ use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, ProvisionDisk, ResizeDisk, StandbyState};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::check_size;
@@ -15,7 +14,7 @@ use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::{capacity, checks, disks, standbys, upgrades};
+use crate::{capacity, checks, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -112,7 +111,6 @@ async fn provision_disk(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     let change = |cluster: &Cluster| {
-        upgrades::expect_version(cluster, Version::CAPACITY, "`disk provision`")?;
         Ok((
             revise_within_room(cluster, &disk, None, Change::Provision(provisioning))?,
             (),

@@ -62,9 +62,7 @@ async fn adopt_vm(
                 owner,
                 Some(vm.into()),
             )?;
-            if cluster.catalog.cluster_version() >= tidewater_version::Version::CAPACITY {
-                record.provisioning = tidewater_ownership::Provisioning::Sparse;
-            }
+            record.provisioning = tidewater_ownership::Provisioning::Sparse;
             Ok((insertion(cluster, &record)?, record.id))
         };
         Ok((vms::begin_adoption(cluster, vm, &host, &local, create)?, ()))

@@ -87,7 +87,7 @@ async fn move_vm(
     join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
     let decision = controller.decide(&caller, |cluster| {
         checks::expect_vm(cluster, &vm)?;
-        let may_go_elsewhere = crate::moves::may_go_elsewhere(cluster, to);
+        let may_go_elsewhere = to.is_none();
         let to = vms::choose_host(cluster, &vm, to)?;
         vms::order_vm_move(cluster, &vm, &to, may_go_elsewhere, request.give_up_seconds)
     });

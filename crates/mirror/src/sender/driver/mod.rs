@@ -121,8 +121,7 @@ impl Mirror {
             other => return Err(failure(other)),
         };
         hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);
-        let mut outbound = self.open(hello.clone()).await?;
-        outbound.limit_to(route.version());
+        let outbound = self.open(hello.clone()).await?;
         self.record_hello(&hello);
 
         let id = StreamId::of(&outbound.reader().key);

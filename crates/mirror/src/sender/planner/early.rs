@@ -5,19 +5,12 @@ use std::io;
 use std::time::Instant;
 
 use tidewater_ownership::Sequence;
-use tidewater_version::Version;
 use tidewater_volume::{Backlog, StandbyProgress};
 
 use super::{Item, Outbound, Preparation, SendAllowance};
 use crate::protocol::message::Frame;
 
 impl Outbound {
-    /// Keeps the stream to what an agent of `version` understands. Call this before the first planning round.
-    pub fn limit_to(&mut self, version: Version) {
-        self.knows_tails = version >= Version::TAILS;
-        self.run_up.has_old_peer = version < Version::BACKLOGS_AHEAD;
-    }
-
     /// Returns whether guests wait for this stream, and it has nothing to do but to carry their writes.
     pub(crate) fn only_serves_guests(&self) -> bool {
         let is_plain = matches!(self.preparation, Preparation::Done) && self.is_caught_up();
@@ -64,7 +57,7 @@ impl Outbound {
 
     /// An owner takes no tail over from a peer that is known to differ, so no flush may rest on one there.
     pub(super) fn may_have_tail(&self) -> bool {
-        self.knows_tails && self.sparing.is_none()
+        self.sparing.is_none()
     }
 
     /// A verification compares the standby with the owner's image, so it keeps the two in step.

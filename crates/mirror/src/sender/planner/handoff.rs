@@ -25,8 +25,6 @@ const HURRIED_TIME: Duration = Duration::from_secs(1);
 /// What a stream does ahead of a cutover, so that the guest's pause has little left to do.
 #[derive(Debug, Default)]
 pub(super) struct RunUp {
-    /// Whether the peer knows neither [`Message::Backlogs`] nor [`Message::Fold`].
-    pub has_old_peer: bool,
     /// See [`Outbound::expect_cutover`].
     pub expects_cutover: bool,
     backlogs: SentAhead,
@@ -43,9 +41,6 @@ impl Outbound {
     pub fn prepare(&mut self, epoch: Epoch, others: &OtherCopies) {
         self.preparation = Preparation::Requested;
         self.plan(Message::Prepare(epoch).into(), AckAction::Prepared);
-        if self.run_up.has_old_peer {
-            return;
-        }
         let mut peers = others.peers(self.peer_tracker.peer()).peekable();
         if peers.peek().is_some() || others.successor.is_some() {
             // This has the peer start its change index, even if every backlog is empty.
@@ -88,7 +83,7 @@ impl Outbound {
 
     /// Makes a round of the pre-sync cover a standby's image. Its checkpoint covers only the log.
     pub(super) fn plan_fold(&mut self) {
-        if self.standby.is_some() && !self.is_prepared() && !self.run_up.has_old_peer {
+        if self.standby.is_some() && !self.is_prepared() {
             self.plan(Message::Fold.into(), AckAction::Nothing);
         }
     }

@@ -169,8 +169,6 @@ pub struct Outbound {
     sparing: Option<Sparing>,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
-    /// Whether the peer understands [`Message::Tail`] and [`Message::Sync`].
-    knows_tails: bool,
 }
 
 /// How far the preparation for a handoff has come.
@@ -311,7 +309,6 @@ impl Outbound {
             verification: None,
             sparing: None,
             heartbeat_at: now,
-            knows_tails: true,
         };
         let resumes = shared.is_some();
         let size_bytes = volume.size_bytes();
