@@ -1,14 +1,17 @@
-"""Plays a story on a disk that the previous version has imported in place, if the story is given the argument `in-place`.
+"""Plays a story on a disk that version 9 has imported in place, if the story is given the argument `in-place`.
 
-The story imports this before its rig, and calls `upgrade` after its imports. Until then its daemons run the previous version.
-The upgrade is never finished, so the images stay in place. Without that argument this does nothing."""
+The story imports this before its rig, and calls `upgrade` after its imports. Until then its daemons run version 9. Afterwards the images
+are held in place, as they are while they wait for room, until the story calls `release`. Without that argument this does nothing."""
 import os
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from itertools import pairwise
+from pathlib import Path
 from typing import Any
+
+import releases
 
 if "in-place" in sys.argv:
     # Stories take their other arguments for names, and some rigs start the story again.
@@ -21,16 +24,19 @@ daemons: list["Process"] = []
 
 
 class Process(Popen):
-    """A process that runs the previous version if it is a daemon of Tidewater."""
+    """A process that runs version 9 in place of this one."""
 
     def __init__(self, command: Any, **options: Any) -> None:
         words = [] if isinstance(command, str) else [str(word) for word in command]
-        program = next((word for word, role in pairwise(words) if role in ("agent", "controller") and os.path.isfile(word)), None)
-        if program:
+        program = next((word for word in words if os.path.abspath(word) == CURRENT), None)
+        if any(word == program and role in ("agent", "controller") for word, role in pairwise(words)):
             # A story may change its environment once the daemon has started.
             self.restart = words, {**options, "env": dict(options.get("env") or os.environ)}
-            command = [PREVIOUS if word == program else word for word in words]
             daemons.append(self)
+        if program:
+            command = [VERSION_9 if word == program else word for word in words]
+        elif isinstance(command, str):
+            command = command.replace(CURRENT, VERSION_9)
         super().__init__(command, **options)
 
 
@@ -38,16 +44,20 @@ def upgrade(tw: Callable[[str], Any]) -> None:
     """Restarts each daemon with this version, and waits until every disk is served again. `tw` is the rig's."""
     if not IS_IN_PLACE:
         return
-    subprocess.Popen = Popen
     epochs = {disk["name"]: disk["epoch"] for disk in tw("disk list")}
-    for daemon in daemons:
-        if daemon.poll() is None:
-            daemon.terminate()
-            daemon.wait(UPGRADE_SECONDS)
-            # The rig keeps this object, and goes on using it for the new process.
-            words, options = daemon.restart
-            vars(daemon).clear()
-            Popen.__init__(daemon, words, **options)
+    subprocess.Popen = Popen
+    running = [daemon for daemon in daemons if daemon.poll() is None]
+    for daemon in running:
+        daemon.terminate()
+    for daemon in running:
+        daemon.wait(UPGRADE_SECONDS)
+    for words, options in (daemon.restart for daemon in running if "--store" in daemon.restart[0]):
+        releases.raise_to_version_10(os.path.join(options.get("cwd", ""), words[words.index("--store") + 1]))
+    for daemon in running:
+        # The rig keeps this object, and goes on using it for the new process.
+        words, options = daemon.restart
+        vars(daemon).clear()
+        Popen.__init__(daemon, words, **options)
 
     def is_done() -> bool:
         status = tw("upgrade status")
@@ -62,6 +72,12 @@ def upgrade(tw: Callable[[str], Any]) -> None:
     assert any("/copies/" not in path for path in paths), f"no image is in place: {paths}"
 
 
+def release(stall_directory: str) -> None:
+    """Lets the agents that have this TIDEWATER_STALL_DIR give their disks images of their own."""
+    Path(stall_directory, "own-image.end").touch()
+
+
 if IS_IN_PLACE:
-    PREVIOUS = os.environ.get("TIDEWATER_PREVIOUS_BINARY") or subprocess.check_output(["scripts/build-previous"], text=True).strip()
+    CURRENT, VERSION_9 = os.path.abspath(os.environ.get("TIDEWATER_BINARY", "target/debug/tidewater")), releases.version_9_binary()
+    os.environ["TIDEWATER_HOLD_AT"] = "own-image"
     subprocess.Popen = Process

@@ -15,7 +15,6 @@ from cluster import (
     agent,
     await_,
     connect,
-    run,
     start,
     started,
     tw,
@@ -28,7 +27,7 @@ agent('ash', IMPORTS); start()
 with open(f'{ROOT}/db.raw', 'wb') as file: file.write(os.urandom(4 * MIB))
 tw(f'disk import db --host ash --path {ROOT}/db.raw'); in_place.upgrade(tw); guest = connect('db'); guest.pwrite(b'1' * 512, 0)
 with open(stall, 'w') as file: file.write('2000')
-await_('the upgrade', lambda: run('upgrade finish').returncode == 0); await_('the migration', lambda: not os.path.exists(stall))
+in_place.release(ROOT); await_('the migration', lambda: not os.path.exists(stall))
 started[-1].kill(); time.sleep(4)
 write = guest.aio_pwrite(b'2' * 512, 0)
 def is_answered(): guest.poll(100); return guest.aio_command_completed(write)

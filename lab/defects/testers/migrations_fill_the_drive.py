@@ -1,5 +1,5 @@
-"""Twelve disks that version 9 imported take 14% of their host's drive, and as much is free. After `upgrade finish` their migrations fill the drive, and the guest of a thin
-disk gets errors before it has written another 5%. With `control` the upgrade is not finished. It needs the argument `in-place`."""
+"""Twelve disks that version 9 imported take 14% of their host's drive, and as much is free. After the upgrade their migrations fill the drive, and the guest of a thin
+disk gets errors before it has written another 5%. With `control` the images are held in place. It needs the argument `in-place`."""
 import os
 import sys
 import time
@@ -7,6 +7,7 @@ import time
 sys.path[:0] = [os.path.join(os.path.dirname(os.path.abspath(__file__)), it) for it in ('..', '../findings')]
 import in_place
 from cluster import (
+    ENV,
     IMPORTS,
     IS_CONTROL,
     MIB,
@@ -17,13 +18,13 @@ from cluster import (
     image,
     mount,
     nbd,
-    run,
     sh,
     start,
     tw,
     verdict,
 )
 
+ENV['TIDEWATER_STALL_DIR'] = ROOT
 sh('truncate -s 4G device && mkfs.ext4 -q -m 0 device'); mount('ash', '-o loop device'); agent('ash', IMPORTS); start(); disks = [f'db{number}' for number in range(12)]
 for disk in disks:
     with open(f'{ROOT}/ash/{disk}.raw', 'wb') as file: file.write(os.urandom(MIB) * 48)
@@ -33,7 +34,7 @@ sh('fallocate -l $(( $(df --output=avail -B1 ash | tail -1) - 576 * 1048576 )) a
 def free_percent(): space = os.statvfs(f'{ROOT}/ash'); return 100 * space.f_bavail // space.f_blocks
 def has_settled(): return sum('/copies/' in image(disk) for disk in disks) + sum(it['kind'] == 'image_in_place' for it in tw('alerts')) == len(disks)
 before = free_percent()
-if not IS_CONTROL: await_('the upgrade', lambda: run('upgrade finish').returncode == 0); await_('the migrations', has_settled); time.sleep(1)
+if not IS_CONTROL: in_place.release(ROOT); await_('the migrations', has_settled); time.sleep(1)
 state, guest = f'the free space has gone from {before}% to {free_percent()}%', connect('thin')
 try:
     for at in range(200): guest.pwrite(os.urandom(MIB), at * MIB)

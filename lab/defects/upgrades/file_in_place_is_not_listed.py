@@ -1,4 +1,4 @@
-"""The previous release has imported a disk in place. The registry is lost while the standby's host is paused, so the disk waits.
+"""Version 9 has imported a disk in place. The registry is lost while the standby's host is paused, so the disk waits.
 `disk show` must go on listing the file, because an operator may delete one that it does not list. In `control` no host is paused.
 This needs the executable of `scripts/build-previous`."""
 
@@ -16,7 +16,8 @@ import rig
 from loopback import ROOT, agents, connect, reads, show, tw, until, verdict, writes
 
 CURRENT = rig.BIN
-loopback.BIN = rig.BIN = common.previous_binary()
+loopback.BIN = rig.BIN = common.version_9_binary()
+rig.ENV["TIDEWATER_HOLD_AT"] = "own-image"
 image = Path(ROOT, "imports", "db.raw")
 image.parent.mkdir()
 image.write_bytes(os.urandom(4 << 20))
@@ -29,10 +30,12 @@ loopback.protect("db", "birch")
 
 loopback.BIN = rig.BIN = CURRENT
 loopback.stop_controller()
-loopback.start_controller()
 for host in "ash", "birch":
     agents[host]["p"].terminate()
     agents[host]["p"].wait()
+common.raise_to_version_10(f"{ROOT}/ctl")
+loopback.start_controller()
+for host in "ash", "birch":
     loopback.start_agent(host)
 assert until(lambda: writes(connect("ash", "follow/db"), 5), 30)
 time.sleep(2)

@@ -1,4 +1,4 @@
-"""A vhost-user guest that the previous release has served has no recorded run. Such a VM on ash is fenced by `disk attach --force`, after the upgrade.
+"""A VM on ash whose vhost-user guest the previous release has served is fenced by `disk attach --force`, after the upgrade.
 Its successor on birch writes, and is shut down. The old VM, whose cache is now out of date, is then migrated to cedar and resumed, with a handover if
 its script gets that far. It must not write. This needs the executable of `scripts/build-previous`.
 
@@ -28,7 +28,7 @@ guests['sound'].close(); assert until(lambda: 'started' in log('ash') and disk('
 guests['sound'].connect(guests['sound'].path, start=False)
 guests |= {story: boot(story) for story in ('before', 'after')}
 guests['before'].stop()
-assert tw('upgrade status')['cluster_version'] == 9
+assert tw('upgrade status')['cluster_version'] == 10
 assert until(lambda: run('upgrade finish').returncode == 0, 30, 0.5)
 guests['control'] = boot('control')
 guests['after'].stop(); guests['control'].stop()

@@ -1,8 +1,9 @@
-"""A cluster at version 8 cannot replace a sync standby safely, so this version must not run one. The previous release can, and is given such a registry
+"""A cluster at version 8 cannot replace a sync standby safely, so this version must not run one. Version 9 can, and is given such a registry
 through an edited backup. A new controller and a new agent must each stop, say what to do, and leave the cluster so that those steps work."""
 import json
 from pathlib import Path
 
+import common
 import nbd
 from common import (
     BIN,
@@ -15,15 +16,16 @@ from common import (
     hosts_up,
     kill,
     log,
-    previous_binary,
+    raise_to_version_10,
     restart,
     run,
     tw,
     until,
     verdict,
+    version_9_binary,
 )
 
-OLD, STORE, BACKUP = previous_binary(), f'{ROOT}/restored', Path(ROOT, 'backup.json')
+OLD, STORE, BACKUP = version_9_binary(), f'{ROOT}/restored', Path(ROOT, 'backup.json')
 
 
 def stops(process):
@@ -34,6 +36,7 @@ def contents(folder):
     return {path: path.read_bytes() for path in Path(folder).rglob('*') if path.is_file()}
 
 
+common.rig.BIN = OLD
 controller(binary=OLD)
 assert until(lambda: run(f'registry backup {BACKUP}', binary=OLD).returncode == 0, 30, 0.2)
 kill(controllers[0])
@@ -53,16 +56,18 @@ files = contents(f'{ROOT}/ash')
 if not (stops(agent('ash', '--reserve', '8M')) and 'upgrade finish' in log('ash') and contents(f'{ROOT}/ash') == files):
     verdict(True, 'a new agent has joined a cluster of version 8, has changed its files, or gives no advice', '')
 kill(controllers[0])
-if not (stops(controller(store=STORE)) and 'Run version 9 everywhere first' in log('ctl0')):
+if not (stops(controller(store=STORE)) and 'Run version 10 everywhere first' in log('ctl0')):
     verdict(True, 'a new controller runs a cluster of version 8, or gives no advice', '')
 
 controller(store=STORE, binary=OLD)
 agent('ash', '--reserve', '8M', binary=OLD)
 hosts_up('ash')
 assert tw('upgrade status')['cluster_version'] == 8
-assert until(lambda: run('upgrade finish').returncode == 0, 30, 0.5)
+assert until(lambda: run('upgrade finish', binary=OLD).returncode == 0, 30, 0.5)
 kill(controllers[0])
+raise_to_version_10(STORE)
+common.rig.BIN = BIN
 controller(store=STORE)
 restart('ash', BIN)
-assert until(lambda: [host['version'] for host in tw('upgrade status')['hosts']] == [10], 30, 0.2)
+assert until(lambda: [host['version'] for host in tw('upgrade status')['hosts']] == [11], 30, 0.2)
 verdict(conn('ash', 'db').pread(4096, 0) != b'a' * 4096, 'the disk has lost a write on its way from version 8', 'version 8 is refused, and the advice works')
