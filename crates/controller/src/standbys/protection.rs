@@ -4,6 +4,7 @@ use tidewater_ownership::{
     Change, CopyLocation, DiskRecord, HostName, Mode, Standby, UNIT_DISKS_MAX,
 };
 
+use super::units::is_given_up;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::disks::{revise, revise_within};
@@ -97,10 +98,10 @@ pub(crate) fn replace_standbys(
     record: &Versioned<DiskRecord>,
 ) -> Option<RegistryUpdate> {
     let host = &active_replacement(record)?.host;
-    // Standbys that are together are never parted, unless their host is down and they protect nothing.
+    // Standbys that are together are never parted, unless their host has been given up.
     let old_host = &record.standby.as_ref()?.location.host;
     let are_all_on = |host| standbys::standbys_on(cluster, record, host).is_some();
-    if are_all_on(old_host) && !are_all_on(host) && !cluster.is_known_down(old_host) {
+    if are_all_on(old_host) && !are_all_on(host) && !is_given_up(cluster, old_host) {
         return None;
     }
     let members = standbys::unit(cluster, record).filter(|member| member.id != record.id);

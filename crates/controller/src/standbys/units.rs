@@ -59,14 +59,23 @@ pub(crate) fn lacks_common_point(
             || standbys_on(cluster, record, &standby.host).is_none())
 }
 
-/// Whether the standby `old` may be replaced by one that has no common point, because it has no usable part of one.
+/// Whether the standby `old` may be replaced by one that has no common point, because its host has opened it and
+/// found no part of one. Silence says nothing: a host keeps its point while the unit gains a disk, or has one promoted.
 pub(crate) fn has_no_point_to_lose(
     cluster: &Cluster,
     record: &DiskRecord,
     old: &CopyLocation,
 ) -> bool {
-    lacks_common_point(cluster, record, old)
-        && (reports_common_point(cluster, old) == Some(false) || cluster.is_known_down(&old.host))
+    record.needs_common_point()
+        && (cluster.copy_report(old))
+            .is_some_and(|copy| !copy.is_unreadable && copy.common_point_taken_at.is_none())
+}
+
+/// Whether `host` has been down for all of `--replace-standby-after`, so that its common points are not waited for.
+pub(super) fn is_given_up(cluster: &Cluster, host: &HostName) -> bool {
+    cluster.is_known_down(host)
+        && (cluster.replace_standby_after)
+            .is_some_and(|delay| cluster.seconds_silent(host) >= delay.as_secs_f64())
 }
 
 /// Whether the former owner `retired` may have pins that its VM still needs, because the disk's standby has no
@@ -161,10 +170,6 @@ pub(crate) fn may_replace_standby(
     }
     let has_none_to_lose = record.standby.as_ref().is_some_and(|standby| {
         let old = &standby.location;
-        let is_down = cluster.is_known_down(&old.host);
-        let is_given_up = is_down
-            && (cluster.replace_standby_after)
-                .is_some_and(|delay| cluster.seconds_silent(&old.host) >= delay.as_secs_f64());
         let runs_apart = || {
             is_unit_apart(cluster, record)
                 && unit(cluster, record).all(|it| {
@@ -173,7 +178,9 @@ pub(crate) fn may_replace_standby(
                 })
         };
         has_no_point_to_lose(cluster, record, old)
-            || (is_given_up && is_out_of_service(cluster, record, old) && runs_apart())
+            || (is_given_up(cluster, &old.host)
+                && is_out_of_service(cluster, record, old)
+                && runs_apart())
     });
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);

@@ -13,6 +13,7 @@ on_both_registries! {
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
     standbys_that_never_catch_up_take_over_once_their_common_point_is_the_newer,
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
+    a_short_silence_does_not_cost_a_vm_its_common_point,
     a_vm_whose_second_disk_is_being_seeded_is_recovered_in_part,
     a_repeated_recovery_names_the_point_of_its_disks,
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
@@ -140,9 +141,23 @@ async fn standbys_that_never_catch_up_take_over_once_their_common_point_is_the_n
 async fn a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move(
     cluster: Cluster,
 ) {
-    protected_vm(&cluster).await;
+    gain_a_disk_and_move_the_standbys(&cluster).await;
+    old_standbys_stay_until_beech_has_a_common_point(&cluster).await;
+}
+
+async fn a_short_silence_does_not_cost_a_vm_its_common_point(mut cluster: Cluster) {
+    gain_a_disk_and_move_the_standbys(&cluster).await;
+    cluster.stop_until_down("birch").await;
+    old_standbys_stay_until_beech_has_a_common_point(&cluster).await;
+}
+
+async fn gain_a_disk_and_move_the_standbys(cluster: &Cluster) {
+    protected_vm(cluster).await;
     cluster.create_for(Some("web"), "web-new", "ash").await;
-    protect(&cluster, "beech").await;
+    protect(cluster, "beech").await;
+}
+
+async fn old_standbys_stay_until_beech_has_a_common_point(cluster: &Cluster) {
     // The leader replaces the standby of this other disk no sooner than it could have replaced the VM's.
     cluster.create("clock", "ash").await;
     cluster.protect("clock", Some("aspen"), false).await;
