@@ -1,7 +1,7 @@
 //! Makes, opens and deletes the directories of copies on one drive. Every function here blocks.
 
 use std::io::{Seek, SeekFrom};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -27,6 +27,26 @@ const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 pub(crate) struct CopyStore {
     pub(super) context: Arc<Context>,
     pub drive: Arc<Drive>,
+}
+
+/// The file into which a new disk's first contents are written. It is held open, so that no other file gets its inode.
+#[derive(Debug)]
+pub(super) struct FilledFile {
+    file: fs::File,
+    size_bytes: u64,
+}
+
+impl FilledFile {
+    /// Fails unless `path` still leads to this file, at its full length.
+    fn expect_at(&self, path: &Path) -> Result<(), StoreError> {
+        let held = self.file.metadata()?;
+        let wanted = (held.dev(), held.ino(), self.size_bytes);
+        match fs::metadata(path) {
+            Ok(found) if (found.dev(), found.ino(), found.len()) == wanted => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Err(FillError::ImageGone.into()),
+        }
+    }
 }
 
 /// Why a copy could not be made, opened, grown or deleted. The operator sees these messages.
@@ -216,12 +236,13 @@ impl CopyStore {
         &self,
         record: &DiskRecord,
         file: &RawFile,
+        filled: &FilledFile,
     ) -> Result<Volume, StoreError> {
         let copy = record.owner.copy;
         self.or_give_back(copy, || {
             let taken = taken::set_aside(file, &self.path(copy), copy);
             taken.map_err(|cause| self.import_error(&file.path, cause))?;
-            Ok(self.create_filled(record, file.size_bytes)?)
+            self.create_filled(record, filled)
         })
     }
 
@@ -273,7 +294,11 @@ impl CopyStore {
     }
 
     /// Makes the empty image of a new disk, which [`CopyStore::create_filled`] later turns into a copy.
-    pub(super) fn begin_filling(&self, copy: CopyId, size_bytes: u64) -> io::Result<NewImage> {
+    pub(super) fn begin_filling(
+        &self,
+        copy: CopyId,
+        size_bytes: u64,
+    ) -> io::Result<(NewImage, FilledFile)> {
         let directory = self.drive.with_reserve(self.clear(copy)?.0);
         fs::File::create(self.path(copy).join(FILLING_FILE))?;
         sync_directory(&self.path(copy))?;
@@ -281,17 +306,31 @@ impl CopyStore {
             .context
             .drives
             .share_of(self.drive.device, &self.context.config);
-        NewImage::create(directory, Path::new(IMAGE_FILE), size_bytes, &share.queue)
+        let image = NewImage::create(directory, Path::new(IMAGE_FILE), size_bytes, &share.queue)?;
+        let file = fs::File::open(self.path(copy).join(IMAGE_FILE))?;
+        Ok((image, FilledFile { file, size_bytes }))
     }
 
-    /// Makes the first copy of a disk from its image of `size_bytes`, which must be complete.
-    pub(super) fn create_filled(&self, record: &DiskRecord, size_bytes: u64) -> io::Result<Volume> {
+    /// Makes the first copy of a disk from its image, which must be complete.
+    ///
+    /// The copy opens the image by its name, and makes an empty one if there is none. The first check keeps a
+    /// crash from leaving such a copy behind, and the second covers the moment between the two.
+    pub(super) fn create_filled(
+        &self,
+        record: &DiskRecord,
+        filled: &FilledFile,
+    ) -> Result<Volume, StoreError> {
         let copy = record.owner.copy;
         let record = DiskRecord {
-            size_bytes,
+            size_bytes: filled.size_bytes,
             ..record.clone()
         };
-        self.create(self.end_filling(copy)?, &record, copy)
+        let directory = self.end_filling(copy)?;
+        let image = directory.0.join(IMAGE_FILE);
+        filled.expect_at(&image)?;
+        let volume = self.create(directory, &record, copy)?;
+        filled.expect_at(&image)?;
+        Ok(volume)
     }
 
     /// Durably notes that the image is complete, so that the next start does not delete it.
@@ -326,7 +365,7 @@ impl CopyStore {
             return Err(StoreError::NoRecoveryPoint);
         }
         source.apply_staged()?;
-        let image = self.begin_filling(copy, record.size_bytes)?;
+        let (image, filled) = self.begin_filling(copy, record.size_bytes)?;
         let size_bytes = (snapshot.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
         if size_bytes > record.size_bytes {
             return Err(StoreError::SourceHasGrown);
@@ -354,7 +393,7 @@ impl CopyStore {
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
         drop(image);
-        Ok(self.create(self.end_filling(copy)?, record, copy)?)
+        self.create_filled(record, &filled)
     }
 
     /// Checks that the image could grow to `size_bytes`, and changes nothing. A file system refuses

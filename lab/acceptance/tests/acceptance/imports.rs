@@ -193,6 +193,28 @@ fn a_copy_shows_progress_locks_its_file_and_fails_if_that_is_written() -> Result
 }
 
 #[test]
+fn an_import_fails_if_its_unfinished_image_is_deleted_or_replaced() -> Result<()> {
+    with_cluster(|cluster| {
+        let path = marked_image(cluster)?;
+        for disk in ["deleted", "replaced"] {
+            let line = import(disk, &path, "ash");
+            let command = begin_and_stall(cluster, &line, "filled-before-sync")?;
+            let image = cluster.image(disk, "ash")?;
+            let size_bytes = image.metadata()?.len();
+            fs::remove_file(&image)?;
+            if disk == "replaced" {
+                File::create(&image)?.set_len(size_bytes)?;
+            }
+            cluster.node("ash").end_stall("filled-before-sync")?;
+            let (code, answer) = finish(command)?;
+            assert_eq!(code, Some(1));
+            ensure!(answer.to_string().contains("deleted or replaced"), answer);
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_copy_fails_if_its_file_is_written_and_gets_its_old_time_back() -> Result<()> {
     with_cluster(|cluster| {
         let path = marked_image(cluster)?;

@@ -21,7 +21,7 @@ use tidewater_volume::{NewImage, Volume, crash, unblock};
 use crate::context::Context;
 use crate::drives::Drive;
 use crate::drives::Patience;
-use crate::host::copy_store::{CopyStore, StoreError};
+use crate::host::copy_store::{CopyStore, FilledFile, StoreError};
 use crate::host::disk::{Disk, Stored};
 use crate::threads;
 
@@ -30,6 +30,8 @@ use crate::threads;
 pub(crate) enum FillError {
     #[error("it was deleted while it was being filled")]
     Deleted,
+    #[error("another program has deleted or replaced its image while that was being filled")]
+    ImageGone,
     #[error("its template, {0}, has been deleted")]
     TemplateDeleted(DiskName),
     #[error("its host has too little free space")]
@@ -56,6 +58,8 @@ struct Filler {
     record: Arc<DiskRecord>,
     store: CopyStore,
     progress: Arc<Mutex<Option<Filling>>>,
+    /// The file of the image that was begun last.
+    file: Mutex<Option<FilledFile>>,
 }
 
 impl Filler {
@@ -65,7 +69,11 @@ impl Filler {
 
     async fn begin_image(&self, size_bytes: u64) -> io::Result<Arc<NewImage>> {
         let (store, copy) = (self.store.clone(), self.record.owner.copy);
-        unblock(move || store.begin_filling(copy, size_bytes).map(Arc::new)).await
+        let (image, file) = unblock(move || store.begin_filling(copy, size_bytes)).await?;
+        let abandoned = self.file.lock().replace(file);
+        // Closing it frees its blocks, which may take long.
+        unblock(move || drop(abandoned)).await;
+        Ok(Arc::new(image))
     }
 
     /// Makes `image` durable, with all of its blocks if it `is_thick`.
@@ -98,20 +106,20 @@ impl Disk {
         let allocate = async move |filler: &Filler| {
             let image = filler.begin_image(size_bytes).await?;
             (filler.end_image(image, true).await).map_err(FillError::from)?;
-            Ok(size_bytes)
+            Ok(())
         };
         self.fill(record, drive, allocate).await
     }
 
-    /// Makes the disk's first copy on `drive`. `fill` runs on another thread, and returns the size of
-    /// the image that it has filled. It is given up if the disk is deleted meanwhile.
+    /// Makes the disk's first copy on `drive`. `fill` runs on another thread.
+    /// It is given up if the disk is deleted meanwhile.
     async fn fill(
         &self,
         record: Arc<DiskRecord>,
         drive: Arc<Drive>,
-        fill: impl AsyncFnOnce(&Filler) -> Result<u64, StoreError> + Send + 'static,
+        fill: impl AsyncFnOnce(&Filler) -> Result<(), StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
-        let create = |store: CopyStore, record: &_, bytes| Ok(store.create_filled(record, bytes)?);
+        let create = |store: CopyStore, record: &_, file: &_| store.create_filled(record, file);
         self.fill_and(record, drive, fill, create).await
     }
 
@@ -120,14 +128,17 @@ impl Disk {
         &self,
         record: Arc<DiskRecord>,
         drive: Arc<Drive>,
-        fill: impl AsyncFnOnce(&Filler) -> Result<u64, StoreError> + Send + 'static,
-        create: impl FnOnce(CopyStore, &DiskRecord, u64) -> Result<Volume, StoreError> + Send + 'static,
+        fill: impl AsyncFnOnce(&Filler) -> Result<(), StoreError> + Send + 'static,
+        create: impl FnOnce(CopyStore, &DiskRecord, &FilledFile) -> Result<Volume, StoreError>
+        + Send
+        + 'static,
     ) -> Result<Stored, StoreError> {
         let filler = Filler {
             context: Arc::clone(&self.context),
             record: Arc::clone(&record),
             store: CopyStore::new(&self.context, &drive),
             progress: Arc::clone(&self.filling),
+            file: Mutex::default(),
         };
         *self.chosen_drive.lock() = drive.id();
         filler.update_progress(|_| {});
@@ -139,13 +150,15 @@ impl Disk {
                 })
             });
             tokio::select! {
-                filled = fill(&filler) => filled,
-                _ = deleted.run_until_cancelled(unwanted) => Err(FillError::Deleted.into()),
+                filled = fill(&filler) => filled?,
+                _ = deleted.run_until_cancelled(unwanted) => return Err(FillError::Deleted.into()),
             }
+            let file = filler.file.lock().take();
+            Ok::<_, StoreError>(file.expect("a filling that has succeeded has begun an image"))
         });
         let stored = async {
-            let size_bytes = filled.await??;
-            let make = move |store| create(store, &record, size_bytes);
+            let file = filled.await??;
+            let make = move |store| create(store, &record, &file);
             self.make(drive, make).await
         };
         let stored = stored.await;

@@ -30,9 +30,9 @@ impl Disk {
             let open = move || store.check_import(&opened, |it| it.open_qcow2(&opened, disk));
             let file = Arc::new(unblock(open).await?);
             let source = Qcow2Source { file, path };
-            let size_bytes = filler.transfer(&source).await?;
+            filler.transfer(&source).await?;
             source.run(|it| it.file.expect_unchanged()).await?;
-            Ok(size_bytes)
+            Ok(())
         };
         self.fill(record, drive, convert).await
     }

@@ -79,17 +79,17 @@ impl Disk {
                 can_share: true.into(),
                 raw,
             };
-            let size_bytes = filler.transfer(&source).await?;
+            filler.transfer(&source).await?;
             let check = move |raw: &RawFile| {
                 is_moved.then(|| raw.expect_movable()).transpose()?;
                 raw.file.expect_unchanged()
             };
             run(&source.raw, check).await?;
-            Ok(size_bytes)
+            Ok(())
         };
-        let create = move |store: CopyStore, record: &_, size_bytes| match is_moved {
-            true => store.create_replacing(record, &file),
-            false => Ok(store.create_filled(record, size_bytes)?),
+        let create = move |store: CopyStore, record: &_, filled: &_| match is_moved {
+            true => store.create_replacing(record, &file, filled),
+            false => store.create_filled(record, filled),
         };
         self.fill_and(record, drive, copy, create).await
     }

@@ -87,7 +87,7 @@ fn unreadable(why: impl Display) -> FillError {
 }
 
 impl Template {
-    async fn copy_with_retries(&self, filler: &Filler) -> Result<u64, FillError> {
+    async fn copy_with_retries(&self, filler: &Filler) -> Result<(), FillError> {
         let name = &self.name;
         let mut backoff = Backoff::up_to(RETRY_MAX);
         let (mut reached_at, mut instants) = (Instant::now(), 0);

@@ -45,7 +45,7 @@ pub(super) trait Source {
 impl Filler {
     /// Makes a durable image with the contents of `source`, and returns its size. If the record's size
     /// is the larger, the image ends in zeroes.
-    pub(super) async fn transfer(&self, source: &impl Source) -> Result<u64, FillError> {
+    pub(super) async fn transfer(&self, source: &impl Source) -> Result<(), FillError> {
         self.update_progress(|progress| *progress = Filling::default());
         let count = |bytes: ByteRange| {
             self.update_progress(|progress| progress.bytes_remaining += bytes.end - bytes.start);
@@ -67,7 +67,7 @@ impl Filler {
         let unshared = cut(data_in(source), SHARED_BYTES_MAX).try_filter_map(share);
         self.copy(source, unshared, &image).await?;
         self.end_image(image, is_thick).await?;
-        Ok(size_bytes)
+        Ok(())
     }
 
     /// Reads each of `ranges` from `source`, and writes it to `image`.
