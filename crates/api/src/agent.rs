@@ -403,7 +403,7 @@ pub struct RolloutStop {
 }
 
 /// A moment on one controller's monotonic clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MonotonicTimestamp {
     /// Identifies the clock. Timestamps of different clocks cannot be compared.
     pub clock: u64,
@@ -581,6 +581,48 @@ pub struct CopyReport {
     /// Why the copy cannot fulfil its role. For an uninitialized disk this is final: the disk's
     /// creation has failed.
     pub error: Option<String>,
+    /// The kind of that error, if the copy is open. An agent of version 10 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fault_kind: Option<FaultKind>,
+    /// The latest of the [`Orders::examinations`] of this copy whose findings this report has, or the default
+    /// timestamp before the first. It is absent if the copy is not open, and from an agent of version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub examined_for: Option<MonotonicTimestamp>,
+}
+
+impl CopyReport {
+    /// The kind and the text of the copy's error, if it has one.
+    pub fn fault(&self) -> Option<(FaultKind, &str)> {
+        let kind = self.fault_kind.unwrap_or(FaultKind::FailedWork);
+        Some((kind, self.error.as_deref()?))
+    }
+}
+
+/// What is wrong with a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// A sync has failed, so the copy may have lost writes. It is about to be opened anew.
+    FailedSync,
+    /// The image has been deleted or replaced. It works until its agent stops.
+    DeletedImage,
+    /// The drive cannot read some blocks of the image. The others work.
+    BadSector,
+    /// The drive has failed a write that was made to test it.
+    FailedDrive,
+    /// The record gives a stale copy an active role.
+    Stale,
+    /// Any other work has failed, and is being tried again.
+    FailedWork,
+}
+
+impl FaultKind {
+    /// Whether the image is damaged. Such a copy still works, but trying again does not make it whole.
+    pub fn is_damage(self) -> bool {
+        match self {
+            Self::DeletedImage | Self::BadSector => true,
+            Self::FailedSync | Self::FailedDrive | Self::Stale | Self::FailedWork => false,
+        }
+    }
 }
 
 /// What a copy is doing, as its own agent sees it.
@@ -778,6 +820,10 @@ pub struct Orders {
     /// Whether the leader waits for a report that was made after these orders arrived.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_report: bool,
+    /// The copies on this host that the leader wants to rely on, each with the time at which it asked. The host
+    /// looks for their faults, and then reports. This does not change the token.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub examinations: BTreeMap<CopyId, MonotonicTimestamp>,
     /// Every revoked certificate.
     pub revoked: Vec<crate::Revocation>,
 }

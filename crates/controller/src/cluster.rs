@@ -4,13 +4,17 @@
 //! The *fleet* is what the hosts have reported, which only the leader has and which is lost with
 //! it.
 
+use std::sync::Arc;
+
 use jiff::SignedDuration;
 use tidewater_api::Filling;
 use tidewater_api::Waiting;
-use tidewater_api::agent::{CopyReport, CopyState, MoveReport};
+use tidewater_api::agent::{CopyReport, CopyState, MonotonicTimestamp, MoveReport};
 use tidewater_ownership as ownership;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, Epoch, HostName, MoveId, Position};
 
+use crate::disks::Flaw;
+use crate::disks::questions::Questions;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
 use crate::store::{Catalog, HostEntry, Intent, MoveEntry, RegistryUpdate, Versioned};
@@ -22,6 +26,8 @@ pub(crate) struct State {
     pub catalog: Catalog,
     /// What the hosts have reported. It is empty unless this controller leads.
     pub fleet: Fleet,
+    /// Which copies the leader's decisions are waiting to rely on.
+    pub questions: Arc<Questions>,
     /// Whether this controller is the leader.
     pub leading: bool,
     /// Whether guests must use TLS, which the URIs that they are given have to say.
@@ -45,6 +51,7 @@ impl State {
         Self {
             fleet: Fleet::new(&catalog),
             catalog,
+            questions: Arc::default(),
             leading: false,
             uses_tls,
             waive_after,
@@ -58,6 +65,8 @@ impl State {
         Cluster {
             catalog: &self.catalog,
             fleet: &self.fleet,
+            questions: &self.questions,
+            requested_at: None,
             now,
             leading: self.leading,
             uses_tls: self.uses_tls,
@@ -82,6 +91,9 @@ impl State {
 pub(crate) struct Cluster<'a> {
     pub catalog: &'a Catalog,
     pub fleet: &'a Fleet,
+    pub questions: &'a Questions,
+    /// When the request arrived that is being decided, if one is.
+    pub requested_at: Option<MonotonicTimestamp>,
     /// The instant of this view, on the fleet's monotonic clock.
     pub now: Seconds,
     /// Whether this controller is the leader, and so receives the hosts' reports.
@@ -289,7 +301,7 @@ impl Cluster<'_> {
         (status.fillings.get(&record.id)).filter(|_| record.is_being_filled())
     }
 
-    /// Whether the owner's host is up, and reports that the owner serves guests.
+    /// Whether the owner's host is up, and reports that the owner serves guests. That does not make it sound.
     pub(crate) fn is_serving(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
@@ -329,24 +341,15 @@ impl Cluster<'_> {
         records.any(|record| !self.catalog.is_settled(record))
     }
 
-    /// Whether the owner's copy is known to be lost, or is in doubt and has not been approved. Any
-    /// other copy may then hold flushed writes that it lacks.
-    pub(crate) fn may_have_lost_writes(&self, record: &DiskRecord) -> bool {
-        let is_unfit = |owner: &CopyReport| {
-            matches!(owner.state, CopyState::Missing | CopyState::Quarantined)
-                || !record.approves_owner(owner.is_in_doubt.then_some(owner.open_id))
-        };
-        record.is_written_off() || self.copy_report(&record.owner).is_some_and(is_unfit)
-    }
-
-    /// Whether the owner's host is down, or its copy is missing, quarantined or outdated.
+    /// Whether the owner has a flaw that keeps it from serving. This decides how a disk is served, and never
+    /// whether a copy may go, which takes [`crate::disks::soundness`].
     pub(crate) fn is_owner_lost(&self, record: &DiskRecord) -> bool {
-        let state = self.copy_report(&record.owner).map(|copy| copy.state);
-        self.is_known_down(&record.owner.host)
-            || record.rebuilding.is_some()
-            || self.is_owner_unfinished(record)
-            || (self.waiting(record).is_some() && !self.is_serving(record))
-            || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
+        crate::disks::flaws(self, record, &record.owner).any(|flaw| match flaw {
+            Flaw::Lost | Flaw::Down | Flaw::Unfinished => true,
+            Flaw::Unconfirmed => self.waiting(record).is_some() && !self.is_serving(record),
+            Flaw::WrittenOff | Flaw::InDoubt | Flaw::Stale | Flaw::Unproven => false,
+            Flaw::Faulty { .. } | Flaw::Drive(_) | Flaw::Differs => false,
+        })
     }
 
     /// Whether the record's owner never existed, and only holds the place of a copy on its host that a

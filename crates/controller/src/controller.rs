@@ -338,7 +338,7 @@ impl Controller {
     }
 
     /// Commits the update that `decision` builds from the current state, and decides again after a
-    /// conflict.
+    /// conflict, and while the update is held back.
     ///
     /// The result is stored with the update under the request's id, so a request that arrives again
     /// gets the same result. The refusal of a retry is stored too, which stops an earlier attempt
@@ -351,11 +351,16 @@ impl Controller {
         caller: &Caller,
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
-        for _ in 0..CONFLICTS_MAX {
+        let requested_at = Some(self.read_briefly(|cluster| cluster.fleet.stamp()));
+        let (began, mut conflicts) = (Instant::now(), 0);
+        while conflicts < CONFLICTS_MAX {
             self.catch_up().await?;
             let (mark, (mut update, outcome)) = {
                 let state = self.state.read();
-                let cluster = state.current();
+                let cluster = Cluster {
+                    requested_at,
+                    ..state.current()
+                };
                 let mark = cluster.catalog.mark();
                 if let Some(earlier) = caller.earlier_result(&cluster) {
                     caller.decided_at.get_or_init(|| mark);
@@ -380,6 +385,10 @@ impl Controller {
                 };
                 (mark, decided)
             };
+            if let Some(why) = update.why_held_back() {
+                pause_for_answer(began, why).await?;
+                continue;
+            }
             if let (Some(order), Ok(result)) = (&caller.order, &outcome) {
                 update = order.add_to(update, &serde_json::to_value(result).unwrap_or_default());
             }
@@ -405,6 +414,7 @@ impl Controller {
                 self.reach(revision).await?;
                 return outcome;
             }
+            conflicts += 1;
         }
         Err(ApiError::unavailable(
             "too many other changes came in between",
@@ -605,6 +615,17 @@ impl Controller {
     pub(crate) fn notify_all(&self) {
         self.order_watchers.notify_all();
     }
+}
+
+/// Pauses before an update that is held back, for the reason `why`, is decided again. Fails if its request, which
+/// `began` then, has waited for longer than any one answer takes.
+pub(crate) async fn pause_for_answer(began: Instant, why: &str) -> ApiResult<()> {
+    let waited = began.elapsed();
+    if waited.as_secs_f64() > disks::ANSWER_SECONDS + UP_SECONDS {
+        return Err(ApiError::unavailable(why));
+    }
+    sleep((waited / 8).clamp(LOOK_INTERVAL / 4, 10 * LOOK_INTERVAL)).await;
+    Ok(())
 }
 
 /// Returns a poll for the time when `find` finds nothing that `is_awaited`. It searches again only once the last find

@@ -1,6 +1,7 @@
 //! A copy's image, which is a sparse file with the disk's raw contents.
 
 mod bad_sectors;
+mod failed_reads;
 mod thick;
 mod write_depth;
 
@@ -16,14 +17,15 @@ use parking_lot::Mutex;
 use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_ownership::Validity;
 
+use self::failed_reads::FailedReads;
 pub(crate) use self::write_depth::WriteDepth;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Access, Allocation, Completion, File, FlushWatcher, Operation, Reservation, Reserve, block_on,
-    data_in, is_out_of_space, may_have_lost_writes, unblock,
+    Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, block_on, data_in,
+    is_media_error, is_out_of_space, may_have_lost_writes, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
 use crate::volume::in_place::sync_counter::SyncCounter;
@@ -63,6 +65,7 @@ pub struct Image {
     synced: tokio::sync::Mutex<u64>,
     /// Why a sync failed, if one has.
     failure: OnceLock<String>,
+    failed_reads: Arc<FailedReads>,
     heat_map: WriteHeatMap,
     /// The state file of the copy whose image this is. A failure of either counts as a failure of
     /// both.
@@ -92,6 +95,7 @@ impl Image {
             write_count: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
+            failed_reads: Arc::default(),
             heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
@@ -148,6 +152,7 @@ impl Image {
     /// Call once a change of `bytes` has been queued or made. A mark that came sooner could be taken, and the
     /// old blocks be copied, before the change.
     fn note_change(&self, bytes: ByteRange) {
+        self.failed_reads.note_write(&bytes);
         if self.is_migrating.load(Ordering::SeqCst)
             && let Some(changes) = &*self.changes.lock()
             && let Some(blocks) = BlockRange::covering(bytes).overlap(changes.whole_disk())
@@ -249,9 +254,22 @@ impl Image {
         self.failure.get().map(String::as_str)
     }
 
-    /// Queues a read of `bytes`.
-    pub fn submit_read(&self, bytes: ByteRange) -> Completion {
-        Arc::clone(&self.file).submit(Operation::Read(bytes))
+    /// Queues a read of `bytes`. Every read of the image begins here, so that no bad sector goes unnoticed.
+    pub fn submit_read(
+        &self,
+        bytes: ByteRange,
+    ) -> impl Future<Output = io::Result<Buffer>> + Send + Unpin + use<> {
+        let failed_reads = Arc::clone(&self.failed_reads);
+        let read = Arc::clone(&self.file).submit(Operation::Read(bytes.clone()));
+        read.inspect_err(move |error| {
+            if is_media_error(error) {
+                failed_reads.note_failure(bytes);
+            }
+        })
+    }
+
+    pub(crate) fn failed_reads(&self) -> &FailedReads {
+        &self.failed_reads
     }
 
     /// Reads `bytes`. It blocks.

@@ -19,7 +19,7 @@ const RUNS_MAX: usize = 256;
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(600);
 
-/// The blocks that a verification has found unreadable, and that none has read since.
+/// The blocks that any reader has found unreadable, and that have not been read since.
 #[derive(Debug)]
 pub struct UnreadableBlocks {
     directory: Arc<dyn Directory>,
@@ -28,6 +28,8 @@ pub struct UnreadableBlocks {
     runs: Mutex<Runs>,
     /// When the last try began, and the pause that follows it.
     last_retry: Mutex<Option<(Instant, Duration)>>,
+    /// Held while failed reads are checked.
+    checking: Mutex<()>,
 }
 
 impl UnreadableBlocks {
@@ -41,6 +43,7 @@ impl UnreadableBlocks {
             slot: Mutex::new(slot.into()),
             runs: Mutex::new(runs.unwrap_or_default()),
             last_retry: Mutex::default(),
+            checking: Mutex::default(),
         })
     }
 
@@ -81,9 +84,35 @@ impl UnreadableBlocks {
         is_due
     }
 
+    /// Whether the caller should now run [`UnreadableBlocks::recheck`]. This never waits for I/O.
+    pub fn take_recheck(&self, image: &Image) -> bool {
+        image.failed_reads().take_news()
+    }
+
+    /// Adds the bad blocks among the reads of `image` that have failed so far, and forgets those that writes
+    /// have mended. It blocks if there are any of either.
+    pub fn recheck(&self, image: &Image) {
+        let _turn = self.checking.lock();
+        for failed in image.failed_reads().take_unchecked() {
+            let mut bad = BlockSet::default();
+            // A drive may spend many seconds on a bad sector, and a stream tries the same one again and again.
+            if self.get().iter().all(|run| run.overlap(failed).is_none()) {
+                if image.read_what_is_readable(failed, &mut bad).is_err() {
+                    bad.insert(failed);
+                }
+                self.note(failed, &bad);
+                image.failed_reads().watch(self.get());
+            }
+        }
+        if image.failed_reads().take_rewritten() {
+            self.retry(image);
+        }
+    }
+
     /// Forgets the blocks that can be read by now, up to the first that cannot. It blocks.
     pub fn retry(&self, image: &Image) {
         let runs = self.get();
+        image.failed_reads().watch(runs.clone());
         let whole_disk = BlockRange::covering(0..image.size_bytes());
         let runs = runs.iter().filter_map(|run| run.overlap(whole_disk));
         let is_bad = |block: &u64| {

@@ -491,6 +491,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         may_be_incomplete: false,
         is_retiring: false,
         is_on_probation: false,
+        fault_kind: None,
+        examined_for: None,
         was_retired_whole: false,
         holds_instant: None,
         error: None,

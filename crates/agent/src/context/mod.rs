@@ -95,6 +95,8 @@ pub(crate) struct Context {
     pub peers_with_drives: Mutex<BTreeSet<HostName>>,
     /// The proofs that the latest orders had for this host's replicas.
     pub replica_proofs: Mutex<BTreeMap<CopyId, u64>>,
+    /// The copies that the latest orders want examined.
+    pub examinations: Mutex<BTreeMap<CopyId, tidewater_api::agent::MonotonicTimestamp>>,
     /// Limits the CPU time that all streams together spend on compression.
     pub cpu: Arc<CpuShare>,
     cas_queue: CasQueue,
@@ -113,6 +115,7 @@ impl Context {
             drives: Drives::new(&config),
             peers_with_drives: Mutex::default(),
             replica_proofs: Mutex::default(),
+            examinations: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
             downlink: Downlink::new(config.uplink),

@@ -75,6 +75,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         replica_proofs,
         host_tasks,
         wants_report,
+        examinations,
         ..
     } = orders;
     let context = &host.context;
@@ -119,8 +120,10 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         });
     }
     *host.attached.lock() = attached;
+    let is_asked = !examinations.is_empty();
+    *context.examinations.lock() = examinations;
     // `disk attach` waits for this host to report the attachment's number.
-    if wants_report || host.attachment_numbers() != numbers_before {
+    if wants_report || is_asked || host.attachment_numbers() != numbers_before {
         context.report_due.notify_one();
     }
     deleted

@@ -451,6 +451,8 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             may_be_incomplete: false,
             is_retiring: false,
             is_on_probation: false,
+            fault_kind: None,
+            examined_for: None,
             was_retired_whole: false,
             holds_instant: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),

@@ -16,6 +16,9 @@ pub(crate) enum CopyError {
     /// The state machine did not answer a cutover with a request for the next epoch.
     #[error("the copy can't take the disk now")]
     CannotTakeDisk,
+    /// An owner that still has the disk must not give it up for this copy.
+    #[error("the copy must not take the disk: {0}")]
+    Damaged(String),
     /// A replica would fence the running guest if it took the disk. A roll call is about to replace it.
     #[error("the copy has attachments that the registry has forgotten")]
     LostFence,

@@ -77,6 +77,7 @@ pub(crate) struct LocalCopy {
     pub(super) provisioning_due: tokio::sync::Notify,
     pub migrating: Migrating,
     pub probation: Probation,
+    pub(super) findings: super::faults::Findings,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,

@@ -159,6 +159,7 @@ impl Receiver {
             return Ok(());
         };
         crash::point("destination-before-commit");
+        self.0.expect_undamaged().await?;
         let (reply, answer) = oneshot::channel();
         result.send((cutover.message.clone(), reply)).ok();
         let record = answer.await.or(Err(CopyError::CannotTakeDisk))?;
@@ -169,6 +170,8 @@ impl Receiver {
 impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
+        // The cutover checks this again. A refusal now spares the guest its pause.
+        self.0.expect_undamaged().await?;
         // This is read first, so that the record can lack part of it only after a restore.
         let enforced = self.0.volume.gate().enforced_attachments();
         let located = self.0.locate().await;

@@ -17,6 +17,7 @@ mod change_records;
 mod command;
 mod common_point;
 mod error;
+mod faults;
 mod handle;
 mod inbound;
 mod interrupted;

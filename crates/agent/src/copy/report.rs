@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
@@ -10,8 +9,7 @@ use tidewater_api::agent::{
 };
 use tidewater_api::{BottleneckKind, suspension};
 use tidewater_mirror::{MirrorStats, Status};
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, HandoffAbort, Role, Validity};
-use tidewater_volume::Volume;
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, HandoffAbort, Validity};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use super::verify;
@@ -34,48 +32,11 @@ pub(crate) struct Meters {
     flushes: Meter,
     held: Meter,
     sent: HashMap<CopyId, Meter>,
-    deletion: DeletionWatch,
-}
-
-/// Notices that an image has been deleted while it is open. No report waits for the storage to answer.
-#[derive(Debug, Default)]
-struct DeletionWatch {
-    next_look: Option<Instant>,
-    /// A look that is under way has a clone of this.
-    is_deleted: Arc<AtomicBool>,
-}
-
-impl DeletionWatch {
-    /// The time between two looks. It is a judgement.
-    const INTERVAL: Duration = Duration::from_secs(5);
-
-    /// Starts a look if one is due, and returns the error that the last one has found. Only a copy that is in use has one.
-    fn error(&mut self, volume: &Arc<Volume>, state: CopyState, now: Instant) -> Option<String> {
-        let advice = match state {
-            CopyState::Serving => "Move the disk to another host now",
-            CopyState::Replica => "Remove this standby, or abort this move, and begin again",
-            _ => return None,
-        };
-        let next_look = self.next_look.get_or_insert(now + Self::INTERVAL);
-        if now >= *next_look && Arc::strong_count(&self.is_deleted) == 1 {
-            *next_look = now + Self::INTERVAL;
-            let (volume, is_deleted) = (Arc::downgrade(volume), Arc::clone(&self.is_deleted));
-            tokio::spawn(crate::chores::run(move || {
-                let found = volume.upgrade().is_some_and(|it| it.is_image_deleted());
-                is_deleted.store(found, Ordering::Relaxed);
-            }));
-        }
-        self.is_deleted.load(Ordering::Relaxed).then(|| {
-            format!(
-                "its image has been deleted or replaced, and lasts only as long as this agent runs. {advice}"
-            )
-        })
-    }
 }
 
 impl LocalCopy {
     /// Adds this copy to `report`, with its outgoing move and its standbys.
-    pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
+    pub(crate) fn report(self: &Arc<Self>, report: &mut Report, meters: &mut Meters, now: Instant) {
         let volume = &self.volume;
         let identity = self.volume.identity();
         let status = self.status.borrow().clone();
@@ -99,14 +60,11 @@ impl LocalCopy {
             }
             Validity::Live => CopyState::Replica,
         };
-        if state == CopyState::Serving && volume.unreadable().take_retry(std::time::Instant::now())
-        {
-            let volume = Arc::clone(volume);
-            tokio::task::spawn_blocking(move || volume.unreadable().retry(volume.image()));
-        }
+        self.watch_for_faults(state, now);
+        let examined_for = Some(self.examined_for());
+        let (fault_kind, error) = self.fault(state).unzip();
         let activity = volume.activity();
         let write_bytes_per_second = meters.written.rate(activity.written_bytes, now);
-        let fault = volume.tracker().and_then(|tracker| tracker.fault());
         let point = volume
             .replica()
             .point()
@@ -159,15 +117,9 @@ impl LocalCopy {
             notes: notes.replicas,
             proof: status.grant.map(|grant| grant.proof).or(notes.proof),
             kept: notes.kept,
-            error: volume
-                .image()
-                .failure()
-                .map(str::to_owned)
-                .or(fault)
-                .or(status.errors.into_values().next())
-                .or_else(|| self.stale_role_error(epochs.validity))
-                .or_else(|| (self.bad_sector_error()).filter(|_| state == CopyState::Serving))
-                .or_else(|| meters.deletion.error(volume, state, now)),
+            error,
+            fault_kind,
+            examined_for,
         });
 
         let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);
@@ -204,31 +156,6 @@ impl LocalCopy {
             .standbys
             .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
-    }
-
-    /// Returns an error if a verification has found blocks that this copy cannot read.
-    fn bad_sector_error(&self) -> Option<String> {
-        let runs = self.volume.unreadable().get();
-        let offset = runs.first()?.to_bytes(u64::MAX).start;
-        let bytes: u64 = runs.iter().map(|run| run.len_bytes()).sum();
-        let disk = &self.volume.identity().name;
-        Some(format!(
-            "its drive cannot read {bytes} bytes of the image, from byte {offset} on. The standby \
-             may have the only copy of them, so run `tidewater standby promote {disk}`, and then \
-             `tidewater disk verify {disk} --repair`"
-        ))
-    }
-
-    /// Returns an error if the record gives this stale copy an active role, which only a restored
-    /// record does. The leader cannot tell that from a handoff that it has yet to see. This host
-    /// can, because it caches the new record before the copy becomes stale.
-    fn stale_role_error(&self, validity: Validity) -> Option<String> {
-        let record = self
-            .record_cache
-            .record()
-            .filter(|_| validity == Validity::Stale)?;
-        let is_live = !matches!(record.role(self.id())?, Role::Retired | Role::Discarded);
-        is_live.then(|| "it is stale, and will never serve again".to_owned())
     }
 
     fn report_move(

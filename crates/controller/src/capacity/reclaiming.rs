@@ -14,7 +14,7 @@ use super::stale::{Fate, fate};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::disks;
-use crate::fleet::{HEARING_SECONDS, HostStatus, Seconds};
+use crate::fleet::{HostStatus, Seconds};
 use crate::store::{RegistryUpdate, Versioned};
 
 /// The pause before another look at a host whose shortage has to wait for a report. It is a judgement.
@@ -53,36 +53,22 @@ pub(crate) async fn run(controller: &Controller) {
             short_since.entry(host).or_insert(now);
         }
         let (hosts, mut updates) = (Vec::from_iter(std::mem::take(&mut short_since)), Vec::new());
-        let mut unheard = BTreeSet::new();
         controller.read_in_slices(&hosts, |cluster, hosts| {
             for (host, since) in hosts {
-                match discards(cluster, host, *since) {
-                    Ok(discards) => updates.extend(discards),
-                    Err(owners) => {
-                        short_since.insert(host.clone(), *since);
-                        unheard.extend(owners.into_iter().filter(|it| !cluster.owes_report(it)));
-                    }
+                let discards = discards(cluster, host, *since);
+                let is_held_back = |it: &RegistryUpdate| it.why_held_back().is_some();
+                if (discards.as_ref()).is_none_or(|all| all.iter().any(is_held_back)) {
+                    short_since.insert(host.clone(), *since);
                 }
+                updates.extend(discards.into_iter().flatten());
             }
         });
-        ask_for_reports(controller, &unheard);
         if !updates.is_empty()
             && let Err(error) = controller.commit_all(updates, "controller").await
         {
             tracing::warn!(%error, "cannot discard stale copies to make room");
         }
         sleep(INTERVAL_MIN).await;
-    }
-}
-
-/// Has `hosts` report at once, and not within a second.
-fn ask_for_reports(controller: &Controller, hosts: &BTreeSet<HostName>) {
-    if !hosts.is_empty() {
-        let mut state = controller.state.write();
-        let now = state.fleet.now();
-        (state.fleet.report_asked_at).extend(hosts.iter().map(|host| (host.clone(), now)));
-        drop(state);
-        controller.notify(hosts);
     }
 }
 
@@ -94,16 +80,12 @@ struct OldImage<'a> {
     fate: Fate,
 }
 
-/// The updates that free what `host` lacks. `since` is when its shortage was first seen. It is an error if reports
-/// must come first, either from `host` or from the owners that the error lists.
-fn discards(
-    cluster: &Cluster,
-    host: &HostName,
-    since: Seconds,
-) -> Result<Vec<RegistryUpdate>, Vec<HostName>> {
-    let (mut updates, mut unheard) = (Vec::new(), Vec::new());
+/// The updates that free what `host` lacks. `since` is when its shortage was first seen. It is `None` if another
+/// report of `host` must come first.
+fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Vec<RegistryUpdate>> {
+    let mut updates = Vec::new();
     let Some(status) = (cluster.host_status(host)).filter(|it| it.is_fresh(cluster.now)) else {
-        return Ok(updates);
+        return Some(updates);
     };
     let ledger = ledger(cluster, host);
     for (drive, account) in ledger.accounts_with(|need| need.is_active) {
@@ -113,7 +95,7 @@ fn discards(
         if for_writers.max(for_copies) == 0 || account.reclaimable_bytes == 0 {
             continue;
         } else if is_deleting(cluster, status, since) {
-            return Err(unheard);
+            return None;
         }
         let mut candidates = Vec::new();
         for image in old_images(cluster, host).filter(|it| it.copy.drive == drive) {
@@ -136,12 +118,6 @@ fn discards(
         let sizes = Vec::from_iter(candidates.iter().map(|(_, it)| it.copy.allocated_bytes));
         for index in fewest(&sizes, for_writers.max(for_copies)) {
             let OldImage { record, copy, .. } = candidates[index].1;
-            // An owner counts as up for some seconds after its death, and that death may be why space is wanted.
-            let heard_since = since.max(cluster.now - HEARING_SECONDS);
-            if !cluster.has_reported_since(&record.owner.host, heard_since) {
-                unheard.push(record.owner.host.clone());
-                continue;
-            }
             let update = disks::revise(cluster, record, &[Change::Discard { copy: copy.copy }]);
             let note = format!(
                 "the stale copy of {} on {host} gives way, for lack of space",
@@ -150,7 +126,7 @@ fn discards(
             updates.extend(update.map(|update| update.note(note)));
         }
     }
-    unheard.is_empty().then_some(updates).ok_or(unheard)
+    Some(updates)
 }
 
 fn old_images<'a>(cluster: &'a Cluster, host: &'a HostName) -> impl Iterator<Item = OldImage<'a>> {

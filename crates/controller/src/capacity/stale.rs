@@ -5,8 +5,10 @@
 //! leader that is outdated, or a registry that was restored, discards nothing. And the copy's own host spares
 //! a copy that holds anything which the record does not know of.
 
+use std::collections::BTreeSet;
+
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Change, DiskId, DiskRecord, KeepReason, Retired};
+use tidewater_ownership::{Change, DiskId, DiskRecord, Retired};
 
 use crate::cluster::Cluster;
 use crate::config::Config;
@@ -43,6 +45,7 @@ pub(super) fn fate(
     }
     // The copy remembers that it was kept, in case the registry has forgotten.
     if retired.kept.or(copy.kept).is_some()
+        || disks::owner_flaw(cluster, record).is_some()
         || standbys::may_hold_last_common_point(cluster, record, retired)
     {
         return Fate::Stays;
@@ -52,42 +55,18 @@ pub(super) fn fate(
         copy.state == CopyState::Stale || retired.stopped_first || retired.owned.is_none();
     let is_read =
         copy.holds_instant == Some(true) || cluster.catalog.recovery_from(copy.copy).is_some();
-    match has_stopped && !is_read && has_sound_owner(cluster, record) {
+    match has_stopped && !is_read && cluster.is_serving(record) {
         true => Fate::MayGiveWay,
         false => Fate::MaySeed,
     }
 }
 
-/// Whether the disk's owner serves, is not in doubt, and has no known difference or damage.
-fn has_sound_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
-    let status = cluster.host_status(&record.owner.host);
-    let Some((status, owner)) =
-        status.and_then(|it| Some((it, it.copies.get(&record.owner.copy)?)))
-    else {
-        return false;
-    };
-    let serves = status.is_up(cluster.now)
-        && owner.state == CopyState::Serving
-        && owner.epochs.won == record.epoch;
-    let is_in_doubt = owner.is_in_doubt
-        || !cluster.catalog.is_settled(record)
-        || record.provisional.is_some()
-        || record.rebuilding.is_some()
-        || cluster.waiting(record).is_some();
-    // A replica that differs is kept once it loses its role, and the owner may still be the wrong one.
-    let differs = !record.differences.is_empty()
-        || (record.kept_copies()).any(|(_, reason)| reason == KeepReason::Differs)
-        || status.differing.iter().any(|it| it.disk == record.id);
-    let is_damaged = owner.error.is_some()
-        || (status.drives.iter()).any(|it| it.id == owner.drive && it.problem.is_some());
-    serves && !is_in_doubt && !differs && !is_damaged
-}
-
-/// The updates that discard those retired copies of `disks` whose retention has ended.
+/// The updates that discard those retired copies of `disks` whose retention has ended. The disks whose updates
+/// are held back stay in the set, to be looked at again.
 pub(crate) fn expired_copies(
     cluster: &Cluster,
     config: &Config,
-    disks: &[DiskId],
+    disks: &mut BTreeSet<DiskId>,
 ) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
@@ -97,7 +76,8 @@ pub(crate) fn expired_copies(
         };
         retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };
-    let records = cluster.catalog.records(disks);
+    let due = std::mem::take(disks);
+    let records = cluster.catalog.records(&due);
     let discards = records.filter_map(|record| {
         // A move that is queued for that host will take the copy over.
         let destination = record.moving.as_ref().map(|job| &job.to.host);
@@ -105,8 +85,10 @@ pub(crate) fn expired_copies(
             .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired));
         let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
         let copy = unwanted.location.copy;
-        has_sound_owner(cluster, record)
-            .then(|| disks::revise(cluster, record, &[Change::Discard { copy }]).ok())?
+        disks::owner_flaw(cluster, record).is_none().then_some(())?;
+        let update = disks::revise(cluster, record, &[Change::Discard { copy }]).ok()?;
+        disks.extend(update.why_held_back().map(|_| record.id));
+        Some(update)
     });
     discards.collect()
 }

@@ -5,7 +5,7 @@
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Position, Retired,
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
 };
 
 use crate::changes::keep;
@@ -14,114 +14,13 @@ use crate::hosts;
 use crate::roll_call::{is_genuine, reported_copies, spare_name};
 use crate::store::Versioned;
 
-/// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
-/// be the best that is left.
-pub(crate) fn may_lack_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
-    let state = cluster.copy_report(&record.owner).map(|copy| copy.state);
-    cluster.is_owner_lost(record)
-        || state == Some(CopyState::Stale)
-        || cluster.may_have_lost_writes(record)
-}
-
-/// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
-/// writes that no owner can serve. A standby that is in sync makes the other replicas expendable,
-/// and whoever deletes a disk gives up its standby too.
-pub(super) fn keep_dropped_replicas(
-    cluster: &Cluster,
-    before: &DiskRecord,
-    after: &DiskRecord,
-) -> Vec<Change> {
-    let standby = before.standby.as_ref().map(|standby| &standby.location);
-    let is_needed = |replica: &CopyLocation| {
-        if Some(replica) == standby {
-            !after.deleted
-        } else {
-            before.in_sync().is_none()
-        }
-    };
-    let may_hold_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;
-    // A standby is a whole copy, and may be the last one even if the owner is only out of reach.
-    let may_be_last = |replica: &CopyLocation| {
-        after.standby.is_none()
-            && !after.deleted
-            && before.standby_locations().any(|at| at == replica)
-            && may_lack_owner(cluster, before)
-    };
-    let dropped = before.replicas().filter(|replica| {
-        (cluster.may_have_lost_writes(before) || may_be_last(replica))
-            && is_needed(replica)
-            && after.replicas().all(|remaining| remaining != *replica)
-            && after.keep_reason(replica.copy).is_none()
-            && (!cluster.is_up(&replica.host)
-                || hosts::may_be_on_missing_drive(cluster, replica)
-                || cluster.copy_report(replica).is_some_and(may_hold_data))
-    });
-    dropped
-        .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
-        .collect()
-}
-
-/// The changes that take back the seeds of the replicas which `after` no longer has, if those replicas
-/// were never made. The seeds are then ordinary stale copies again.
-pub(super) fn spare_unused_seeds(
-    cluster: &Cluster,
-    before: &DiskRecord,
-    after: &DiskRecord,
-) -> Vec<Change> {
-    let is_unused = |seed: &&Retired| {
-        seed.is_seed()
-            && !after.deleted
-            && is_untouched_seed(cluster, before, seed)
-            && after.replicas().all(|at| at.host != seed.location.host)
-    };
-    let spare = |seed: &Retired| Change::Spare {
-        copy: seed.location.copy,
-    };
-    after.retired.iter().filter(is_unused).map(spare).collect()
-}
-
-/// The change that saves a former owner's image from becoming a seed, because the present owner is lost.
-///
-/// The image is an ordinary stale copy again. But one that a failover has left is kept, once the owner's
-/// host has reported less than that image holds.
-pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    cluster.is_owner_lost(record).then_some(())?;
-    let untouched = |old: &&Retired| is_untouched_seed(cluster, record, old);
-    record.retired.iter().filter(untouched).find_map(|old| {
-        let furthest = cluster.copy_report(&old.location)?.furthest;
-        let is_newest = !old.stopped_first
-            && record.in_sync().is_none()
-            && cluster.is_up(&record.owner.host)
-            && cluster.copy_report(&record.owner)?.durable < furthest;
-        let copy = old.location.copy;
-        match is_newest {
-            true => Some(keep(&old.location, old.owned?, KeepReason::AheadOfOwner)),
-            false => old.discard.then_some(Change::Spare { copy }),
-        }
-    })
-}
-
-/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
-fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
-    let is_empty = |replica: &CopyLocation| {
-        (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
-    };
-    old.owned.is_some()
-        && old.kept.is_none()
-        && old.successor.is_none()
-        && cluster.is_up(&old.location.host)
-        && cluster.copy_report(&old.location).is_some()
-        && !cluster.is_missing(&old.location)
-        && (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
-}
-
 /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
 /// for lost, and may want it if that host returns. So the newest copies on hosts that are down, or
 /// on missing drives, are kept.
 pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let standbys = record
         .standby_locations()
-        .filter(|_| may_lack_owner(cluster, record));
+        .filter(|_| super::owner_flaw(cluster, record).is_some());
     let newest = std::iter::once(&record.owner).chain(standbys);
     let away = newest.filter(|location| {
         record.epoch > Epoch::UNINITIALIZED

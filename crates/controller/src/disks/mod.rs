@@ -1,20 +1,27 @@
 //! Disks: their creation and attachments, the copies that are kept, and the rules for changing a record.
 
 pub(crate) mod attachments;
+mod dropped;
 mod kept;
 pub(crate) mod load;
 mod new_disks;
+pub(crate) mod questions;
 mod revise;
+mod soundness;
+mod survivor;
 mod upkeep;
 mod view;
 mod waiting;
 
+pub(crate) use dropped::save_seed;
 pub(crate) use kept::{
     deletion, forgotten_standby, has_kept_copy, has_unproven_point, is_superseded, is_unfinished,
-    keep_unreached_copy, kept_copies, kept_copy, kept_name, may_lack_owner, save_seed,
+    keep_unreached_copy, kept_copies, kept_copy, kept_name,
 };
 pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use revise::{revise, revise_within};
+pub(crate) use soundness::{ANSWER_SECONDS, Flaw, Soundness, flaws, owner_flaw, soundness};
+pub(crate) use survivor::rely_on;
 pub(crate) use upkeep::{
     abandon_creation, has_left_import, reported_differences, why_creation_failed,
 };

@@ -2,7 +2,8 @@
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
 
-use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
+use super::dropped::{keep_dropped_replicas, spare_unused_seeds};
+use super::survivor::expect_survivors;
 use crate::checks::{expect_no_patch, expect_settled};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -23,6 +24,7 @@ pub(crate) fn revise(
 ///
 /// This enforces the rules that need more than the record itself:
 /// - A record that is not settled is not changed.
+/// - A copy goes only while a sound one survives. The update is held back until that is known.
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A move keeps the rules of its VM.
@@ -47,17 +49,18 @@ pub(crate) fn revise_within(
             expect_whole_recovery(cluster, record)?;
         }
     }
-    let mut changes = changes.to_vec();
-    let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
-    let after = changes
-        .iter()
-        .try_fold(record.value.clone(), apply)
-        .map_err(refuse)?;
-
+    let (ordered, mut changes) = (changes, changes.to_vec());
+    let outcome = |changes: &[Change]| {
+        let apply = |it: DiskRecord, change| it.apply(change, 0).map(|applied| applied.record);
+        (changes.iter().try_fold(record.value.clone(), apply)).map_err(refuse)
+    };
+    let after = outcome(&changes)?;
     update = crate::placement::guard_move(cluster, update, record, &after)?;
     changes.extend(keep_dropped_replicas(cluster, record, &after));
+
+    let after = outcome(&changes)?;
     changes.extend(spare_unused_seeds(cluster, record, &after));
-    changes.extend(discard_prepared_copies(cluster, record, &after));
+    changes.extend(discard_prepared_copies(record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {
         matches!(role, Role::Incoming | Role::Standby)
@@ -68,18 +71,19 @@ pub(crate) fn revise_within(
         // A cordon that commits first makes this update conflict, so no evacuation overlooks the
         // new copy.
         update = update.expect(&new.host, Some(cluster.host_entry(&new.host)?));
-        // Discarding a retired copy lets the new copy take its files as a seed. That is not done
-        // while the retired copy may be all that is left of the disk.
+        // Discarding a retired copy lets the new copy take its files as a seed.
         let seeds = after.retired.iter().filter(|retired| {
             retired.location.host == new.host
                 && retired.is_expendable()
-                && !may_lack_owner(cluster, record)
                 && !standbys::may_hold_last_common_point(cluster, record, retired)
         });
         changes.extend(seeds.map(|seed| Change::Discard {
             copy: seed.location.copy,
         }));
     }
+    let (update, savings) =
+        expect_survivors(cluster, update, record, &outcome(&changes)?, ordered)?;
+    changes.extend(savings);
     let (update, after) =
         changes::apply_to_record(cluster, update, record, &changes, reason).map_err(refuse)?;
     for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {

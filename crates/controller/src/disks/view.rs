@@ -242,6 +242,6 @@ pub(crate) fn explain(reason: KeepReason) -> &'static str {
         KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
         KeepReason::Diverged => "it has owned the disk, and may not have handed it on",
         KeepReason::Differs => "it was found to differ from the owner, and either may be damaged",
-        KeepReason::AheadOfOwner => "the owner's copy may be older than it, or lost",
+        KeepReason::AheadOfOwner => "the owner's copy may be older than it, damaged or lost",
     }
 }

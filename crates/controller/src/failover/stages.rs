@@ -159,8 +159,10 @@ fn failure(
 /// owner and is fit to take over, or an owner that is alive is ready to hand over. In both cases the
 /// standby must be alive now, which the owner would be slow to notice.
 fn is_prepared(cluster: &Cluster, record: &DiskRecord, job: &Move) -> bool {
-    let has_fenced = (cluster.copy_report(&job.to))
-        .is_some_and(|standby| standby.epochs.fence > record.epoch && standby.error.is_none());
+    let has_fenced = (cluster.copy_report(&job.to)).is_some_and(|standby| {
+        standby.epochs.fence > record.epoch
+            && standby.fault().is_none_or(|(kind, _)| kind.is_damage())
+    });
     let is_alive = (cluster.host_status(&job.to.host))
         .is_some_and(|status| cluster.now - status.received < STANDBY_REPORT_SECONDS);
     let is_ready = (has_fenced && check_failover(cluster, record).is_ok())

@@ -61,13 +61,21 @@ pub(crate) fn missing_drives<'a>(
     in_use.filter(move |(id, _)| reported.iter().all(|drive| drive.id != Some(**id)))
 }
 
-/// Says so if the drive of the copy at `location` hangs. The host is then up, but neither finishes nor fails
-/// any work on that copy. A copy that names no drive depends on the host's `--data`, which is listed first.
-pub(crate) fn hung_drive(cluster: &Cluster, location: &CopyLocation) -> Option<String> {
-    let host = &location.host;
+/// The drive of the copy at `location`. A copy that names none depends on the host's `--data`, which is listed first.
+fn drive_of<'a>(cluster: &'a Cluster, location: &CopyLocation) -> Option<&'a DriveReport> {
     let id = cluster.copy_report(location).and_then(|copy| copy.drive);
-    let drive = (reported_drives(cluster, host).iter()).find(|it| id.is_none() || it.id == id)?;
-    describe_if_hung(cluster, host, drive)
+    (reported_drives(cluster, &location.host).iter()).find(|it| id.is_none() || it.id == id)
+}
+
+/// Why the drive of the copy at `location` cannot be used, if its host has said so.
+pub(crate) fn drive_problem<'a>(cluster: &'a Cluster, location: &CopyLocation) -> Option<&'a str> {
+    drive_of(cluster, location)?.problem.as_deref()
+}
+
+/// Says so if the drive of the copy at `location` hangs. The host is then up, but neither finishes nor fails
+/// any work on that copy.
+pub(crate) fn hung_drive(cluster: &Cluster, location: &CopyLocation) -> Option<String> {
+    describe_if_hung(cluster, &location.host, drive_of(cluster, location)?)
 }
 
 /// Says so if the copy at `location` names no drive, and any drive of its host hangs.

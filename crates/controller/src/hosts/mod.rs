@@ -13,8 +13,8 @@ mod view;
 pub(crate) use control_plane::{ControlPlane, indispensable, is_planned_trouble, working_seats};
 pub(crate) use cordons::{cordon_drive, cordoned, is_drive_cordoned, note_guests, uncordoned};
 pub(crate) use drives::{
-    find_drive, has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade, lacks_index,
-    may_be_on_missing_drive, missing_drives, reported_drives,
+    drive_problem, find_drive, has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade,
+    lacks_index, may_be_on_missing_drive, missing_drives, reported_drives,
 };
 pub(crate) use drives_view::{drive_alert, drives};
 pub(crate) use orders::orders;

@@ -101,6 +101,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) 
     let with_drives = (orders.peers.keys()).filter(|peer| hosts::has_drives(cluster, peer));
     Some(Orders {
         token,
+        examinations: cluster.questions.for_host(cluster, host),
         high_water_marks: high_water_marks_on(cluster, host),
         placements: capacity::placements(cluster, host),
         peers_with_drives: with_drives.cloned().collect(),

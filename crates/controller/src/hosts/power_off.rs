@@ -6,7 +6,7 @@ use tidewater_ownership::{Attachment, CopyLocation, DiskName, DiskRecord, HostNa
 use super::retiring::has_retiring_copies;
 use crate::cluster::Cluster;
 use crate::store::Versioned;
-use crate::{nova, roll_call, standbys};
+use crate::{disks, nova, roll_call, standbys};
 
 /// One reason why a host must stay on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +19,8 @@ pub(crate) enum Obstacle {
     Standby,
     /// A rollout leaves a standby on the host, and has yet to have it excused.
     KeptStandby,
+    /// A rollout would leave a standby on the host, but the disk's owner has a flaw.
+    LastSoundCopy,
     /// A disk's guests still wait for the sync standby that it had on the host. Its owner cannot
     /// release them without a controller, which may be powered off together with the host.
     AwaitedStandby,
@@ -153,6 +155,7 @@ fn standby_obstacle(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -
             || standbys::is_unit_apart(cluster, record));
     let is_released = record.has_excused_standby() && !is_awaited(cluster, record, at);
     match may_stay {
+        true if disks::owner_flaw(cluster, record).is_some() => Some(Obstacle::LastSoundCopy),
         true => {
             lent_instant(cluster, record, at).or((!is_released).then_some(Obstacle::KeptStandby))
         }

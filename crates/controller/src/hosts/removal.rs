@@ -3,12 +3,12 @@
 //!
 //! Each round takes one step for each record, and the leader repeats the rounds until none is left.
 
-use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, HostName, KeepReason};
 
-use crate::changes::{self, keep};
+use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::disks::{keep_unreached_copy, may_lack_owner};
-use crate::failure::{ApiError, ApiResult};
+use crate::disks::{Soundness, keep_unreached_copy, revise, soundness};
+use crate::failure::ApiResult;
 use crate::store::{LostStandby, RegistryUpdate};
 
 /// The next step for each record that `host`, which is gone for good, must still leave.
@@ -21,10 +21,8 @@ pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec
     for record in records.filter(|record| cluster.catalog.is_settled(record)) {
         let changes = next_removal_changes(cluster, record, host);
         if !changes.is_empty() {
-            let changed =
-                changes::apply_to_record(cluster, cluster.new_update(), record, &changes, None);
-            let (mut update, after) = changed.map_err(ApiError::conflict)?;
-            if record.standby.is_some() && after.standby.is_none() && !after.deleted {
+            let mut update = revise(cluster, record, &changes)?;
+            if changes.contains(&Change::RemoveStandby) {
                 let lost = LostStandby::new(host, record);
                 update = update.put(&record.id, &lost);
             }
@@ -50,8 +48,15 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     {
         return vec![keep];
     }
-    let may_be_newest = !record.deleted && may_lack_owner(cluster, record);
-    let has_lost_writes = !record.deleted && cluster.may_have_lost_writes(record);
+    // The host's removal goes ahead whatever has become of the owner.
+    let keep_if_needed = |at: &CopyLocation, owned: Option<Epoch>| {
+        let is_needed = !record.deleted
+            && matches!(
+                soundness(cluster, record, &record.owner, at.copy),
+                Soundness::Unsound(_)
+            );
+        is_needed.then(|| keep(at, owned.unwrap_or(record.epoch), KeepReason::HostRemoved))
+    };
     let mut retired = record
         .retired
         .iter()
@@ -61,19 +66,14 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         return vec![match retired.owned {
             _ if retired.is_awaited => Change::Dismiss { copy },
             _ if retired.discard => Change::Release { copy },
-            Some(owned) if may_be_newest => keep(&retired.location, owned, KeepReason::HostRemoved),
-            None if has_lost_writes => {
-                keep(&retired.location, record.epoch, KeepReason::HostRemoved)
-            }
-            _ => Change::Discard { copy },
+            owned => keep_if_needed(&retired.location, owned).unwrap_or(Change::Discard { copy }),
         }];
     }
     let Some(standby) = &record.standby else {
         return Vec::new();
     };
     if let Some(replacement) = standby.replacement.as_ref().filter(|at| at.host == *host) {
-        let kept =
-            has_lost_writes.then(|| keep(replacement, record.epoch, KeepReason::HostRemoved));
+        let kept = keep_if_needed(replacement, None);
         return Vec::from_iter(std::iter::once(Change::RehomeStandby(None)).chain(kept));
     }
     let is_destination = record
@@ -89,12 +89,6 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         },
         None => Change::RemoveStandby,
     }];
-    if may_be_newest {
-        changes.push(keep(
-            &standby.location,
-            record.epoch,
-            KeepReason::HostRemoved,
-        ));
-    }
+    changes.extend(keep_if_needed(&standby.location, None));
     changes
 }

@@ -94,6 +94,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             }
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
+            Obstacle::LastSoundCopy => format!(
+                "it may have the only sound copy of {disks}. `tidewater alerts` says what is wrong with the owner's"
+            ),
             Obstacle::AwaitedStandby => {
                 format!("writes to {disks} still wait for the former standby there")
             }

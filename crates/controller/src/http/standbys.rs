@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::disks::creation::once_serving;
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
@@ -81,26 +81,8 @@ async fn remove_standby(
     Extension(caller): Extension<Caller>,
     Path(disk): Path<DiskName>,
 ) -> Reply<Disk> {
-    // An owner that has just died still counts as up, and its standby would then be the last copy.
-    let asked_at = controller.read(|cluster| cluster.fleet.now());
-    let is_owner_known = |cluster: &Cluster| {
-        cluster.catalog.named(&disk).is_none_or(|record| {
-            record.standby.is_none()
-                || cluster.has_reported_since(&record.owner.host, asked_at)
-                || cluster.is_known_down(&record.owner.host)
-        })
-    };
-    controller
-        .wait_at_most(REPORT_TIMEOUT, is_owner_known)
-        .await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        if !is_owner_known(cluster) {
-            let owner = &record.owner.host;
-            return Err(ApiError::unavailable(format!(
-                "{owner} has not said whether it still has {disk}"
-            )));
-        }
         let leave_unit =
             (!record.protected_with.is_empty()).then_some(Change::ProtectWith(Vec::new()));
         let has_lost_standby = cluster.catalog.lost_standbys.contains_key(&record.id);

@@ -12,7 +12,6 @@ use tidewater_ownership::{Change, DiskRecord, Move, Retired};
 use super::ending::ended;
 use super::storing::store;
 use crate::cluster::Cluster;
-use crate::disks::may_lack_owner;
 use crate::store::{Intent, RegistryUpdate, Wish};
 
 /// The update that stores a new evacuation, and the id that it has then. Its hosts must not be part of
@@ -47,14 +46,10 @@ pub(crate) fn order_evacuation(cluster: &Cluster, mut entry: Intent) -> (Registr
 
 /// The changes that free the space of a background move which `before` has and `after` has not. An
 /// ordinary move's copies stay for a while, because the move may soon be tried again.
-pub(crate) fn discard_prepared_copies(
-    cluster: &Cluster,
-    before: &DiskRecord,
-    after: &DiskRecord,
-) -> Vec<Change> {
+pub(crate) fn discard_prepared_copies(before: &DiskRecord, after: &DiskRecord) -> Vec<Change> {
     let has_ended = |job: &&Move| after.moving.as_ref().is_none_or(|next| next.id != job.id);
     let job = before.moving.as_ref().filter(has_ended);
-    let Some(job) = job.filter(|job| job.background && !may_lack_owner(cluster, before)) else {
+    let Some(job) = job.filter(|job| job.background) else {
         return Vec::new();
     };
     // A redirection leaves a copy behind as well.

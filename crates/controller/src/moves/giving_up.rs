@@ -1,5 +1,6 @@
 //! Says when a move cannot complete, and has to end.
 
+use tidewater_api::agent::FaultKind;
 use tidewater_ownership::{DiskRecord, HandoffAbort, Move, Refusal};
 
 use super::state::{out_of_touch_seconds, source_problem};
@@ -51,7 +52,7 @@ pub(crate) fn why_promotion_fails(
     }
 }
 
-/// Why the move gives up, if it has been without contact for its `--give-up` time.
+/// Why the move gives up, if its destination has lost its image, or it has been without contact for its `--give-up` time.
 pub(crate) fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
     // The wait of an owner in doubt is shown only after some seconds, but it begins at once.
@@ -59,6 +60,15 @@ pub(crate) fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
     let is_in_doubt = cluster.is_up(&record.owner.host) && owner.is_some_and(|own| own.is_in_doubt);
     if is_in_doubt || cluster.waiting(record).is_some() {
         return None;
+    }
+    let fault = cluster
+        .copy_report(&job.to)
+        .and_then(|copy| copy.fault_kind);
+    if fault == Some(FaultKind::DeletedImage) && !job.may_fail_over {
+        let to = &job.to.host;
+        return Some(format!(
+            "the image of its copy on {to} was deleted or replaced"
+        ));
     }
     let seconds = job.give_up_seconds;
     if out_of_touch_seconds(cluster, record, job) < seconds.max(1) as f64 {

@@ -1,7 +1,7 @@
 //! Says why a move does not end, both for its alert and for the order that waits for it.
 
 use tidewater_api::MoveState;
-use tidewater_api::agent::MoveReport;
+use tidewater_api::agent::{FaultKind, MoveReport};
 use tidewater_api::units::show_size;
 use tidewater_ownership::{DiskRecord, Move};
 
@@ -20,7 +20,19 @@ pub(crate) fn obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<String>
     let has_stream = cluster.catalog.index.streaming.contains(&record.id);
     let job = record.moving.as_ref().filter(|_| has_stream)?;
     let problem = source_problem(cluster, record).map(|it| it.to_string());
-    problem.or_else(|| why_stuck(cluster, record, job))
+    (problem.or_else(|| bad_sector(cluster, record, job)))
+        .or_else(|| why_stuck(cluster, record, job))
+}
+
+/// Says so if either end of the move has a bad sector, and the move has met a drive's error or a refusal.
+fn bad_sector(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    cluster.move_report(record, job)?.error.as_ref()?;
+    [&record.owner, &job.to].into_iter().find_map(|at| {
+        let (kind, text) = cluster.copy_report(at)?.fault()?;
+        let (id, host) = (job.id, &at.host);
+        (kind == FaultKind::BadSector)
+            .then(|| format!("move {id} cannot go on, since the copy on {host} is damaged: {text}"))
+    })
 }
 
 /// The message of the move's alert, if it is stuck.
@@ -44,11 +56,19 @@ pub(crate) fn why_stuck(cluster: &Cluster, record: &DiskRecord, job: &Move) -> O
              Remove the cause, or run `tidewater move abort {id}` and choose another host"
         ));
     }
+    let drive_error = cluster
+        .move_report(record, job)
+        .filter(|it| it.has_drive_error());
     Some(match source_problem(cluster, record) {
         Some(problem) => format!("move {id} cannot go on, since {problem}"),
         None if is_waiting_for_room(cluster, record, job) => format!(
             "move {id} to {to} has waited for room on a drive for over a minute. Make room, \
              or run `tidewater move abort {id}`"
+        ),
+        None if let Some(damage) = bad_sector(cluster, record, job) => damage,
+        None if let Some(error) = drive_error.and_then(|it| it.error.as_ref()) => format!(
+            "move {id} has met a drive's error on {from} or {to} for over a minute ({error}). Check \
+             both, or run `tidewater move abort {id}`"
         ),
         None => format!(
             "move {id} has had no contact between {from} and {to} for over a minute. Check \

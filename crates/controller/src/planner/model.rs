@@ -91,6 +91,8 @@ pub struct Disk {
     pub standby_differs: bool,
     /// How much the standby lacks, if it is fit to become the owner by a handoff.
     pub standby_lacks: Option<u64>,
+    /// Whether the owner has a bad sector, so that only a promotion can take the disk off its drive.
+    pub has_bad_sector: bool,
     /// The host on which a replacement for the standby is being seeded.
     pub replacement: Option<HostName>,
     /// Whether that replacement is only being prepared.

@@ -61,13 +61,20 @@ impl Round {
             let Candidate { group, host, .. } = candidate;
             self.count(&mut backlogs, group, u64::saturating_sub);
             let is_free = self.order(group).keeps_standbys;
-            if (is_free || self.ends_sooner(candidate, &backlogs)) && self.may_admit(candidate) {
+            let is_better = self.cannot_be_copied(group) || self.ends_sooner(candidate, &backlogs);
+            if (is_free || is_better) && self.may_admit(candidate) {
                 self.redirect(group, host);
                 self.activate(group);
                 self.admit_queued(group);
             }
             self.count(&mut backlogs, group, u64::saturating_add);
         }
+    }
+
+    /// Whether the group has a disk with a bad sector, which is not on its way to its standby.
+    fn cannot_be_copied(&self, group: &Group) -> bool {
+        (self.members(group))
+            .any(|it| it.has_bad_sector && it.standby_lacks.is_some() && !it.is_promoted())
     }
 
     fn count(&self, backlogs: &mut Backlogs, group: &Group, adjust: fn(u64, u64) -> u64) {
@@ -83,12 +90,20 @@ impl Round {
     /// go there.
     fn candidate<'a>(&self, group: &'a Group) -> Option<Candidate<'a>> {
         let order = self.order(group);
+        let has_no_other_way = self.cannot_be_copied(group)
+            && !order.is_preparing
+            && self.members(group).all(|disk| disk.home.is_none());
         // A prepared move may have barely begun when its evacuation is started.
         let may_change = |disk: &Disk| {
             let job = disk.job.as_ref().filter(|_| disk.is_served);
-            job.is_some_and(|job| job.stage == MoveStage::Queued || job.background)
+            job.is_some_and(|job| {
+                job.stage == MoveStage::Queued || job.background || has_no_other_way
+            })
         };
-        if !order.use_standbys || order.paused || !self.members(group).all(may_change) {
+        if !(order.use_standbys || has_no_other_way)
+            || order.paused
+            || !self.members(group).all(may_change)
+        {
             return None;
         }
         let mut hosts = BTreeMap::<_, u64>::new();
@@ -120,6 +135,7 @@ impl Round {
         };
         let is_suitable = match &disk.standby {
             Some(standby) if standby == host => disk.standby_lacks.is_some(),
+            Some(_) if disk.has_bad_sector && disk.standby_lacks.is_some() => false,
             Some(standby) => site(standby).is_none_or(|site| site.rack != there.rack),
             None => true,
         };
@@ -151,6 +167,7 @@ impl Round {
     /// there is room for the disks of the group that must be copied all the same.
     fn may_admit(&mut self, Candidate { group, host, .. }: &Candidate) -> bool {
         if !self.order(group).keeps_standbys
+            && !self.cannot_be_copied(group)
             && !self.choose(group).is_ok_and(|other| other != *host)
         {
             return false;

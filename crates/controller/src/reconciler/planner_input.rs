@@ -2,6 +2,7 @@
 //! planner calls a host a *site*.
 
 use tidewater_api::MoveState;
+use tidewater_api::agent::FaultKind;
 use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
@@ -74,6 +75,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .retired
             .iter()
             .filter(|retired| retired.is_expendable())
+            .filter(|_| crate::disks::owner_flaw(cluster, record).is_none())
             .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired))
     };
     let seeds = reusable()
@@ -139,6 +141,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
                 .is_err()
         }),
         standby_lacks: standbys::promotable_standby_lacks(cluster, record),
+        has_bad_sector: owner.is_some_and(|copy| copy.fault_kind == Some(FaultKind::BadSector)),
         replacement_lacks: standby.and_then(|standby| {
             standbys::bytes_lacking(cluster, record, standby.replacement.as_ref()?)
         }),

@@ -78,6 +78,16 @@ pub(crate) async fn run(controller: &Controller) {
 
 /// Acts on what a request has just stored, so that its response shows the effect.
 pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
+    let began = controller.read_briefly(|cluster| cluster.now);
+    act(controller).await?;
+    // A step that gives a copy up is held back at first.
+    if crate::disks::questions::await_answers(controller, began).await {
+        act(controller).await?;
+    }
+    Ok(())
+}
+
+async fn act(controller: &Controller) -> ApiResult<()> {
     // Otherwise the loop would begin the same round, and the request would wait for both.
     let turn = controller.planning.lock().await;
     for _ in 0..TRIES_PER_REQUEST {

@@ -194,7 +194,7 @@ fn step_replacement(cluster: &Cluster, goal: &DiskGoal, next: &mut Next) {
             .push(Note::SeededFor(new.copy, intent.id.clone()));
     }
     let dismissal = standbys::dismiss_standby(cluster, record).map(|change| vec![change]);
-    let changes = dismissal.or_else(|| standbys::reseed_differing_replacement(record));
+    let changes = dismissal.or_else(|| standbys::reseed_damaged_replacement(cluster, record));
     next.change(cluster, record, changes.unwrap_or_default());
     next.updates
         .extend(standbys::replace_standbys(cluster, record));

@@ -134,7 +134,8 @@ fn differs(before: &CopyReport, now: &CopyReport) -> bool {
             it.imported_path.is_some(),
             it.is_retiring,
         ];
-        (it.state, it.drive, it.epochs.won, flags)
+        let health = (it.fault_kind, it.examined_for);
+        (it.state, it.drive, it.epochs.won, flags, health)
     };
     condition(before) != condition(now)
 }

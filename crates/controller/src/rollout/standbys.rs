@@ -4,12 +4,13 @@
 //! the epoch that releases them while the standby still answers. An excused standby also raises no alert.
 
 use jiff::Timestamp;
-use tidewater_ownership::{Change, DiskRecord};
+use tidewater_ownership::{Change, DiskRecord, HostName};
 
 use super::entries::{Stage, Turn};
 use super::machine::Draft;
 use super::stored::Stored;
 use crate::cluster::Cluster;
+use crate::failure::ApiResult;
 use crate::store::RegistryUpdate;
 use crate::{clock, disks, standbys};
 
@@ -40,6 +41,23 @@ pub(super) fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
                 .then(|| disks::revise(cluster, record, &change).ok())?
         });
     changed.collect()
+}
+
+/// Makes `update`, which hands out `hosts`, depend on the owners of the standbys that stay there. An excuse may be
+/// hours old by then.
+pub(super) fn expect_sound_owners(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    hosts: &[HostName],
+) -> ApiResult<RegistryUpdate> {
+    for host in hosts {
+        for record in cluster.catalog.on_host(host) {
+            for standby in record.standby_locations().filter(|at| at.host == *host) {
+                update = disks::rely_on(cluster, update, record, &record.owner, standby)?;
+            }
+        }
+    }
+    Ok(update)
 }
 
 /// Whether the standbys on the host of `turn` are to be excused.

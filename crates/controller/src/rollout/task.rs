@@ -48,7 +48,12 @@ pub(crate) async fn change(
     let decision = |cluster: &Cluster| {
         let mut draft = Draft::new(cluster.catalog.rollouts.get(id)?, Timestamp::now());
         command(cluster, &mut draft)?;
-        Ok((update::of(cluster, draft), ()))
+        let going_down = draft.hosts_going_down();
+        let update = update::of(cluster, draft);
+        Ok((
+            standbys::expect_sound_owners(cluster, update, &going_down)?,
+            (),
+        ))
     };
     controller.decide(caller, decision).await
 }

@@ -19,7 +19,7 @@ use super::protection::active_replacement;
 use super::state::is_out_of_service;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
-use crate::disks::revise_within;
+use crate::disks::{Flaw, flaws, revise_within};
 use crate::failure::ApiResult;
 use crate::fleet::Seconds;
 use crate::planner::{Disk, StandbyPlacer};
@@ -84,12 +84,12 @@ pub(crate) fn slow_standby<'a>(
     standbys.find(|at| health::limps(cluster, record, at) && follows_owner(cluster, record, at))
 }
 
-/// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
+/// Whether the disk is in a state to get a new standby, which a damaged owner needs most. A promotion that may take the disk without its
 /// owner soon ends by itself.
 pub(crate) fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
     cluster.catalog.is_settled(record)
         && cluster.is_serving(record)
-        && !cluster.may_have_lost_writes(record)
+        && !flaws(cluster, record, &record.owner).any(Flaw::may_have_lost_writes)
         && cluster.waiting(record).is_none()
         && (record.moving.as_ref()).is_none_or(|job| !job.may_fail_over)
 }

@@ -15,7 +15,7 @@ pub(crate) use promotion::{
 };
 pub(crate) use protection::{
     active_replacement, await_removed_standby, dismiss_standby, follow_unit, lone_standby_advice,
-    protect, prune_unit, replace_standbys, replacement_obstacle, reseed_differing_replacement,
+    protect, prune_unit, replace_standbys, replacement_obstacle, reseed_damaged_replacement,
     standby_changes,
 };
 pub(crate) use state::{

@@ -12,7 +12,7 @@ use tidewater_ownership::{
 
 use crate::changes::new_move;
 use crate::cluster::Cluster;
-use crate::standbys;
+use crate::{hosts, standbys};
 
 /// How long an owner that counts as up gets to show that it is alive and serving. This is time for
 /// two of its reports.
@@ -30,6 +30,8 @@ pub(crate) enum PromotionObstacle {
     Unsettled,
     #[error("{0} is down")]
     StandbyDown(HostName),
+    #[error("the standby's drive cannot be used: {0}")]
+    Drive(String),
     #[error("{0} has been handed out to be patched, and may reboot")]
     Patching(HostName),
     #[error("the standby is asynchronous, so it may lack flushed writes")]
@@ -149,7 +151,10 @@ fn usable_standby<'a>(
             standby.location.host.clone(),
         ));
     }
-    Ok(standby)
+    match hosts::drive_problem(cluster, &standby.location) {
+        Some(problem) => Err(PromotionObstacle::Drive(problem.to_owned())),
+        None => Ok(standby),
+    }
 }
 
 /// Whether the standby reports a lower position than it has been seen at. The owner's reports

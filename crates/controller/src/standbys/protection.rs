@@ -7,7 +7,7 @@ use tidewater_ownership::{
 use super::units::is_given_up;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
-use crate::disks::{revise, revise_within};
+use crate::disks::{Flaw, flaws, revise, revise_within};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, Versioned};
 use crate::{moves, standbys};
@@ -151,6 +151,9 @@ pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Op
              from {owner}. `tidewater host list` shows whether another could take it"
         ));
     }
+    if let Some(flaw) = flaws(cluster, record, new).next() {
+        return Some(format!("its new standby on {host} {flaw}"));
+    }
     if let Some(job) = record.foreground_move()
         && record.is_promotion(job)
         && standbys::is_out_of_service(cluster, record, &job.to)
@@ -192,9 +195,16 @@ pub(crate) fn lone_standby_advice(vm: &str, host: &HostName, mode: Mode) -> Stri
     )
 }
 
-/// The changes that seed the record's replacement anew, if it was found to differ. The old one is kept.
-pub(crate) fn reseed_differing_replacement(record: &DiskRecord) -> Option<Vec<Change>> {
-    let damaged = active_replacement(record).filter(|at| record.differs(at.copy))?;
+/// The changes that seed the record's replacement anew, if it was found to differ or is damaged. One that
+/// differs is kept.
+pub(crate) fn reseed_damaged_replacement(
+    cluster: &Cluster,
+    record: &DiskRecord,
+) -> Option<Vec<Change>> {
+    let is_damaged = |at: &&CopyLocation| {
+        record.differs(at.copy) || flaws(cluster, record, at).any(Flaw::is_damage)
+    };
+    let damaged = active_replacement(record).filter(is_damaged)?;
     let rehome = Change::RehomeStandby(Some(new_copy_on(&damaged.host)));
     let order = (record.standby.as_ref()?.ordered_replacement).then_some(Change::OrderReplacement);
     Some([rehome].into_iter().chain(order).collect())

@@ -5,13 +5,13 @@
 //! two conflicting reports is the newer.
 
 use jiff::Timestamp;
-use tidewater_api::agent::StandbyReport;
+use tidewater_api::agent::{FaultKind, StandbyReport};
 use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 
 use crate::capacity::is_nearly_full;
-use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
+use crate::{clock, hosts};
 
 /// How long a former owner gets to report that it has become the standby. Agents report at least
 /// once a second, and the rest is a margin.
@@ -38,7 +38,7 @@ pub(crate) fn standby_report<'a>(
     (report.epoch == record.epoch).then_some(report)
 }
 
-/// Why the standby cannot advance. Its own error comes before the one that its owner reports.
+/// Why the standby cannot advance. Its own error and its drive's come before the one that its owner reports.
 pub(crate) fn standby_error<'a>(
     cluster: &'a Cluster,
     record: &DiskRecord,
@@ -49,8 +49,10 @@ pub(crate) fn standby_error<'a>(
         .and_then(|copy| copy.error.as_ref());
     // The new owner would only say that its calls time out.
     let verdict = has_unheard_verdict(cluster, record, standby).then_some(StandbyReport::LIMPS);
-    (own.map(String::as_str).or(verdict))
-        .or_else(|| standby_report(cluster, record, standby)?.error.as_deref())
+    (own.map(String::as_str)
+        .or_else(|| hosts::drive_problem(cluster, standby))
+        .or(verdict))
+    .or_else(|| standby_report(cluster, record, standby)?.error.as_deref())
 }
 
 /// Whether the standby's owner, or an earlier one, has found that it limps.
@@ -221,16 +223,21 @@ pub(crate) fn promotable_standby_lacks(cluster: &Cluster, record: &DiskRecord) -
     // A stream that was broken by a restart of the standby's agent is about to be opened again. Its
     // error may then be reported for a moment longer, although the standby has caught up.
     let is_back = (cluster.copy_report(standby)).is_some_and(|own| {
-        own.error.is_none() && (report.caught_up || own.open_id != report.open_id)
+        own.error.is_none()
+            && hosts::drive_problem(cluster, standby).is_none()
+            && (report.caught_up || own.open_id != report.open_id)
     });
     let is_sound = report.seeded == Some(true)
         && is_seeded(cluster, record, standby)
         && (is_back || standby_error(cluster, record, standby).is_none())
         && !record.differs(standby.copy)
         && !is_nearly_full(cluster, standby);
-    let can_succeed = owner.error.is_none()
-        && owner.imported_path.is_none()
-        && !is_nearly_full(cluster, &record.owner);
+    let can_succeed = match owner.fault() {
+        // Such an image cannot be copied, so a promotion is the only way off its drive.
+        Some((FaultKind::BadSector, _)) => true,
+        Some(_) => false,
+        None => owner.imported_path.is_none() && !is_nearly_full(cluster, &record.owner),
+    };
     let has_left = (record.moving.as_ref()).is_some_and(|job| job.has_left_standby);
     (is_near && is_sound && can_succeed && !has_left).then_some(report.bytes_remaining)
 }

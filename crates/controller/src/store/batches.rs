@@ -29,13 +29,14 @@ struct Group {
 }
 
 impl Store {
-    /// Commits the updates in any order, and drops those that conflict.
+    /// Commits the updates in any order, and drops those that conflict or are held back.
     pub(crate) async fn commit_all(
         &self,
         mut updates: Vec<RegistryUpdate>,
         by: &str,
     ) -> ApiResult<Stored> {
         let mut stored = Stored::default();
+        updates.retain(|update| update.why_held_back().is_none());
         if updates.len() > COMMITS_AT_ONCE {
             let groups = group(std::mem::take(&mut updates)).into_iter();
             let (joined, members): (Vec<_>, Vec<_>) =

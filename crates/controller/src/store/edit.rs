@@ -26,6 +26,8 @@ pub(crate) struct RegistryUpdate {
     pub(super) run: Option<String>,
     /// The lines to log once the transaction is committed.
     notes: Vec<Note>,
+    /// What must be known before this may be committed. See [`Self::held_back`].
+    awaited: Option<String>,
 }
 
 /// A log line that describes one change, with the disk and the move that it concerns.
@@ -46,6 +48,7 @@ impl RegistryUpdate {
             transaction: Transaction::new().put(HEAD, ""),
             run: generation.map(|generation| generation.identity.clone()),
             notes: Vec::new(),
+            awaited: None,
         };
         edit.expect(Generation::ID, generation)
     }
@@ -91,7 +94,20 @@ impl RegistryUpdate {
     pub(crate) fn and(mut self, other: Self) -> Self {
         self.transaction = self.transaction.and(other.transaction);
         self.notes.extend(other.notes);
+        self.awaited = self.awaited.or(other.awaited);
         self
+    }
+
+    /// Keeps the update from being committed, because a report has yet to arrive. It is dropped as if it had
+    /// conflicted, and so decided again.
+    pub(crate) fn held_back(mut self, why: String) -> Self {
+        self.awaited.get_or_insert(why);
+        self
+    }
+
+    /// What the update waits for, if it is held back.
+    pub(crate) fn why_held_back(&self) -> Option<&str> {
+        self.awaited.as_deref()
     }
 
     /// Whether the two updates are independent, and fit into one transaction.

@@ -97,6 +97,9 @@ impl Store {
         edit: RegistryUpdate,
         by: &str,
     ) -> ApiResult<Option<Revision>> {
+        if edit.why_held_back().is_some() {
+            return Ok(None);
+        }
         let run = edit.run.clone();
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {

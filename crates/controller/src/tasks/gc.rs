@@ -45,21 +45,21 @@ const KEEP_VM_MOVES: SignedDuration = SignedDuration::from_hours(1);
 
 /// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
-    let mut retaining = Cursor::default();
+    let (mut retaining, mut expiring) = (Cursor::default(), BTreeSet::new());
     for tick in 1_usize.. {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
         let mut updates = controller.read(|cluster| {
             let mut updates = moves::store_late_stats(cluster);
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
-                let disks = retaining.next(&cluster.catalog.index.retaining);
-                updates.extend(capacity::expired_copies(
-                    cluster,
-                    &controller.config,
-                    &disks,
-                ));
+                expiring.extend(retaining.next(&cluster.catalog.index.retaining));
                 updates.extend(expired_results(cluster));
             }
+            updates.extend(capacity::expired_copies(
+                cluster,
+                &controller.config,
+                &mut expiring,
+            ));
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
                 updates.extend(old_history(cluster, controller.config.keep_history));
             }

@@ -35,6 +35,8 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         others.spawn(async move { reconciler::stepping::run(&it).await });
         let it = controller.clone();
         others.spawn(async move { reconciler::planning::run(&it).await });
+        let it = controller.clone();
+        others.spawn(async move { crate::disks::questions::keep_asking(&it).await });
         others.spawn(keep_house(controller.clone()));
         tokio::join!(
             others.join_all(),

@@ -273,6 +273,8 @@ impl State {
                     .or_insert_with(|| new_copy(record, location.copy, role));
                 copy.size_bytes = record.size_bytes;
                 copy.proof = (copy.proof).or(orders.replica_proofs.get(&copy.copy).copied());
+                copy.examined_for =
+                    (orders.examinations.get(&copy.copy).copied()).or(copy.examined_for);
                 follow_record(copy, record, role);
             }
         }
@@ -592,6 +594,8 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         may_be_incomplete: false,
         is_retiring: false,
         is_on_probation: false,
+        fault_kind: None,
+        examined_for: None,
         was_retired_whole: false,
         holds_instant: None,
         cannot_open: false,

@@ -54,6 +54,7 @@ mod restores;
 mod rollouts;
 mod slow_machines;
 mod standbys;
+mod survivors;
 mod upgrades;
 mod waits;
 mod whole_vms;

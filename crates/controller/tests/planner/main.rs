@@ -73,6 +73,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         measured_bytes_per_second: 0.0,
         standby: None,
         standby_lacks: None,
+        has_bad_sector: false,
         replacement: None,
         background_replacement: false,
         replacement_lacks: None,

@@ -134,6 +134,7 @@ pub(crate) fn start(
         migrating: Default::default(),
         shared_attachments: Default::default(),
         probation: super::limping::Probation::default(),
+        findings: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),

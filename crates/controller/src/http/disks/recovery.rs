@@ -139,13 +139,6 @@ fn choose_discard<'a>(
     if let Ok(record) = cluster.record(disk)
         && let Some(stale) = record.retired.iter().find(is_stale_here)
     {
-        if !cluster.is_serving(record) {
-            return Err(ApiError::conflict(format!(
-                "the owner of {disk} is not serving, so the copy on {host} may be all that is left \
-                 of it. Try again when {} serves it",
-                record.owner.host
-            )));
-        }
         return Ok((
             record,
             Change::Discard {

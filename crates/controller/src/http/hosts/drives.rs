@@ -9,8 +9,9 @@ use utoipa_axum::routes;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
-use crate::hosts;
 use crate::http::reply::{Reply, Routes, Shared};
+use crate::store::RegistryUpdate;
+use crate::{disks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -74,12 +75,13 @@ async fn retire_drive(
                 "{host} has no drive {id}. `tidewater host drives {host}` lists them"
             )));
         }
-        if !request.force {
-            expect_unneeded(cluster, &host, id)?;
-        }
+        let update = match request.force {
+            true => cluster.new_update(),
+            false => expect_unneeded(cluster, &host, id)?,
+        };
         let mut changed = entry.value.clone();
         changed.drives.retire(id);
-        let update = cluster.new_update().replace(&host, Some(entry), &changed);
+        let update = update.replace(&host, Some(entry), &changed);
         Ok((update.note(format!("drive {id} of {host} is retired")), ()))
     });
     decision.await?;
@@ -88,7 +90,8 @@ async fn retire_drive(
 }
 
 /// Fails unless the drive is known to be missing or to have failed, or holds no copy that a disk needs.
-fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult<()> {
+/// Returns an empty update, which is held back while that is unknown.
+fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult<RegistryUpdate> {
     let refuse = |why: String| {
         ApiError::conflict(format!(
             "cannot retire drive {id} of {host}: {why}, or pass --force to give up its copies"
@@ -99,7 +102,7 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
     }
     let mut drives = hosts::reported_drives(cluster, host).iter();
     if !drives.any(|drive| drive.id == Some(id) && drive.problem.is_none()) {
-        return Ok(());
+        return Ok(cluster.new_update());
     }
     // A copy that is not open may be on any drive.
     let may_be_there = |location: &CopyLocation| {
@@ -113,18 +116,13 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
             is_needed && may_be_there(location)
         })
     };
-    // As for `disk discard-copy`, a stale copy is expendable only while its disk is served.
-    let may_be_last = |record: &DiskRecord| {
-        let mut stale = record.retired.iter().filter(|it| it.is_expendable());
-        !record.deleted
-            && !cluster.is_serving(record)
-            && stale.any(|it| may_be_there(&it.location) && !cluster.is_missing(&it.location))
-    };
-    if let Some(record) = cluster.catalog.on_host(host).find(|it| may_be_last(it)) {
-        return Err(refuse(format!(
-            "it works, and may hold all that is left of {}. Try again when {} serves that disk",
-            record.name, record.owner.host
-        )));
+    let mut update = cluster.new_update();
+    for record in cluster.catalog.on_host(host).filter(|it| !it.deleted) {
+        let stale = (record.retired.iter().filter(|it| it.is_expendable())).map(|it| &it.location);
+        for at in stale.filter(|at| may_be_there(at) && !cluster.is_missing(at)) {
+            update = disks::rely_on(cluster, update, record, &record.owner, at)
+                .map_err(|why| refuse(format!("it works, and {why}")))?;
+        }
     }
     match cluster.catalog.on_host(host).find(|it| needs_it(it)) {
         Some(record) => Err(refuse(format!(
@@ -134,6 +132,6 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
         None if cluster.has_unsettled_disks(host) => Err(refuse(
             "it works, and its disks have yet to be settled. Wait for that".to_owned(),
         )),
-        None => Ok(()),
+        None => Ok(update),
     }
 }

@@ -8,10 +8,11 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Host;
 use tidewater_ownership::{DiskRecord, HostName};
+use tokio::time::Instant;
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
-use crate::controller::{CONFLICTS_MAX, Caller};
+use crate::controller::{CONFLICTS_MAX, Caller, pause_for_answer};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
@@ -41,7 +42,8 @@ async fn remove_host(
     if controller.read(|cluster| !cluster.is_up(&host) && !is_settled(cluster)) {
         controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     }
-    for _ in 0..CONFLICTS_MAX {
+    let (mut waiting_since, mut rounds) = (Instant::now(), 0);
+    while rounds < CONFLICTS_MAX {
         // Any refusal is left to the decision, which knows what to do about a repeated request.
         let edits = controller.read_current(|cluster| match caller.may_act(cluster) {
             true => Ok(remaining_steps(cluster, &host).unwrap_or_default()),
@@ -51,7 +53,12 @@ async fn remove_host(
         if edits.is_empty() {
             break;
         }
+        if let Some(why) = edits.iter().find_map(RegistryUpdate::why_held_back) {
+            pause_for_answer(waiting_since, why).await?;
+            continue;
+        }
         controller.commit_all(edits, &caller.name).await?;
+        (waiting_since, rounds) = (Instant::now(), rounds + 1);
     }
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;

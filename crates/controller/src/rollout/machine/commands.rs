@@ -61,6 +61,14 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// The hosts that this draft hands to a new worker.
+    pub(crate) fn hosts_going_down(&self) -> Vec<HostName> {
+        let taken = self.turns.iter().filter(|(host, turn)| {
+            turn.stage == Stage::Down && turn.worker != self.stored.turn(host).worker
+        });
+        taken.map(|(host, _)| host.clone()).collect()
+    }
+
     /// Takes in how the patch of `host` has gone.
     pub(crate) fn finish(
         &mut self,

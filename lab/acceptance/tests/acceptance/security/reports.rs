@@ -77,6 +77,8 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         may_be_incomplete: false,
         is_retiring: false,
         is_on_probation: false,
+        fault_kind: None,
+        examined_for: None,
         was_retired_whole: false,
         holds_instant: None,
         cannot_open: false,

@@ -1,0 +1,109 @@
+//! What becomes of the replicas that a change drops, and of the seeds that they were to take over.
+
+use tidewater_api::agent::CopyReport;
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, KeepReason, Position, Retired};
+
+use super::soundness::{Flaw, flaws};
+use crate::changes::keep;
+use crate::cluster::Cluster;
+use crate::hosts;
+
+/// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
+/// writes that the owner has lost. A standby that is in sync makes the other replicas expendable,
+/// and whoever deletes a disk gives up its standby too.
+pub(super) fn keep_dropped_replicas(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let standby = before.standby.as_ref().map(|standby| &standby.location);
+    let is_needed = |replica: &CopyLocation| {
+        if Some(replica) == standby {
+            !after.deleted
+        } else {
+            before.in_sync().is_none()
+        }
+    };
+    let dropped = before.replicas().filter(|replica| {
+        after.replicas().all(|remaining| remaining != *replica)
+            && flaws(cluster, before, &before.owner).any(Flaw::may_have_lost_writes)
+            && is_needed(replica)
+            && after.keep_reason(replica.copy).is_none()
+            && may_hold_data(cluster, replica)
+    });
+    dropped
+        .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
+        .collect()
+}
+
+/// Whether the replica has been reported with any data, or its host cannot tell.
+pub(super) fn may_hold_data(cluster: &Cluster, replica: &CopyLocation) -> bool {
+    let has_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;
+    !cluster.is_up(&replica.host)
+        || hosts::may_be_on_missing_drive(cluster, replica)
+        || cluster.copy_report(replica).is_some_and(has_data)
+}
+
+/// The changes that take back the seeds of the replicas which `after` no longer has, if those replicas
+/// were never made. The seeds are then ordinary stale copies again.
+pub(super) fn spare_unused_seeds(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let is_unused = |seed: &&Retired| {
+        seed.is_seed()
+            && !after.deleted
+            && is_untouched_seed(cluster, before, seed)
+            && after.replicas().all(|at| at.host != seed.location.host)
+    };
+    let spare = |seed: &Retired| Change::Spare {
+        copy: seed.location.copy,
+    };
+    after.retired.iter().filter(is_unused).map(spare).collect()
+}
+
+/// The change that saves a former owner's image from becoming a seed, because the present owner is lost or damaged.
+///
+/// The image is an ordinary stale copy again. But one that a failover has left is kept, once the owner's
+/// host has reported less than that image holds.
+pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    if flaws(cluster, record, &record.owner).any(Flaw::is_damage) {
+        // Such an owner opens its stream as soon as the seed's host is back.
+        let mut seeds = record.retired.iter().filter(|old| old.is_seed());
+        let seed = seeds.find(|old| {
+            cluster.is_known_down(&old.location.host) || is_untouched_seed(cluster, record, old)
+        });
+        if let Some(copy) = seed.map(|old| old.location.copy) {
+            return Some(Change::Spare { copy });
+        }
+    }
+    cluster.is_owner_lost(record).then_some(())?;
+    let untouched = |old: &&Retired| is_untouched_seed(cluster, record, old);
+    record.retired.iter().filter(untouched).find_map(|old| {
+        let furthest = cluster.copy_report(&old.location)?.furthest;
+        let is_newest = !old.stopped_first
+            && record.in_sync().is_none()
+            && cluster.is_up(&record.owner.host)
+            && cluster.copy_report(&record.owner)?.durable < furthest;
+        let copy = old.location.copy;
+        match is_newest {
+            true => Some(keep(&old.location, old.owned?, KeepReason::AheadOfOwner)),
+            false => old.discard.then_some(Change::Spare { copy }),
+        }
+    })
+}
+
+/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
+fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
+    let is_empty = |replica: &CopyLocation| {
+        (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
+    };
+    old.owned.is_some()
+        && old.kept.is_none()
+        && old.successor.is_none()
+        && cluster.is_up(&old.location.host)
+        && cluster.copy_report(&old.location).is_some()
+        && !cluster.is_missing(&old.location)
+        && (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
+}
