@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import math
 import threading
 from pathlib import Path
 from typing import Any
@@ -45,6 +46,7 @@ class Driver(LibvirtDriver):
         self._notes = Notes(Path(CONF.state_path, "tidewater"))
         self._handovers = Handovers(client, CONF.host, self._notes, self._host.get_connection)
         self._leftovers = Leftovers(self.virtapi._compute, client, self._handovers, self._notes)
+        self._resuming: set[str] = set()
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
@@ -84,11 +86,30 @@ class Driver(LibvirtDriver):
         self._handovers.before_save(instance.uuid, domain.disks(self._host.get_guest(instance).get_xml_desc()))
         super().suspend(context, instance)
 
+    def resume(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
+        """Leaves the server suspended, with its memory, if that memory could not be restored."""
+        self._resuming.add(instance.uuid)
+        try:
+            super().resume(context, instance, *args, **kwargs)
+        except Exception as error:
+            if self._handovers.has_saved_memory(instance.uuid):
+                raise exception.InstanceFaultRollback(error) from error
+            raise
+        finally:
+            self._resuming.discard(instance.uuid)
+
+    def _cleanup(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
+        # Nova answers any failure of a start by undefining the domain, which deletes its saved memory.
+        if instance.uuid not in self._resuming or not self._handovers.has_saved_memory(instance.uuid):
+            super()._cleanup(context, instance, *args, **kwargs)
+
     def _resume_guest_after_snapshot(
         self, context: Context, live_snapshot: bool, original_power_state: int, instance: objects.Instance, guest: Guest
     ) -> None:
-        # Nova may suspend a server in order to copy its local root disk.
-        with self._handovers.starting(instance.uuid, domain.disks(guest.get_xml_desc())):
+        # Nova may suspend a server in order to copy its local root disk. It restores only memory that it has saved
+        # for that, and never tries again, so this waits for a controller.
+        restores = self._needs_suspend_resume_for_snapshot(live_snapshot, original_power_state)
+        with self._handovers.starting(instance.uuid, domain.disks(guest.get_xml_desc()) if restores else [], math.inf):
             super()._resume_guest_after_snapshot(context, live_snapshot, original_power_state, instance, guest)
 
     def destroy(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:

@@ -13,7 +13,7 @@ from typing import Any
 import libvirt
 from oslo_log import log
 
-from .client import Client, ConflictError, NotFoundError, TidewaterError
+from .client import PATIENCE_SECONDS, Client, ConflictError, NotFoundError, TidewaterError
 from .notes import Note, Notes
 
 LOG = log.getLogger(__name__)
@@ -38,15 +38,22 @@ class Handovers:
     def before_save(self, server: str, disks: list[str]) -> None:
         self._notes.write(server, Note.SAVED, {name: self._held(name)["holder"]["run"] for name in disks})
 
+    def has_saved_memory(self, server: str) -> bool:
+        """Whether libvirt has saved memory of a server with volumes, which is not being destroyed."""
+        domain = self._domain(server) if self._notes.read(server, Note.SAVED) else None
+        return domain is not None and bool(domain.hasManagedSaveImage())
+
     @contextlib.contextmanager
-    def starting(self, server: str, disks: list[str]) -> Iterator[None]:
+    def starting(self, server: str, disks: list[str], patience: float = PATIENCE_SECONDS) -> Iterator[None]:
         """Surrounds the start of a QEMU, which restores the server's memory if libvirt has saved any."""
         domain = self._domain(server)
         if disks and domain is not None and domain.hasManagedSaveImage():
             runs = self._notes.read(server, Note.SAVED) or {}
-            self._notes.write(server, Note.RESTORING, [self._resume(name, runs.get(name)) for name in disks])
+            self._notes.write(server, Note.RESTORING, [self._resume(it, runs.get(it), patience) for it in disks])
             yield
-            self.send(server, Note.RESTORING)
+            # A handover uses the memory up, so it is only for a guest that runs.
+            if self._is_due(server, Note.RESTORING):
+                self.send(server, Note.RESTORING)
             return
         for name in disks:
             # A successor that a failure has left behind would keep the new QEMU out.
@@ -125,9 +132,9 @@ class Handovers:
             raise ConflictError(f"the volume {name} is held by {holder}, and not by {self._host}")
         return disk
 
-    def _resume(self, name: str, run: str | None) -> dict[str, Any]:
+    def _resume(self, name: str, run: str | None, patience: float) -> dict[str, Any]:
         if run is None:
             raise TidewaterError(f"nothing shows that the saved memory matches the volume {name}. Reboot the server")
         query = {"mode": "successor", "resume": run}
-        successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query)
+        successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query, patience=patience)
         return {"disk": name, "from": run, "to": successor["attachment"]}

@@ -8,10 +8,12 @@ from nova.virt.libvirt.driver import LibvirtDriver
 # Each method's first parameters. The driver passes any further ones on untouched.
 METHODS = {
     LibvirtDriver: {
+        "_cleanup": "context instance",
         "_create_guest": "context xml instance",
         "_get_guest_memory_backing_config": "",
         "_get_volume_driver": "connection_info",
         "_live_migration_operation": "context instance dest block_migration migrate_data guest",
+        "_needs_suspend_resume_for_snapshot": "live_snapshot current_power_state",
         "_resume_guest_after_snapshot": "context live_snapshot original_power_state instance guest",
         "check_can_live_migrate_source": "context instance",
         "destroy": "context instance",
@@ -19,6 +21,7 @@ METHODS = {
         "init_host": "host",
         "live_migration": "context instance dest post_method recover_method block_migration migrate_data",
         "post_live_migration": "context instance",
+        "resume": "context instance",
         "suspend": "context instance",
         "swap_volume": "context old_connection_info new_connection_info",
     },
