@@ -102,8 +102,8 @@ The harmless twin is a save at the end of the run. Tidewater takes no part in a 
 
 ## Review 965
 
-The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1. For the same reason a client that is idle and has no connection is not known to be alive, so a process on the Unix sockets may take its place.
+The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1.
 
 ## Review 966
 
-The harmless twin is a guest that was killed while it was idle, and has been booted again. An agent of version 9 did not note its process, and an idle client of NBD has no connection. Refusing every new process would stop that sound boot, with nothing to end the wait. So the first to come gets the disk, and the other is refused.
+The harmless twin is a guest that was killed while it was idle, and has been booted again. An agent of version 9 did not note its process, and an idle client of NBD has no connection. Refusing every new process would stop that sound boot, with nothing to end the wait. That was no proof, and it is [fixed](bugs/review-966-second-boot-displaces-a-guest-without-a-run.md).

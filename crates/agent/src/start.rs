@@ -26,7 +26,7 @@ use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};
-use crate::export::{Exports, keep_runs, keep_sockets, listen_unix};
+use crate::export::{Exports, keep_guests_stored, keep_runs, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
@@ -169,7 +169,7 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    services.spawn(host.old_list.file.keep_stored());
+    services.spawn(keep_guests_stored(Arc::clone(&host)));
     let data = &host.context.config.data;
     let standing = Remembered::<Option<Standing>>::load(data.join(STANDING_FILE));
     let cluster_version = standing.borrow().map(|it| it.cluster_version);

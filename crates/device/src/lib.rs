@@ -65,6 +65,9 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// the guest writes after it reconnects.
     fn hang_up(&self) {}
 
+    /// Tells the device that the guest has said goodbye, so it has not merely lost its connection.
+    fn note_goodbye(&self) {}
+
     /// A server whose guest may be on a TCP socket calls this after it has polled its requests. A
     /// device that needs a sign of life calls `send`, which makes the server send bytes for the
     /// guest's host to acknowledge. A server that will have none to send closes the connection.

@@ -272,14 +272,13 @@ impl Attachments {
         self.get(run.attachment).is_some_and(|it| it.run() < run)
     }
 
-    /// Decides what becomes of a `process` that has connected on `host`, to the NBD `export` of an attachment
-    /// or else to the disk's vhost-user socket. `has_ended` says whether another process has gone for good.
-    pub fn entry(
+    /// The record's part in [`crate::Guests::entry`]. `has_ended` says whether a run's process has gone for good.
+    pub(crate) fn entry(
         &self,
         host: &HostName,
         export: Option<AttachmentNumber>,
         process: Process,
-        has_ended: impl Fn(Process) -> bool,
+        has_ended: impl Fn(RunId, Process) -> bool,
     ) -> Entry {
         let mut offered = (self.live.iter())
             .filter(|it| it.host == *host && export.is_none_or(|number| number == it.number));
@@ -289,12 +288,20 @@ impl Attachments {
         let Some(newest) = offered.next_back() else {
             return Entry::Refused(Refusal::NotAttached(host.clone()));
         };
-        if let Some(other) = newest.process().filter(|other| !has_ended(*other)) {
+        if let Some(other) = newest
+            .process()
+            .filter(|other| !has_ended(newest.run(), *other))
+        {
             return Entry::Refused(Refusal::Running(host.clone(), other));
         }
+        self.entry_after(host, newest.run(), process)
+    }
+
+    /// The entry of a `process` that follows the run `ended`.
+    pub(crate) fn entry_after(&self, host: &HostName, ended: RunId, process: Process) -> Entry {
         let run = RunId {
-            count: newest.run().count.saturating_add(1),
-            ..newest.run()
+            count: ended.count.saturating_add(1),
+            ..ended
         };
         match self.clone().bind(host, run, process) {
             Ok(()) => Entry::Bind(run),

@@ -2,8 +2,8 @@
 
 use tidewater_ownership::{
     ATTACHED_MAX, Access, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
-    CopyLocation, DiskId, DiskRecord, Entry, Epoch, GuestFence, HostName, NewcomerStep, Origin,
-    Process, Refusal, Requester, RunId, RunName,
+    CopyLocation, DiskId, DiskRecord, Entry, Epoch, GuestFence, Guests, HostName, NewcomerStep,
+    Origin, Process, Refusal, Requester, RunId, RunName,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -171,7 +171,13 @@ fn only_a_handover_makes_a_successor_the_holder() {
 
 /// What becomes of process `pid` on the vhost-user socket of `name`, while only process 10 is alive besides.
 fn entry(changes: &[Change], name: &str, pid: u32) -> Entry {
-    list_after(changes).entry(&host(name), None, process(pid), |it| it != process(10))
+    let record = DiskRecord {
+        attachments: list_after(changes),
+        ..disk()
+    };
+    Guests::default().entry(&record, &host(name), None, process(pid), |it| {
+        it != process(10)
+    })
 }
 
 #[test]

@@ -80,9 +80,6 @@ impl Version {
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(10);
 
-    /// The first version in which a disk passes from one guest to the next only by a handover.
-    pub const HANDOVERS: Self = Self(10);
-
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

@@ -13,7 +13,13 @@ from typing import Any
 import libvirt
 from oslo_log import log
 
-from .client import PATIENCE_SECONDS, Client, ConflictError, NotFoundError, TidewaterError
+from .client import (
+    PATIENCE_SECONDS,
+    Client,
+    ConflictError,
+    NotFoundError,
+    TidewaterError,
+)
 from .notes import Note, Notes
 
 LOG = log.getLogger(__name__)

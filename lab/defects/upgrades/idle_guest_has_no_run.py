@@ -16,22 +16,23 @@ from loopback import tw, until, verdict
 
 
 def idle_guest(has_booted_late: bool) -> Hypervisor:
-    """Upgrades the cluster. The guest boots under the previous release, or once its agent has been replaced."""
+    """Upgrades the cluster twice. The guest boots under version 9, or once its agent has been replaced."""
     hypervisors.create("birch")
     attachment = hypervisors.attach("ash")
     attachment["nbd_socket"] = attachment["socket"].removesuffix("sock") + "nbd"
     if has_booted_late:
-        replace_daemons()
+        replace_daemons(common.previous_binary())
     vm = launch(attachment)
     assert vm.writes(1), "the guest cannot write"
     assert until(lambda: not is_safe())
-    replace_daemons()
+    replace_daemons(common.previous_binary())
     assert until(lambda: tw("upgrade finish"), 30, 0.5)
+    replace_daemons(CURRENT)
     return vm
 
 
-def replace_daemons() -> None:
-    loopback.BIN = rig.BIN = CURRENT
+def replace_daemons(binary: str) -> None:
+    loopback.BIN = rig.BIN = binary
     loopback.stop_controller()
     loopback.start_controller()
     for host in hypervisors.HOSTS:
@@ -64,7 +65,7 @@ def displaced() -> None:
 
 
 CURRENT = rig.BIN
-loopback.BIN = rig.BIN = common.previous_binary()
+loopback.BIN = rig.BIN = common.version_9_binary()
 play(
     {
         "early": (partial(forgotten, False), ("nbd",)),

@@ -9,7 +9,7 @@ use tidewater_ownership::{DiskId, DiskName};
 
 /// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
 /// least every 16 s while it has a request.
-pub(crate) const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
+const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What is known of the guest behind one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

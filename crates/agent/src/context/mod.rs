@@ -21,7 +21,7 @@ use cas_queue::CasQueue;
 use forwarding::Forwarding;
 pub(crate) use forwarding::{Traffic, Waiting};
 use guests::Guests;
-pub(crate) use guests::{GuestActivity, GuestEntry, KnownDisks, RETURN_TIMEOUT};
+pub(crate) use guests::{GuestActivity, GuestEntry, KnownDisks};
 use handoff_turns::HandoffTurns;
 use links::Links;
 use parking_lot::Mutex;

@@ -321,6 +321,7 @@ impl Reporter {
             (*generation, turn.map(|turn| lost[turn].clone()))
         };
         let known = host.known_disks();
+        host.guest_list.forget_gone(host);
         // A guest that returns meanwhile is then in both lists, and never in neither.
         let absent_guests = host.old_list.absent(host);
         let (guests, foreign_disks) = host.guests(&known);

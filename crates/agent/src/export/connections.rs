@@ -400,6 +400,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.hang_up();
     }
 
+    fn note_goodbye(&self) {
+        self.device.note_goodbye();
+    }
+
     fn probe_client(&self, send: impl FnOnce()) {
         self.client.probe.send_if_wanted(send);
     }

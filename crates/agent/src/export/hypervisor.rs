@@ -84,8 +84,8 @@ pub(super) async fn serve(
     };
     let presence = match entered {
         Ok(presence) => Some(presence),
-        // The host has been fenced. Its guest would hang without a connection, and must get errors.
-        Err(Turned::Refused(Refusal::NotAttached(_))) => None,
+        // A guest that has been fenced would hang without a connection, and must get errors.
+        Err(Turned::Refused(Refusal::NotAttached(_) | Refusal::Fenced(_))) => None,
         Err(_) => return Ok(()),
     };
     let (disk, record) = (Arc::clone(disk), disk.record());
@@ -103,7 +103,13 @@ pub(super) async fn serve(
             stated_size_bytes: watch::Sender::new(0),
         };
         let socket = await_first_message(socket, &hypervisor.guest).await?;
-        tidewater_vhost::serve(socket, &Arc::new(hypervisor)).await
+        let hypervisor = Arc::new(hypervisor);
+        tidewater_vhost::serve(socket, &hypervisor).await?;
+        // The hypervisor has hung up, as it does when the disk is unplugged.
+        if let Some(presence) = &*hypervisor.presence.lock() {
+            presence.set_leaving(true);
+        }
+        Ok(())
     };
     span.in_scope(|| threads::VHOST.run(group, serving)).await?
 }
@@ -152,7 +158,7 @@ impl Hypervisor {
         self.disk.record().attachments.get(number).cloned()
     }
 
-    /// Asks for the host's present attachment, for a guest that has rebooted after a fence.
+    /// Asks for the host's present attachment, for a guest that boots without one. A fenced guest is refused.
     async fn enter_again(&self) {
         let (disk, process) = (Arc::clone(&self.disk), self.process);
         let entering = async move { disk.runs.enter(&disk.host, None, process).await };

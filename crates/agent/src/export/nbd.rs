@@ -45,7 +45,15 @@ pub(crate) struct Export {
     thread_group: u64,
     guest: GuestEntry,
     counted: GuestConnection,
-    _presence: Option<Presence>,
+    presence: Option<Presence>,
+}
+
+impl Export {
+    fn set_leaving(&self, is_leaving: bool) {
+        if let Some(presence) = &self.presence {
+            presence.set_leaving(is_leaving);
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -123,8 +131,10 @@ impl tidewater_nbd::Exports for Exports {
             thread_group,
             guest: self.0.context.guests.add(disk, &name),
             counted: self.0.count_guest(disk, &name),
-            _presence: presence,
+            presence,
         };
+        // A client that only asks about the export says no goodbye.
+        export.set_leaving(true);
         let waits = (!disk.is_nil()).then(|| self.0.context.guest_waits.of(disk, &name));
         let ordered = (self.0.connections.add(disk, requester, export)).counted_in(waits);
         if let Kind::Follow(proxy) = &ordered.inner().kind {
@@ -418,7 +428,12 @@ impl BlockDevice for Export {
         on_any!(self, device => device.changes(bytes))
     }
 
+    fn note_goodbye(&self) {
+        self.set_leaving(true);
+    }
+
     fn start(&self) {
+        self.set_leaving(false);
         on_any!(self, device => device.start());
     }
 

@@ -119,6 +119,18 @@ impl BlockDevice for Device {
         }
     }
 
+    fn start(&self) {
+        if let Self::Serving { export, .. } = self {
+            export.start();
+        }
+    }
+
+    fn note_goodbye(&self) {
+        if let Self::Serving { export, .. } = self {
+            export.note_goodbye();
+        }
+    }
+
     fn hang_up(&self) {
         if let Self::Serving { export, .. } = self {
             export.hang_up();

@@ -12,18 +12,16 @@ use std::time::Duration;
 use std::{fs, io};
 
 use tidewater_ownership::{DiskId, DiskName, Process};
-use tidewater_version::Version;
 use tidewater_volume::unblock;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::hypervisor::{self, AttachedDisk};
 use super::nbd::Exports;
 use super::one_disk::OneDisk;
 use super::runs::{Runs, identify};
 use super::unix::listen_unix;
-use crate::context::RETURN_TIMEOUT;
 use crate::host::Host;
 
 const EXTENSION: &str = "sock";
@@ -113,9 +111,6 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 
 /// Starts listening on `path`, for the disk that has this `name`. It blocks.
 fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Socket> {
-    // A cluster of version 9 records no runs, so only the file says that a hypervisor may be about to reconnect.
-    let is_old = *disk.host.context.cluster_version.borrow() == Some(Version(9));
-    let mut returning = (is_old && path.exists()).then(|| disk.count_hypervisor());
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {
         fs::DirBuilder::new()
@@ -135,9 +130,7 @@ fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Sock
         // A process's connections take turns, because one that reconnects brings the same rings.
         let mut turns = HashMap::<Option<Process>, Weak<tokio::sync::Mutex<()>>>::new();
         loop {
-            let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
-            let returning = returning.take();
-            let Ok(socket) = accepted else { continue };
+            let socket = accept(&listener).await;
             let pid = socket.peer_cred().ok().and_then(|it| it.pid());
             let process = identify(pid.and_then(|pid| pid.try_into().ok()));
             turns.retain(|_, turn| turn.strong_count() > 0);
@@ -145,7 +138,7 @@ fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Sock
             turns.insert(process, Arc::downgrade(&turn));
             let disk = Arc::clone(&disk);
             tokio::spawn(async move {
-                let _held = (turn.lock().await, returning);
+                let _held = turn.lock().await;
                 if let Err(error) = hypervisor::serve(socket, &disk, process).await {
                     tracing::warn!(disk = %disk.record().name, %error, "a hypervisor's connection ended");
                 }

@@ -31,7 +31,7 @@ use tokio::task::AbortHandle;
 
 use crate::context::{Context, KnownDisks, RecordCache};
 use crate::copy::LocalCopy;
-use crate::export::{Connections, OldList, Runs, find_sockets};
+use crate::export::{Connections, GuestList, OldList, Runs, find_sockets};
 use crate::host::disk::Disk;
 
 /// The disks on this host, and the guests that are connected to it. There is one for each agent.
@@ -51,6 +51,8 @@ pub(crate) struct Host {
     /// The processes that use each disk through an attachment to this host.
     pub runs: Mutex<HashMap<DiskId, Arc<Runs>>>,
     pub old_list: OldList,
+    /// The clients that have been let into attachments, and may still be there.
+    pub guest_list: GuestList,
     /// The disks that the last orders attach to this host.
     pub attached: Mutex<HashMap<DiskId, RecordCache>>,
     /// The vhost-user socket of each attached disk, or the message that reports why there is none.
@@ -76,6 +78,7 @@ impl Host {
         let found_sockets = context.config.vhost_dir.as_deref().map(find_sockets);
         Arc::new(Self {
             found_sockets: Mutex::new(found_sockets.unwrap_or_default()),
+            guest_list: GuestList::load(&context.config),
             old_list: OldList::load(&context.config),
             context,
             disks: Mutex::default(),

@@ -83,6 +83,20 @@ pub struct AttachmentState {
     pub run: RunName,
     /// The id of that process on the host, or `remote` for a client on TCP. It is null once the process has exited.
     pub process: Option<String>,
+    /// The run in which its guest has booted. That is an earlier one if the guest has migrated or been restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub booted_in: Option<RunName>,
+}
+
+impl AttachmentState {
+    /// Whether the guest can have brought its memory from `source`, which is a host or a run.
+    pub fn may_come_from(&self, source: &str) -> bool {
+        self.booted_in.is_none_or(|booted| {
+            let earlier = booted..self.run;
+            (source.parse()).map_or(!earlier.is_empty(), |run: RunName| earlier.contains(&run))
+        })
+    }
 }
 
 /// A request to make successors the holders of their disks, either all of them or none.

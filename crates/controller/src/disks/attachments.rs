@@ -4,6 +4,7 @@
 use tidewater_api::{AttachOptions, Handover};
 use tidewater_ownership::{AttachMode, Attachment, Change, DiskRecord, HostName, Refusal};
 
+use super::guests::has_guest;
 use super::revise::revise_within;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -48,7 +49,7 @@ pub(crate) fn expect_source(
             "the guest of {disk} on {host} has stopped, so none can migrate from there. For saved memory \
              pass --resume. For a boot, detach {host} and attach the disk without a flag"
         ),
-        (_, Some(_)) if is_connected(cluster, record, host) => {
+        (_, Some(_)) if is_seen(cluster, record, host) => {
             format!("a guest on {host} is using {disk}, so no saved memory matches it")
         }
         _ => return Ok(()),
@@ -81,13 +82,13 @@ pub(crate) fn expect_no_guest(
 ) -> ApiResult<()> {
     let (disk, attachments) = (&record.name, &record.attachments);
     let is_holder = attachments.holder().is_some_and(|it| it.host == *host);
-    let has_guest = |it: &&Attachment| {
-        it.host != *host && (it.process().is_some() || is_connected(cluster, record, &it.host))
+    let is_waiting = |it: &&Attachment| {
+        it.host != *host && (it.process().is_some() || is_seen(cluster, record, &it.host))
     };
     let mut own = attachments.live().iter().filter(|it| it.host == *host);
     let process = own.find(|it| it.has_local_process());
     let problem = if let Some(Attachment { host: to, .. }) =
-        (attachments.live().iter().find(has_guest)).filter(|_| is_holder)
+        (attachments.live().iter().find(is_waiting)).filter(|_| is_holder)
     {
         format!(
             "a guest on {to} is waiting for {disk}, and a detach never hands over. If the migration has \
@@ -98,7 +99,7 @@ pub(crate) fn expect_no_guest(
             "{process} on {host} is using {disk}, even if it is not connected now. Stop or migrate it \
              first, or pass --force to fence it"
         )
-    } else if is_connected(cluster, record, host) {
+    } else if is_seen(cluster, record, host) {
         format!(
             "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first, or \
              pass --force to fence it"
@@ -109,7 +110,7 @@ pub(crate) fn expect_no_guest(
     Err(ApiError::conflict(problem))
 }
 
-fn is_connected(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
-    let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
-    status.is_some_and(|status| status.guests.contains_key(&record.name))
+/// Whether a host that answers may have a guest. An operator's word is taken for a client on TCP whose host is silent.
+fn is_seen(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    cluster.is_up(host) && has_guest(cluster, record, host)
 }

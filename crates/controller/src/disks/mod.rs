@@ -2,6 +2,7 @@
 
 pub(crate) mod attachments;
 mod dropped;
+mod guests;
 mod kept;
 pub(crate) mod load;
 mod new_disks;
@@ -14,6 +15,7 @@ mod view;
 mod waiting;
 
 pub(crate) use dropped::save_seed;
+pub(crate) use guests::has_guest;
 pub(crate) use kept::{
     deletion, forgotten_standby, has_kept_copy, has_unproven_point, is_superseded, is_unfinished,
     keep_unreached_copy, kept_copies, kept_copy, kept_name,

@@ -85,6 +85,7 @@ fn attachment_state(record: &DiskRecord, attachment: &Attachment) -> AttachmentS
             Process::Local { pid, .. } => pid.to_string(),
             Process::Remote => "remote".to_owned(),
         }),
+        booted_in: Some(record.run_name(attachment.oldest_memory().unwrap_or(attachment.run()))),
     }
 }
 

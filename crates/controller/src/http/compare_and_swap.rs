@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
+use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
 use crate::failover::companions;
 use crate::failure::{ApiError, ApiResult};
@@ -396,7 +397,9 @@ async fn locate(
         None => None,
     };
     controller.expect_run(&generation).await?;
-    let is_early = controller.read_briefly(|cluster| cluster.may_have_forgotten_disks());
+    let is_early = controller.read_briefly(|cluster| {
+        cluster.may_have_forgotten_disks() || query.id.is_some_and(|id| may_return(cluster, id))
+    });
     let record = match record.filter(|record| !record.deleted) {
         Some(record) if record.generation == generation.number => record,
         None if !is_early => return Err(controller.read_briefly(|it| it.no_such_disk(&disk))),
@@ -409,6 +412,23 @@ async fn locate(
         &generation,
         revision,
     )))
+}
+
+/// Whether a disk that has no record may only have been forgotten. Its guest is dropped if it is said not to exist, so
+/// that takes its tombstone, or the word of every host.
+fn may_return(cluster: &Cluster, id: DiskId) -> bool {
+    let may_have = |host| {
+        let status = (cluster.host_status(host))
+            .filter(|_| cluster.has_reported_since(host, cluster.fleet.generation_since));
+        status.map_or_else(
+            || !cluster.is_waived(host),
+            |status| status.copies.values().any(|copy| copy.disk == id),
+        )
+    };
+    let catalog = &cluster.catalog;
+    let is_deleted = catalog.tombstones.contains_key(&id)
+        || catalog.disks.get(&id).is_some_and(|record| record.deleted);
+    !is_deleted && catalog.hosts.keys().any(may_have)
 }
 
 /// Reads the generation and the head revision from the registry, and waits until the catalog is of

@@ -6,6 +6,7 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use super::alerts::Firing;
 use crate::cluster::Cluster;
+use crate::disks::has_guest;
 use crate::fleet::Seconds;
 use crate::vms::{self, machine_error};
 
@@ -35,7 +36,7 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
             _ => format!(
                 "a guest on {host} gets only errors from {disk}, because its unflushed writes may \
                  have been lost or it was fenced. Restart its VM with what `tidewater disk attach \
-                 {disk} --host {host}` prints"
+                 {disk} --host {host}` prints. After a fence, that takes a new hypervisor"
             ),
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
@@ -85,10 +86,7 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
 fn check_handover(cluster: &Cluster, record: &DiskRecord, firing: &mut Firing) -> bool {
     let disk = &record.name;
     let waiting = record.attachments.successor().filter(|successor| {
-        let status = cluster.host_status(&successor.host);
-        successor.has_local_process()
-            || record.attachments.has_reading_successor()
-            || status.is_some_and(|status| status.guests.contains_key(disk))
+        has_guest(cluster, record, &successor.host) || record.attachments.has_reading_successor()
     });
     let Some(to) = waiting.map(|successor| &successor.host) else {
         return false;

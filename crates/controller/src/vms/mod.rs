@@ -45,7 +45,7 @@ pub(crate) use view::{machine_error, vm};
 pub(crate) use vm_move::{choose_host, follow, order_vm_move};
 
 use crate::cluster::Cluster;
-use crate::disks::revise_within;
+use crate::disks::{has_guest, revise_within};
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
 
@@ -100,16 +100,4 @@ fn revise_each(
 fn detach(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> Vec<Change> {
     let is_due = record.attached.contains(host) && !is_lent(cluster, vm, record, host);
     Vec::from_iter(is_due.then(|| Change::Detach(host.clone())))
-}
-
-/// Whether a guest on `host` has the disk open, is a process there that has had it open, or is an active domain
-/// that has the holder's export. An idle guest does not reconnect, and on TCP its process is not known.
-fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
-    let holder = record.attachments.holder().filter(|it| it.host == *host);
-    let is_in_domain = |number| {
-        let export = (record.name.clone(), number);
-        (cluster.libvirt(host)).is_some_and(|it| it.report.on_nbd.contains(&export))
-    };
-    holder.is_some_and(|holder| holder.has_local_process() || is_in_domain(holder.number))
-        || (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
 }

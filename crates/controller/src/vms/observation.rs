@@ -194,9 +194,9 @@ fn uses_disks(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> 
     let is_named =
         !domain.disks.is_empty() || entry.definition.is_none() || entry.adopting().is_some();
     // A running domain keeps the disks that its stored definition has lost.
-    let agent = (cluster.host_status(&entry.host)).filter(|_| cluster.is_up(&entry.host));
+    let host = &entry.host;
     (cluster.catalog.of_vm(vm))
-        .any(|record| is_named || agent.is_none_or(|it| it.guests.contains_key(&record.name)))
+        .any(|record| is_named || !cluster.is_up(host) || vms::has_guest(cluster, record, host))
 }
 
 /// Notes that `host` has removed its leftover domain, or that the VM has been given back to that host.

@@ -133,7 +133,7 @@ fn expect_unused(cluster: &Cluster, vm: &str, entry: &VmEntry) -> ApiResult<()> 
     }
     for record in cluster.catalog.of_vm(vm) {
         for host in record.attached.iter().filter(|host| cluster.is_up(host)) {
-            if (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name)) {
+            if vms::has_guest(cluster, record, host) {
                 return refuse(format!("a guest on {host} is using {}", record.name));
             }
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
+use crate::disks::has_guest;
 use crate::store::VmEntry;
 
 /// The VMs whose [`vm_host`] is `host`. This looks only at that host's disks and machines.
@@ -50,9 +51,12 @@ pub(crate) fn has_all_disks(cluster: &Cluster, vm: &str, host: &HostName) -> boo
 
 /// Whether a disk that has the label `vm` is in use on `host` by another guest than that VM's machine.
 pub(crate) fn is_lent(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> bool {
-    (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.is_without(record.id))
+    // A leftover has lost its attachments, so one that remains on its host is not its own.
+    let is_absent =
+        |entry: &VmEntry| entry.is_without(record.id) || entry.leftovers.contains_key(host);
+    (cluster.catalog.machines.get(vm)).is_some_and(|entry| is_absent(entry))
         && record.attachments.on(host).is_some()
-        && (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
+        && has_guest(cluster, record, host)
 }
 
 /// The disks that the active domain of `vm` has on vhost-user. A domain that has not booted since its adoption

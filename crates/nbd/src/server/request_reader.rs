@@ -264,7 +264,11 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             filled => filled?,
         }
         let command = decode_command(&self.header)?;
-        Poll::Ready(Ok((command.kind != command::DISCONNECT).then_some(command)))
+        if command.kind == command::DISCONNECT {
+            self.device.note_goodbye();
+            return Poll::Ready(Ok(None));
+        }
+        Poll::Ready(Ok(Some(command)))
     }
 
     /// Validates a command's type, flags and range, before any memory is allocated for it.

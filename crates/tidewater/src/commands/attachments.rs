@@ -131,11 +131,13 @@ impl Handover {
             return Ok(part);
         };
         let (host, run) = (&holder.host, holder.run);
+        let is_source = |part: &DiskHandover, from: &String| match part.to == holder.attachment {
+            // The handover is being repeated, unless another guest has taken the disk on that host.
+            true => holder.may_come_from(from),
+            false => [host.to_string(), run.to_string()].contains(from),
+        };
         match (&part, &self.from) {
-            (Some(part), Some(from))
-                if part.to != holder.attachment
-                    && ![host.to_string(), run.to_string()].contains(from) =>
-            {
+            (Some(part), Some(from)) if !is_source(part, from) => {
                 bail!(
                     "nothing was handed over, because {name} is held by the run {run} on {host}, and not \
                      by {from}. The memory on {to} is out of date, so stop that guest"

@@ -10,9 +10,9 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
+use tidewater_api::agent::this_boot;
 use tidewater_rig::{
-    Cluster, Run, StandbyState, TIMEOUT, built_binary, have_root, http, previous_binary, wait_for,
-    wait_until,
+    Cluster, Run, StandbyState, TIMEOUT, built_binary, have_root, http, wait_for, wait_until,
 };
 
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
@@ -130,48 +130,40 @@ fn a_hypervisor_that_connects_first_after_a_restart_does_not_get_a_paused_guests
 }
 
 #[test]
-fn a_guest_that_has_been_idle_since_the_upgrade_is_awaited_and_does_not_follow_a_second_boot()
--> Result<()> {
-    for has_second_boot in [false, true] {
-        let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch"]);
-        run_scenario(hosts, |cluster| {
-            let (attached, idle) = first_vm(cluster, "birch")?;
-            for node in cluster.nodes() {
-                node.install(&built_binary()?);
-                node.restart()?;
-            }
-            wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
+fn a_guest_that_has_been_idle_since_version_9_is_awaited_and_keeps_its_disk() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let attached = Attached::new(cluster, "--host birch")?;
+        let idle = attached.launch(cluster, "nbd")?;
+        let (boot, id) = (this_boot(), &cluster.operate("disk show db")?["id"]);
+        let list = format!(r#"{{"boot": {boot}, "attachments": {{{id}: 1}}}}"#);
+        std::fs::write(cluster.node("birch").data_dir().join("guests.json"), list)?;
+        // The kernel dates processes to the clock tick, and the guest must be older than its agent.
+        for _ in 0..2 {
+            restart(cluster, "birch", &attached)?;
             await_idle_guest(cluster)?;
-            await_sockets(&attached)?;
-            if has_second_boot {
-                attached.start(cluster)?.disk.write(0, &NEW)?;
-            }
-            let written = (idle.hypervisor.connect()).and_then(|disk| disk.write(0, &OLD));
-            ensure!(written.is_err() == has_second_boot, "{written:?}");
-            ensure_holds(cluster, if has_second_boot { &NEW } else { &OLD })
-        })?;
-    }
-    Ok(())
+        }
+        attached.ensure_refuses(cluster, "--new")?;
+        idle.connect()?.write(0, &NEW)?;
+        ensure_holds(cluster, &NEW)
+    })
 }
 
 #[test]
-fn an_idle_guest_that_has_booted_during_the_upgrade_outlasts_a_restart_of_its_agent() -> Result<()>
-{
-    let hosts = Cluster::builder(previous_binary()?).hosts(["ash", "birch"]);
-    run_scenario(hosts, |cluster| {
-        for node in cluster.nodes() {
-            node.install(&built_binary()?);
-            node.restart()?;
-        }
-        wait_for("the hosts", TIMEOUT, || {
-            Ok(cluster.cli().disk_create("other", GIB, "ash")?)
-        })?;
-        let (attached, _idle) = first_vm(cluster, "birch")?;
-        let list = attached.socket("nbd")?.with_file_name("../guests.json");
-        wait_until("the guest to be listed", TIMEOUT, || Ok(list.exists()))?;
+fn a_client_on_tcp_that_has_lost_its_connection_keeps_its_disk_until_it_is_fenced() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let attached = Attached::new(cluster, "--host birch")?;
+        let uri = attached.text("nbd_uri")?;
+        let _idle = Connection::open(uri)?;
         restart(cluster, "birch", &attached)?;
-        wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
-        await_idle_guest(cluster)
+        attached.ensure_refuses(cluster, "--new")?;
+        Connection::open(uri)?.write(0, &OLD)?;
+
+        let booted = Attached::new(cluster, "--host birch --new")?.start(cluster)?;
+        booted.disk.write(0, &NEW)?;
+        ensure!(Connection::open(uri).is_err());
+        ensure_holds(cluster, &NEW)
     })
 }
 

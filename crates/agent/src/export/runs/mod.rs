@@ -2,30 +2,29 @@
 //!
 //! The disk's record says which process has an attachment, so that process needs no controller to connect again.
 //! A run has ended once its process has exited and its connections have closed.
-//!
-//! A cluster of version 9 records no runs. Until its upgrade is finished, the agent applies the same rule to the
-//! processes that it has seen since it started, and then it records those that are still there.
+//! [`tidewater_ownership::Guests`] decides who is let in.
 
+mod guest_list;
 mod old_list;
 mod processes;
 mod upkeep;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, Change, DiskRecord, Entry, Position, Process, Refusal, Requester,
-    RunId,
+    Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Position, Process, Refusal,
+    Requester, RunId,
 };
-use tidewater_version::Version;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::guest_list::{GuestList, keep_guests_stored};
 pub(crate) use self::old_list::OldList;
+use self::processes::has_exited;
 pub(super) use self::processes::identify;
-use self::processes::{has_exited, is_older_than_agent};
 pub(crate) use self::upkeep::keep_runs;
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::host::Host;
@@ -51,6 +50,11 @@ pub(super) enum Turned {
          Start it again"
     )]
     Outdated,
+    #[error(
+        "an earlier guest has not been seen to leave, and may only be idle. If it has gone, run `tidewater disk \
+         attach --new` for this host"
+    )]
+    Awaited,
     #[error("the disk has been deleted")]
     Deleted,
 }
@@ -68,9 +72,7 @@ pub(crate) struct Runs {
 #[derive(Debug)]
 struct User {
     process: Process,
-    attachment: Mutex<AttachmentNumber>,
-    /// It is unset while the cluster records no runs.
-    run: OnceLock<RunId>,
+    run: RunId,
     oldest_memory: Option<RunId>,
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
@@ -80,8 +82,10 @@ struct User {
 /// One connection of a process that has been let in. Its run does not end while this is held.
 #[derive(Debug)]
 pub(super) struct Presence {
+    host: Arc<Host>,
     runs: Arc<Runs>,
     user: Arc<User>,
+    is_leaving: AtomicBool,
 }
 
 /// What keeps a process out for now.
@@ -89,36 +93,25 @@ enum Obstacle {
     /// The registry must grant it this run.
     Unbound(RunId),
     Refused(Refusal),
-    Outdated,
 }
 
 impl User {
-    fn attachment(&self) -> AttachmentNumber {
-        *self.attachment.lock()
-    }
-
     fn is_connected(&self) -> bool {
         self.connections.load(Ordering::SeqCst) > 0
     }
 
-    fn has_ended(&self) -> bool {
-        !self.is_connected() && has_left(self.process)
+    /// Whether it is connected, or is a local process that lives.
+    fn is_in_sight(&self) -> bool {
+        self.is_connected() || (self.process != Process::Remote && !has_exited(self.process))
     }
 }
 
-/// Whether a process that has no connection has gone. A remote client has nothing but its connections.
-fn has_left(process: Process) -> bool {
-    process == Process::Remote || has_exited(process)
+fn attached_record(host: &Host, disk: DiskId) -> Option<Arc<DiskRecord>> {
+    host.attached.lock().get(&disk)?.record()
 }
 
-fn is_connected(users: &[Arc<User>], number: AttachmentNumber, process: Process) -> bool {
-    (users.iter()).any(|it| (it.attachment(), it.process) == (number, process) && it.is_connected())
-}
-
-/// Whether the cluster records runs.
-fn has_runs(host: &Host, record: &DiskRecord) -> bool {
-    *host.context.cluster_version.borrow() >= Some(Version::HANDOVERS)
-        || (record.attachments.live().iter()).any(|it| it.run().count > 0)
+fn is_connected(users: &[Arc<User>], process: Process) -> bool {
+    (users.iter()).any(|it| it.process == process && it.is_connected())
 }
 
 impl Runs {
@@ -160,7 +153,7 @@ impl Runs {
     /// the agent cannot see it. A new run waits for a controller. This must be called on the main runtime.
     pub(super) async fn enter(
         self: &Arc<Self>,
-        host: &Host,
+        host: &Arc<Host>,
         export: Option<AttachmentNumber>,
         process: Option<Process>,
     ) -> Result<Presence, Turned> {
@@ -174,32 +167,29 @@ impl Runs {
 
     async fn await_entry(
         self: &Arc<Self>,
-        host: &Host,
+        host: &Arc<Host>,
         export: Option<AttachmentNumber>,
         process: Option<Process>,
     ) -> Result<Presence, Turned> {
-        let mut version = host.context.cluster_version.subscribe();
-        (version.wait_for(Option::is_some).await.map(drop)).expect("the host keeps the sender");
+        let process = process.ok_or(Turned::Unseen)?;
         let (began, mut backoff) = (Instant::now(), Backoff::up_to(LOOK_INTERVAL_MAX));
         let (mut is_fresh, mut is_follower) = (false, false);
         loop {
             let record = self.cached_record(host).record;
-            if process.is_none() && has_runs(host, &record) {
-                return Err(Turned::Unseen);
-            }
-            let seen = process.unwrap_or(Process::Remote);
-            match self.try_entry(host, &record, export, seen, is_follower) {
+            match self.try_entry(host, &record, export, process, is_follower) {
                 Ok(presence) => {
-                    if process.is_none() {
-                        tracing::warn!("after `tidewater upgrade finish`, {}", Turned::Unseen);
-                    }
+                    host.guest_list.await_stored(record.id).await;
                     return Ok(presence);
                 }
                 Err(Obstacle::Unbound(run)) => {
+                    host.old_list.check(record.id, run, process)?;
+                    if process == Process::Remote {
+                        (host.guest_list).change(|guests| guests.expect_remote(&record, run));
+                    }
                     let bind = Change::Bind {
                         host: host.context.name().clone(),
                         run,
-                        process: seen,
+                        process,
                     };
                     (is_fresh, is_follower) = (true, run.count > 1);
                     if !self.ask(host, bind).await? {
@@ -207,19 +197,19 @@ impl Runs {
                     }
                 }
                 Err(Obstacle::Refused(refusal @ Refusal::Running(_, other))) => {
-                    let is_connected = (self.users.lock().iter())
-                        .any(|it| it.process == other && it.is_connected());
+                    let is_connected = is_connected(&self.users.lock(), other);
                     // The requests of a process that has exited are about to end.
                     let waits = match other {
                         Process::Local { .. } if is_connected => has_exited(other),
                         _ => began.elapsed() < PATIENCE,
                     };
-                    if !waits {
+                    if !waits && other == Process::Remote && !is_connected {
+                        return Err(Turned::Awaited);
+                    } else if !waits {
                         return Err(refusal.into());
                     }
                     sleep(LOOK_INTERVAL_MAX / 10).await;
                 }
-                Err(Obstacle::Outdated) => return Err(Turned::Outdated),
                 Err(Obstacle::Refused(refusal)) if is_fresh => return Err(refusal.into()),
                 Err(Obstacle::Refused(_)) => {
                     is_fresh = true;
@@ -235,101 +225,70 @@ impl Runs {
     /// Lets `process` in if `record` allows that.
     fn try_entry(
         self: &Arc<Self>,
-        host: &Host,
+        host: &Arc<Host>,
         record: &DiskRecord,
         export: Option<AttachmentNumber>,
         process: Process,
-        mut is_follower: bool,
+        is_follower: bool,
     ) -> Result<Presence, Obstacle> {
         let (here, list) = (host.context.name(), &record.attachments);
         let mut users = self.users.lock();
-        // A process keeps to the attachment that it has, even if the host has a newer one.
-        let own = users.iter().filter(|it| it.process == process);
-        let own = own
-            .map(|it| it.attachment())
-            .rfind(|it| list.get(*it).is_some());
-        let (is_nbd, export) = (export.is_some(), export.or(own));
-        let newest = export.or(list.on(here).map(|it| it.number));
-        let newest = newest.ok_or_else(|| Obstacle::Refused(Refusal::NotAttached(here.clone())))?;
-        let has_ended = |other| !is_connected(&users, newest, other) && has_left(other);
-        let entry = has_runs(host, record).then(|| list.entry(here, export, process, has_ended));
-        let (run, is_bound) = match entry {
-            None => (None, true),
-            Some(Entry::Bound(run)) => (Some(run), true),
-            Some(Entry::Bind(run)) => (Some(run), false),
-            Some(Entry::Refused(refusal)) => return Err(Obstacle::Refused(refusal)),
+        let has_gone = |other| !is_connected(&users, other) && has_exited(other);
+        let entry = (host.guest_list.borrow()).entry(record, here, export, process, has_gone);
+        let run = match entry {
+            Entry::Bound(run) | Entry::Bind(run) => run,
+            Entry::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
         };
-        let number = run.map_or(newest, |run| run.attachment);
         // The record may be behind, or may have been restored.
-        for other in (users.iter()).filter(|it| it.attachment() == number && it.process != process)
-        {
-            if !other.has_ended() {
-                return Err(Obstacle::Refused(Refusal::Running(
-                    here.clone(),
-                    other.process,
-                )));
-            }
-            is_follower |= run.is_none();
-        }
-        let follows = run.map_or(is_follower, |run| !is_bound && run.count > 1);
-        if follows && host.old_list.may_list(record.id, number, process) {
-            return Err(Obstacle::Outdated);
-        }
-        if let Some(run) = run.filter(|_| !is_bound) {
+        let is_rival = |it: &&Arc<User>| {
+            it.run.attachment == run.attachment && it.process != process && it.is_in_sight()
+        };
+        if let Some(other) = users.iter().find(is_rival) {
+            let refusal = Refusal::Running(here.clone(), other.process);
+            return Err(Obstacle::Refused(refusal));
+        } else if entry == Entry::Bind(run) {
             return Err(Obstacle::Unbound(run));
         }
-        let is_same =
-            |it: &User| it.process == process && it.run.get().is_none_or(|own| Some(*own) == run);
-        users.retain(|it| it.attachment() != number || it.is_connected() || is_same(it));
-        let known = users
-            .iter()
-            .find(|it| it.attachment() == number && is_same(it));
-        let known = known.cloned();
+        let is_same = |it: &User| (it.process, it.run) == (process, run);
+        users.retain(|it| it.run.attachment != run.attachment || it.is_connected() || is_same(it));
+        let known = users.iter().find(|it| is_same(it)).cloned();
         let user = known.unwrap_or_else(|| {
-            // Version 9 does not record that a holder began as a successor, and its agent has checked that one.
-            let is_checked = run.is_none() && is_older_than_agent(process);
-            let oldest_memory = list.get(number).and_then(Attachment::oldest_memory);
             let user = Arc::new(User {
                 process,
-                attachment: number.into(),
-                run: OnceLock::new(),
-                oldest_memory: oldest_memory.or(is_checked.then_some(RunId::UNKNOWN)),
+                run,
+                oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
             });
             users.push(Arc::clone(&user));
             user
         });
-        if let Some(run) = run {
-            user.run.get_or_init(|| run);
-        } else if is_nbd {
-            host.old_list.add(record.id, number);
-        }
         user.connections.fetch_add(1, Ordering::SeqCst);
-        host.old_list.note_client(record.id);
+        (host.guest_list).change(|guests| guests.connect(record, run, process));
         self.changed.notify_one();
-        let runs = Arc::clone(self);
-        Ok(Presence { runs, user })
+        Ok(Presence {
+            host: Arc::clone(host),
+            runs: Arc::clone(self),
+            user,
+            is_leaving: false.into(),
+        })
     }
 }
 
 impl Presence {
-    fn attachment(&self) -> AttachmentNumber {
-        self.user.attachment()
-    }
-
-    /// This process's run. Its count is 0 while the cluster records none.
+    /// This process's run.
     pub(super) fn run(&self) -> RunId {
-        (self.user.run.get().copied()).unwrap_or(RunId {
-            attachment: self.attachment(),
-            count: 0,
-        })
+        self.user.run
     }
 
     /// The name under which the connection's requests go to the owner.
     pub(super) fn requester(&self) -> Requester {
-        let unrecorded = Requester::Attached(self.attachment());
-        (self.user.run.get().copied()).map_or(unrecorded, Requester::Run)
+        Requester::Run(self.user.run)
+    }
+
+    /// Says whether the end of this connection would mean that its client has given the disk up.
+    pub(super) fn set_leaving(&self, is_leaving: bool) {
+        self.is_leaving.store(is_leaving, Ordering::SeqCst);
     }
 
     /// The oldest run from which the guest may bring memory, if it may bring any.
@@ -345,18 +304,23 @@ impl Presence {
     /// The requester for a guest on vhost-user that began under the attachment `number`. There is none if that
     /// is not this run's, or another process has had it since.
     pub(super) fn requester_for(&self, number: AttachmentNumber) -> Option<Requester> {
-        // In version 9 a host may have a newer attachment, which the process was taken to want.
-        if self.user.run.get().is_none() {
-            *self.user.attachment.lock() = number;
-        }
         let is_current = !self.user.is_follower.load(Ordering::SeqCst);
-        (is_current && number == self.attachment()).then(|| self.requester())
+        (is_current && number == self.user.run.attachment).then(|| self.requester())
     }
 }
 
 impl Drop for Presence {
     fn drop(&mut self) {
-        self.user.connections.fetch_sub(1, Ordering::SeqCst);
+        let (host, user) = (&self.host, &self.user);
+        // A host that is detached gets no record that shows it. It only ceases to have the disk.
+        let disk = self.runs.cached_record(host).record.id;
+        let left = attached_record(host, disk).filter(|_| *self.is_leaving.get_mut());
+        // No connection may begin between the count and its note.
+        let _users = self.runs.users.lock();
+        let is_last = user.connections.fetch_sub(1, Ordering::SeqCst) == 1;
+        if let Some(record) = left {
+            (host.guest_list).change(|it| it.close(&record, user.run, user.process, is_last));
+        }
         self.runs.changed.notify_one();
     }
 }

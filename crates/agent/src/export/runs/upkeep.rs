@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidewater_ownership::{Attachment, Change, DiskRecord, Entry};
+use tidewater_ownership::{Attachment, Change, DiskRecord};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::processes::has_exited;
-use super::{LOOK_INTERVAL_MAX, Runs, has_runs, is_connected};
+use super::{LOOK_INTERVAL_MAX, Runs, is_connected};
 use crate::context::Backoff;
 use crate::host::Host;
 
@@ -33,10 +33,13 @@ pub(crate) async fn keep_runs(host: Arc<Host>) {
 impl Runs {
     async fn keep(self: Arc<Self>, host: Arc<Host>) {
         let mut orders = host.has_orders.subscribe();
-        let mut version = host.context.cluster_version.subscribe();
         let mut backoff = Backoff::up_to(10 * LOOK_INTERVAL_MAX);
+        let mut learned = None;
         loop {
             let record = self.cached_record(&host).record;
+            if !(learned.replace(Arc::clone(&record))).is_some_and(|it| Arc::ptr_eq(&it, &record)) {
+                (host.guest_list).change(|guests| guests.learn(&record, host.context.name()));
+            }
             if let Some(change) = self.due_change(&host, &record) {
                 // The next round judges by the record, whatever the answer was.
                 self.ask(&host, change).await.ok();
@@ -48,7 +51,6 @@ impl Runs {
             tokio::select! {
                 () = self.changed.notified() => {}
                 _ = orders.changed() => {}
-                _ = version.changed() => {}
                 () = sleep(LOOK_INTERVAL_MAX), if is_awaiting_exit => {}
             }
         }
@@ -63,8 +65,7 @@ impl Runs {
         record.attachments.live().iter().filter(|it| {
             let process = it.process().filter(|_| it.has_local_process());
             it.host == *host.context.name()
-                && process
-                    .is_some_and(|process| !is_connected(&self.users.lock(), it.number, process))
+                && process.is_some_and(|process| !is_connected(&self.users.lock(), process))
         })
     }
 
@@ -77,22 +78,12 @@ impl Runs {
             return Some(Change::EndRun { host, run });
         }
         let mut users = self.users.lock();
-        users.retain(|it| it.is_connected() || !list.is_fenced(it.attachment()));
-        users.iter().find_map(|user| {
-            let run = match user.run.get() {
-                Some(run) => Some(*run).filter(|run| list.has_forgotten(*run))?,
-                None if !has_runs(host, record) => return None,
-                None => match list.entry(here, Some(user.attachment()), user.process, has_exited) {
-                    Entry::Bind(run) => run,
-                    Entry::Bound(run) => return user.run.set(run).ok().and(None),
-                    Entry::Refused(_) => return None,
-                },
-            };
-            (!user.has_ended()).then(|| Change::Bind {
-                host: here.clone(),
-                run,
-                process: user.process,
-            })
+        users.retain(|it| it.is_connected() || !list.is_fenced(it.run.attachment));
+        let forgotten = (users.iter()).find(|it| list.has_forgotten(it.run) && it.is_in_sight())?;
+        Some(Change::Bind {
+            host: here.clone(),
+            run: forgotten.run,
+            process: forgotten.process,
         })
     }
 }

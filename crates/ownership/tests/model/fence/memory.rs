@@ -3,6 +3,7 @@
 //! Processes boot, migrate, save their memory, are restored from it, and exit. A migration's source may miss
 //! the last reply and resume. A handover may arrive at any later time, and any number of times. With faults,
 //! the registry may be restored once, the owner may be replaced, and the agents may forget their connections.
+//! On vhost-user and on TCP a guest may also lose its connection and stay idle, and may reboot after a fence.
 //!
 //! The record's rules, the roll call, the agent's choice of a run and the owner's fence are those that ship.
 //! A write lands at once here, because the parent module checks those that take time.
@@ -12,14 +13,15 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 use tidewater_ownership::{
     Access, Admission, Answer, AttachMode, Attachment, AttachmentNumber, Attachments, Attendance,
-    Change, CopyId, DiskRecord, DurableEpochs, Entry, Epoch, GuestFence, HostName, Position,
-    Process, Requester, RollCall, RunId,
+    Change, CopyId, DiskRecord, DurableEpochs, Entry, Epoch, GuestFence, Guests as GuestList,
+    HostName, Position, Process, Requester, RollCall, RunId,
 };
 
 use crate::common::{ASH, BIRCH, SIZE_BYTES, location, uninitialized_disk};
 
 pub(super) const CURRENT: &str =
     "no process writes if another has written since it filled its cache";
+pub(super) const FENCED: &str = "no process gets another attachment than it was started for";
 const INHERITS: &str = "a former successor writes";
 
 /// What one search covers.
@@ -28,7 +30,19 @@ pub(super) struct Guests {
     pub attachments: u32,
     pub processes: usize,
     pub has_faults: bool,
+    pub route: Route,
     pub weakness: Option<Weakness>,
+}
+
+/// How the guests reach their agents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    /// Each names its attachment's export on a Unix socket.
+    Nbd,
+    /// All of a host's guests use one socket, which names no attachment.
+    VhostUser,
+    /// The processes with these bits come over TCP, one at a time. The others are as for `Nbd`.
+    Tcp(u8),
 }
 
 /// A rule left out on purpose, to show that it is needed.
@@ -54,6 +68,14 @@ pub(super) enum Weakness {
     UnreportedList,
     /// The owner serves a run before its standby has stored that.
     LateStandby,
+    /// A fenced guest that reboots gets its host's new attachment.
+    RebootAfterFence,
+    /// An agent that restarts forgets whom it has let in.
+    UnstoredGuests,
+    /// A client on TCP that has no connection has left.
+    GoneWhenIdle,
+    /// A client on TCP that follows another continues its run.
+    IgnoredGoodbye,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,11 +98,14 @@ enum Activity {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Guest {
+    host: CopyId,
     export: AttachmentNumber,
     /// The run that the process was first given, by which its memory and its handover are named.
     stamp: Option<RunId>,
     /// The run under which its agent serves it.
     connection: Option<RunId>,
+    /// Whether it has lost a connection. An agent counts those on TCP, so the search allows only one.
+    was_idle: bool,
     activity: Activity,
     cache: Cache,
 }
@@ -94,6 +119,8 @@ pub(super) struct World {
     standby: Attachments,
     /// Every process that has been started, unless it has exited. Its place is its id.
     guests: Vec<Option<Guest>>,
+    /// What the agents of ash and birch remember. Guests that name their exports on a Unix socket need none of it.
+    lists: [GuestList; 2],
     saved: Option<(RunId, Cache)>,
     handovers: BTreeSet<(RunId, AttachmentNumber)>,
     has_written_outdated: bool,
@@ -105,6 +132,8 @@ pub(super) enum Step {
     Start(AttachmentNumber, bool),
     Restore,
     Connect(usize),
+    Disconnect(usize),
+    Reboot(usize),
     Load(usize),
     Switch { from: usize, to: usize },
     Resume(usize),
@@ -182,8 +211,12 @@ impl Guests {
         self.weakness == Some(weakness)
     }
 
+    fn is_on_tcp(&self, id: usize) -> bool {
+        matches!(self.route, Route::Tcp(bits) if bits >> id & 1 == 1)
+    }
+
     fn process(&self, id: usize) -> Process {
-        match self.has(Weakness::SharedRun) {
+        match self.has(Weakness::SharedRun) || self.is_on_tcp(id) {
             true => Process::Remote,
             false => Process::Local {
                 boot: 0,
@@ -215,37 +248,81 @@ impl World {
     }
 
     fn start(&mut self, export: AttachmentNumber, activity: Activity, cache: Cache) {
+        let is_on_birch = self.host(export) == Some(location(BIRCH).host);
         self.guests.push(Some(Guest {
+            host: [ASH, BIRCH][usize::from(is_on_birch)],
             export,
             stamp: None,
             connection: None,
+            was_idle: false,
             activity,
             cache,
         }));
     }
 
+    fn list(&mut self, guest: Guest) -> &mut GuestList {
+        &mut self.lists[usize::from(guest.host == BIRCH)]
+    }
+
+    /// Ends a process. One on TCP says goodbye, and needs its connection for that.
+    fn exit(&mut self, search: &Guests, id: usize) -> Option<Guest> {
+        let (guest, process) = (self.guests[id].take()?, search.process(id));
+        let record = record_with(&self.registry);
+        if !search.is_on_tcp(id) {
+            self.list(guest).forget(|it| it.process == process);
+        } else if !search.has(Weakness::IgnoredGoodbye) {
+            (self.list(guest)).close(&record, guest.connection?, process, true);
+        }
+        Some(guest)
+    }
+
+    fn disconnect(&mut self, search: &Guests, id: usize) -> Option<()> {
+        let (guest, record) = (*self.guest(id), record_with(&self.registry));
+        let run = self
+            .guest(id)
+            .connection
+            .take()
+            .filter(|_| !guest.was_idle)?;
+        self.guest(id).was_idle = search.is_on_tcp(id);
+        if search.has(Weakness::GoneWhenIdle) {
+            self.list(guest).close(&record, run, Process::Remote, true);
+        }
+        Some(())
+    }
+
     /// The agent gives a process its run, or tells a restored registry of that again.
     fn connect(&mut self, search: &Guests, id: usize) -> Option<()> {
         let (guest, process) = (*self.guest(id), search.process(id));
-        let host = self.host(guest.export)?;
+        let (host, record) = (location(guest.host).host, record_with(&self.registry));
         // Nobody has the export's name before the owner has stored its attachment.
-        self.owner.enforced().get(guest.export)?;
+        (self.owner.enforced().has_issued(guest.export)).then_some(())?;
         if let Some(run) = guest.connection {
             self.registry.has_forgotten(run).then_some(())?;
             return self.apply(&Change::Bind { host, run, process });
         }
         let is_rival = |other: &Guest| other.export == guest.export && other.connection.is_some();
-        if process != Process::Remote && self.guests.iter().flatten().any(is_rival) {
+        if !search.has(Weakness::SharedRun) && self.guests.iter().flatten().any(is_rival) {
             return None;
         }
-        let has_ended = |other| self.has_exited(other);
-        let run = match (self.registry).entry(&host, Some(guest.export), process, has_ended) {
+        let export = Some(guest.export).filter(|_| search.route != Route::VhostUser);
+        let mut list = self.list(guest).clone();
+        let run = match list.entry(&record, &host, export, process, |it| self.has_exited(it)) {
             Entry::Bound(run) => run,
-            Entry::Bind(run) => self
-                .apply(&Change::Bind { host, run, process })
-                .map(|()| run)?,
+            Entry::Bind(run) => {
+                if process == Process::Remote {
+                    list.expect_remote(&record, run);
+                }
+                self.apply(&Change::Bind { host, run, process })?;
+                run
+            }
             Entry::Refused(_) => return None,
         };
+        // Whoever starts a process makes sure that its attachment is still the host's newest.
+        (guest.stamp.is_some() || run.attachment == guest.export).then_some(())?;
+        if search.route != Route::Nbd {
+            list.connect(&record, run, process);
+            *self.list(guest) = list;
+        }
         self.guest(id).connection = Some(run);
         self.guest(id).stamp.get_or_insert(run);
         Some(())
@@ -308,6 +385,15 @@ impl World {
             }
             Step::Restore => self.restore(search)?,
             Step::Connect(id) => self.connect(search, id)?,
+            Step::Disconnect(id) => self.disconnect(search, id)?,
+            Step::Reboot(id) => {
+                let (guest, process) = (*self.guest(id), search.process(id));
+                self.registry.is_fenced(guest.export).then_some(())?;
+                (self.guest(id).cache, self.guest(id).connection) = (Cache::Empty, None);
+                if search.has(Weakness::RebootAfterFence) {
+                    self.list(guest).forget(|it| it.process == process);
+                }
+            }
             // A hypervisor has read the disk's first sector before it takes any memory.
             Step::Load(id) => {
                 self.serve(search, id, Access::Probe)?;
@@ -326,16 +412,18 @@ impl World {
             }
             Step::Resume(id) => self.guest(id).activity = Activity::Running,
             Step::EndAsMigrated(id) => {
-                let guest = self.guests[id].take()?;
+                let guest = self.exit(search, id)?;
                 if let Activity::Sent(heir) = guest.activity {
                     self.handovers.insert((guest.stamp?, heir));
                 }
             }
             Step::Save(id) => {
                 self.saved = Some((self.guest(id).stamp?, self.guest(id).cache));
-                self.guests[id].take_if(|_| !search.has(Weakness::MemorySnapshot));
+                if !search.has(Weakness::MemorySnapshot) {
+                    self.exit(search, id)?;
+                }
             }
-            Step::Exit(id) => self.guests[id] = None,
+            Step::Exit(id) => self.exit(search, id).map(drop)?,
             Step::Read(id) => {
                 self.serve(search, id, Access::Read)?;
                 self.guest(id).cache = Cache::Current;
@@ -355,7 +443,14 @@ impl World {
             Step::Learn => self.owner.learn(&self.registry).then_some(())?,
             Step::Store => self.store(search),
             Step::RestartAgents => {
-                (self.guests.iter_mut().flatten()).for_each(|guest| guest.connection = None);
+                for id in 0..self.guests.len() {
+                    if self.guests[id].is_some_and(|it| it.connection.is_some()) {
+                        self.disconnect(search, id)?;
+                    }
+                }
+                if search.has(Weakness::UnstoredGuests) {
+                    self.lists = Default::default();
+                }
             }
             Step::ChangeOwner => {
                 self.owner = GuestFence::new(self.standby.clone());
@@ -424,7 +519,10 @@ impl Model for Guests {
         steps.extend([ASH, BIRCH].map(|host| Step::Attach(host, AttachMode::Force)));
         steps.push(Step::Attach(BIRCH, AttachMode::Successor));
         let live = world.registry.live();
-        if world.guests.len() < self.processes {
+        let next = world.guests.len();
+        let has_client_on_tcp =
+            (0..next).any(|id| self.is_on_tcp(id) && world.guests[id].is_some());
+        if next < self.processes && !(self.is_on_tcp(next) && has_client_on_tcp) {
             steps.extend(live.iter().map(|it| Step::Start(it.number, false)));
             steps.extend((world.registry.successor()).map(|it| Step::Start(it.number, true)));
             steps.push(Step::Restore);
@@ -435,6 +533,8 @@ impl Model for Guests {
         let guests = (world.guests.iter().enumerate()).filter_map(|(id, it)| Some((id, (*it)?)));
         for (id, guest) in guests.clone() {
             steps.extend([Step::Connect(id), Step::Exit(id)]);
+            steps.extend((self.route != Route::Nbd).then_some(Step::Disconnect(id)));
+            steps.extend((self.route == Route::VhostUser).then_some(Step::Reboot(id)));
             match guest.activity {
                 Activity::Running => {
                     steps.extend([Step::Write(id), Step::Save(id)]);
@@ -470,6 +570,11 @@ impl Model for Guests {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(CURRENT, |_, world: &World| !world.has_written_outdated),
+            Property::always(FENCED, |_, world: &World| {
+                let is_own =
+                    |it: &Guest| it.connection.is_none_or(|run| run.attachment == it.export);
+                world.guests.iter().flatten().all(is_own)
+            }),
             Property::sometimes(INHERITS, |search: &Self, world: &World| {
                 let holder = world.owner.enforced().holder();
                 let is_heir = |it: &Guest| {

@@ -6,7 +6,7 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 use tidewater_ownership::AttachMode;
 
-use super::memory::{CURRENT, Guests, Weakness};
+use super::memory::{CURRENT, FENCED, Guests, Route, Weakness};
 use super::{CONFIRMED, Flaw, IN_ORDER, Search, Succession, story};
 
 /// Runs a model's search.
@@ -80,12 +80,14 @@ const WITHOUT_FAULTS: Guests = Guests {
     attachments: 3,
     processes: 4,
     has_faults: false,
+    route: Route::Nbd,
     weakness: None,
 };
 const WITH_FAULTS: Guests = Guests {
     attachments: 2,
     processes: 3,
     has_faults: true,
+    route: Route::Nbd,
     weakness: None,
 };
 
@@ -135,4 +137,42 @@ fn each_rule_about_storing_runs_is_needed() {
         }
         .breaks(CURRENT);
     }
+}
+
+/// A small search, in which the guests come by `route`.
+fn by(route: Route, has_faults: bool, weakness: Option<Weakness>) -> Guests {
+    Guests {
+        attachments: if has_faults { 2 } else { 3 },
+        processes: if has_faults { 2 } else { 3 },
+        has_faults,
+        route,
+        weakness,
+    }
+}
+
+#[test]
+fn a_fenced_guest_stays_fenced_and_an_idle_one_keeps_its_disk() {
+    for route in [
+        Route::VhostUser,
+        Route::Tcp(0b101),
+        Route::Tcp(0b010),
+        Route::Tcp(0b111),
+    ] {
+        for has_faults in [false, true] {
+            println!("{route:?}, with faults: {has_faults}");
+            by(route, has_faults, None).keeps_every_promise();
+        }
+    }
+}
+
+#[test]
+fn each_rule_about_guests_that_may_still_be_there_is_needed() {
+    by(Route::VhostUser, false, Some(Weakness::RebootAfterFence)).breaks(FENCED);
+    Guests {
+        attachments: 3,
+        ..by(Route::VhostUser, true, Some(Weakness::UnstoredGuests))
+    }
+    .breaks(FENCED);
+    by(Route::Tcp(0b001), false, Some(Weakness::GoneWhenIdle)).breaks(CURRENT);
+    by(Route::Tcp(0b111), false, Some(Weakness::IgnoredGoodbye)).breaks(CURRENT);
 }

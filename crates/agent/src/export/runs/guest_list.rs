@@ -1,0 +1,123 @@
+//! Keeps this host's [`Guests`] in a file, so that an agent which restarts still knows whom it has fenced.
+//!
+//! The file is not synced. No local process outlasts a power cut, and a client on TCP that is missing from the file is
+//! taken to be still there.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use tidewater_ownership::{DiskId, Guest, Guests, Process};
+use tidewater_volume::unblock;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::processes::has_exited;
+use super::{PATIENCE, attached_record};
+use crate::config::Config;
+use crate::context::Backoff;
+use crate::host::Host;
+
+/// The guests of this host, and those that its file has.
+#[derive(Debug)]
+pub(crate) struct GuestList {
+    path: PathBuf,
+    guests: watch::Sender<Guests>,
+    stored: watch::Sender<Guests>,
+}
+
+impl GuestList {
+    pub(crate) fn load(config: &Config) -> Self {
+        let path = config.data.join("runs.json");
+        let read = fs::read(&path).and_then(|json| Ok(serde_json::from_slice::<Guests>(&json)?));
+        let guests = read.unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(path = %path.display(), %error, "cannot read the list of guests");
+            }
+            Guests::default()
+        });
+        Self {
+            path,
+            stored: watch::Sender::new(guests.clone()),
+            guests: watch::Sender::new(guests),
+        }
+    }
+
+    pub(super) fn borrow(&self) -> watch::Ref<'_, Guests> {
+        self.guests.borrow()
+    }
+
+    pub(super) fn change(&self, change: impl FnOnce(&mut Guests)) {
+        self.guests.send_modify(change);
+    }
+
+    /// Waits until the file has all that is known of the guests of `disk`. A drive that fails must not keep a guest from a disk
+    /// elsewhere, so the wait is short. The disk's record names the process too, for as long as it is not fenced.
+    pub(super) async fn await_stored(&self, disk: DiskId) {
+        let of_disk = |guests: &Guests| {
+            Vec::from_iter((guests.all().iter().filter(|it| it.disk == disk)).cloned())
+        };
+        let mut stored = self.stored.subscribe();
+        let is_stored = |stored: &Guests| of_disk(stored) == of_disk(&self.borrow());
+        timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
+    }
+
+    /// The guests whose attachments this host does not have, each with whether it still has the disk's socket.
+    fn unattached(&self, host: &Host) -> Vec<(Guest, bool)> {
+        let guests = self.borrow().all().to_vec();
+        let unattached = guests.into_iter().filter_map(|guest| {
+            let record = attached_record(host, guest.disk);
+            let is_attached = record.as_ref().is_some_and(|it| guest.is_attached(it));
+            (!is_attached).then_some((guest, record.is_some()))
+        });
+        unattached.collect()
+    }
+
+    /// Forgets the guests that have lost their attachments, and have gone.
+    pub(crate) fn forget_gone(&self, host: &Host) {
+        let mut gone = self.unattached(host);
+        gone.retain(|(guest, has_socket)| match guest.process {
+            // A detach is an operator's only way to say that a client on TCP has gone.
+            Process::Remote => *host.has_orders.borrow() && (guest.has_left() || !has_socket),
+            local @ Process::Local { .. } => has_exited(local),
+        });
+        if !gone.is_empty() {
+            self.change(|guests| guests.forget(|guest| gone.iter().any(|(it, _)| it == guest)));
+        }
+    }
+}
+
+/// Stores the list each time that it changes.
+pub(crate) async fn keep_guests_stored(host: Arc<Host>) {
+    let list = &host.guest_list;
+    let mut changes = list.guests.subscribe();
+    let mut backoff = Backoff::up_to(5 * PATIENCE);
+    loop {
+        let guests = changes.borrow_and_update().clone();
+        if guests == *list.stored.borrow() {
+            changes.changed().await.expect("the host keeps the sender");
+            continue;
+        }
+        let (own, json) = (Arc::clone(&host), serde_json::to_vec(&guests));
+        let storing = unblock(move || {
+            let json = json?;
+            (own.context.reserve).spend(0, || write(&own.guest_list.path, &json))
+        });
+        match storing.await {
+            Ok(()) => {
+                list.stored.send_replace(guests);
+                backoff = Backoff::up_to(5 * PATIENCE);
+            }
+            Err(error) => {
+                tracing::warn!(path = %list.path.display(), %error, "cannot store the list of guests");
+                backoff.pause().await;
+            }
+        }
+    }
+}
+
+fn write(path: &Path, json: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, json)?;
+    fs::rename(draft, path)
+}

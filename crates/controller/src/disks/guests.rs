@@ -1,0 +1,21 @@
+//! Says whether a guest may still be there. One that has no connection has not thereby left: an idle guest on NBD
+//! does not connect again after its agent's restart, and a fenced one may live on for as long as it likes.
+
+use tidewater_ownership::{Attachment, DiskRecord, HostName};
+
+use crate::cluster::Cluster;
+
+/// Whether a guest on `host` may be using the disk. It may be connected, be a process that has a run, or be an active
+/// domain that has an attachment's export. Nothing else shows a guest on TCP, whose run outlasts it.
+pub(crate) fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let is_in_domain = |attachment: &Attachment| {
+        let export = (record.name.clone(), attachment.number);
+        (cluster.libvirt(host)).is_some_and(|it| it.report.on_nbd.contains(&export))
+    };
+    let mut here = (record.attachments.live().iter()).filter(|it| it.host == *host);
+    // A silent host's last report counts for as long as that host has not been fenced.
+    let status = (cluster.host_status(host))
+        .filter(|_| cluster.is_up(host) || record.attachments.on(host).is_some());
+    here.any(|it| it.has_local_process() || is_in_domain(it))
+        || status.is_some_and(|it| it.guests.contains_key(&record.name))
+}

@@ -1,0 +1,138 @@
+//! Whom a host lets in, given the guests that it remembers.
+
+use tidewater_ownership::{
+    AttachMode, AttachmentNumber, Change, CopyId, CopyLocation, DiskId, DiskRecord, Entry, Epoch,
+    Guests, HostName, Origin, Process, Refusal, RunId,
+};
+
+const FENCED: Result<RunId, Refusal> = Err(Refusal::Fenced(AttachmentNumber(1)));
+const QEMU: Process = Process::Local {
+    boot: 7,
+    pid: 10,
+    started: 100,
+};
+
+fn ash() -> HostName {
+    "ash".parse().unwrap()
+}
+
+/// The host ash, and a disk that is attached to it.
+struct Host {
+    guests: Guests,
+    record: DiskRecord,
+}
+
+impl Host {
+    fn new(disk: u128) -> Self {
+        let (host, copy) = (ash(), CopyId(1));
+        let (id, name) = (DiskId::from_u128(disk), "db".parse().unwrap());
+        let record = DiskRecord {
+            epoch: Epoch(1),
+            vm: Some("first".to_owned()),
+            ..DiskRecord::new(id, name, 512, Origin::Zeroes, CopyLocation { host, copy })
+        };
+        let guests = Guests::default();
+        let mut host = Self { guests, record };
+        host.attach_anew();
+        host
+    }
+
+    fn apply(&mut self, change: &Change) {
+        self.record = self.record.apply(change, 0).unwrap().record;
+    }
+
+    fn attach_anew(&mut self) {
+        self.apply(&Change::Detach(ash()));
+        self.apply(&Change::Attach(ash(), AttachMode::Exclusive));
+    }
+
+    fn connect(&mut self, process: Process) -> Result<RunId, Refusal> {
+        let host = ash();
+        let export = (process == Process::Remote).then(|| self.record.attachments.issued());
+        let run = match (self.guests).entry(&self.record, &host, export, process, |_| false) {
+            Entry::Bound(run) => run,
+            Entry::Bind(run) => {
+                if process == Process::Remote {
+                    self.guests.expect_remote(&self.record, run);
+                }
+                self.apply(&Change::Bind { host, run, process });
+                run
+            }
+            Entry::Refused(refusal) => return Err(refusal),
+        };
+        self.guests.connect(&self.record, run, process);
+        Ok(run)
+    }
+
+    /// Connects, and says goodbye.
+    fn visit(&mut self, process: Process) -> RunId {
+        let run = self.connect(process).unwrap();
+        self.guests.close(&self.record, run, process, true);
+        run
+    }
+}
+
+#[test]
+fn a_fenced_hypervisor_gets_no_later_attachment_even_if_it_hangs_up() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    host.attach_anew();
+    assert_eq!(host.connect(QEMU), FENCED);
+    host.guests.close(&host.record, run, QEMU, true);
+    assert_eq!(host.connect(QEMU), FENCED);
+}
+
+#[test]
+fn a_hypervisor_does_not_get_a_later_disk_of_the_same_name() {
+    let mut host = Host::new(1);
+    host.connect(QEMU).unwrap();
+    host.record = Host::new(2).record;
+    assert_eq!(host.connect(QEMU), FENCED);
+}
+
+#[test]
+fn a_hypervisor_that_only_the_record_has_named_stays_fenced() {
+    let mut host = Host::new(1);
+    host.connect(QEMU).unwrap();
+    host.guests = Guests::default();
+    host.guests.learn(&host.record, &ash());
+    host.attach_anew();
+    assert_eq!(host.connect(QEMU), FENCED);
+}
+
+#[test]
+fn an_unplugged_disk_can_be_plugged_in_again_unless_it_has_gone_to_another_vm() {
+    for (vm, is_let_in) in [("first", true), ("second", false)] {
+        let mut host = Host::new(1);
+        host.visit(QEMU);
+        host.attach_anew();
+        host.record.vm = Some(vm.to_owned());
+        assert_eq!(host.connect(QEMU).is_ok(), is_let_in);
+    }
+}
+
+#[test]
+fn a_local_process_follows_clients_on_tcp_only_if_all_have_said_goodbye() {
+    let running = Err(Refusal::Running(ash(), Process::Remote));
+    let mut host = Host::new(1);
+    host.connect(Process::Remote).unwrap();
+    for _ in 0..3 {
+        assert_eq!(host.connect(QEMU), running);
+        host.visit(Process::Remote);
+    }
+
+    host.attach_anew();
+    host.visit(Process::Remote);
+    let remembered = std::mem::take(&mut host.guests);
+    assert_eq!(host.connect(QEMU), running);
+    host.guests = remembered;
+    host.connect(QEMU).unwrap();
+}
+
+#[test]
+fn a_client_on_tcp_begins_a_new_run_only_after_a_goodbye() {
+    let mut host = Host::new(1);
+    let first = host.connect(Process::Remote).unwrap();
+    assert_eq!(host.visit(Process::Remote), first);
+    assert!(host.visit(Process::Remote) > first);
+}

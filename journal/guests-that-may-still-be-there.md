@@ -1,0 +1,35 @@
+# How an agent knows that a guest may still be there
+
+Date: 2027-01-09.
+
+## The problem
+
+Three bugs had one root. A [fenced guest rebooted into another tenant's attachment](bugs/deleted-servers-guest-takes-another-tenants-volume.md), a [second boot displaced an idle guest on TCP](bugs/second-boot-takes-the-disk-of-a-guest-on-tcp.md),
+and [saved memory on TCP outlived another guest](bugs/saved-memory-on-tcp-is-restored-over-another-guests-writes.md). The agent knew only the record's live runs and its own open connections, and guessed the rest.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A socket path for each attachment | It is exact. But a migration keeps the path, and every stored domain names `DISK.sock`. |
+| Have Nova's driver destroy the old domain | It covers only OpenStack, and Cinder attaches before Nova is asked. |
+| Keep fenced runs in the disk's record | A later disk of the same name has another record, a restore loses them, and it would wait for `upgrade finish`. |
+| Never let a process into a second attachment | A volume could not be unplugged, detached, and plugged into the same VM again, which tenants do. |
+| Believe every hang-up | A guest can make QEMU hang up and reconnect, by giving it rings that it cannot start. |
+| End a run on TCP in the record at its goodbye | A tool that looks at the export beside an idle guest would end that guest's run, and its host would be called safe. |
+| **Have each host remember its own guests** | Only that host can see them, and it needs no controller and no new version. |
+
+## The rules
+
+`ownership/guests.rs` has them, and the agent and the model both run it.
+
+- A hypervisor keeps the attachment that it has. It gets another through the vhost-user socket only if it had hung up before the first one ended, and the disk has no label that it lacked meanwhile. An NBD export names its attachment, so whoever names a new one was given it.
+- Clients on TCP have left only if each of their connections has said goodbye. A run that the host does not remember has not.
+- A client on TCP that comes after a goodbye begins a new run.
+
+The list is in `runs.json`, which is written before a client is answered. It is not synced, because no local process outlasts a power cut. A client waits at most a second for that write, so that a failed drive keeps no guest from a disk elsewhere.
+A fence is then forgotten only if the agent also restarts before the write succeeds. Older agents ignore the file.
+
+## A wrong guess
+
+A hang-up was first compared with the last record that the host had received. But a host that is detached, or whose disk is deleted, gets no record that says so. The story's case with a namesake showed that.
