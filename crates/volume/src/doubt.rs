@@ -20,10 +20,13 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position};
 
 use crate::fingerprint::{
-    FileEvidence, Fingerprint, was_state_restored_in_place, was_state_restored_since_creation,
+    FileEvidence, Fingerprint, has_latest_writes, was_state_restored_in_place,
+    was_state_restored_since_creation,
 };
 use crate::state::Identity;
-use crate::storage::{Directory, FileTime, LazySlot, Slot, is_corrupt, is_same_time};
+use crate::storage::{
+    Directory, FileTime, LazySlot, Slot, Witness, Word, is_corrupt, is_same_time,
+};
 
 const DOUBT_FILE: &str = "doubt";
 /// This file says that the copy was in no doubt when it became stale.
@@ -52,6 +55,8 @@ pub(crate) struct DoubtFile {
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
     evidence: FileEvidence,
+    /// See [`DoubtFile::evidence_on_writes`].
+    has_latest_writes: bool,
     /// See [`DoubtFile::was_only_image_replaced`].
     was_only_image_replaced: bool,
     /// Whether the image was another file than the one that was last known to be current.
@@ -120,6 +125,7 @@ impl DoubtFile {
             fingerprint,
             slot: Mutex::new(slot),
             evidence,
+            has_latest_writes: false,
             was_only_image_replaced,
             has_other_image,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
@@ -132,8 +138,28 @@ impl DoubtFile {
         self.evidence
     }
 
+    /// Like [`DoubtFile::evidence`], for just the files that hold the guest's writes. A fingerprint cannot tell a
+    /// `chown` from a restore, but the last process's witness can vouch for those files.
+    pub(crate) fn evidence_on_writes(&self) -> FileEvidence {
+        match self.evidence {
+            FileEvidence::Replaced if self.has_latest_writes => FileEvidence::Remounted,
+            evidence => evidence,
+        }
+    }
+
+    /// Asks `witness` about an owner's files. One that does not vouch for them now never will.
+    pub(crate) fn hear(&mut self, witness: &Witness, identity: &Identity) {
+        self.has_latest_writes = has_latest_writes(&*self.directory, identity, witness);
+        if !self.has_latest_writes {
+            for word in [Word::Files, Word::ImageWritten, Word::LogWritten] {
+                witness.set(word, 0);
+            }
+        }
+    }
+
     /// Stores that the files were overwritten from outside, although their fingerprint does not show it.
     pub(crate) fn note_replacement(&mut self) -> io::Result<()> {
+        self.has_latest_writes = false;
         if self.evidence != FileEvidence::Replaced {
             let (slot, erased) = (self.slot.get_mut(), Contents::default());
             slot.store(&*self.directory, Path::new(DOUBT_FILE), &erased)?;

@@ -8,8 +8,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
-use crate::storage::{Directory, FileTime};
+use crate::state::{Cache, IDENTITY_FILE, Identity, STATE_FILE};
+use crate::storage::{Directory, FileTime, Witness, Word};
+use crate::tracking::LOG_FILE;
 
 /// What a copy's files say about what happened to them since they were last known to be current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +108,40 @@ impl Fingerprint {
             FileEvidence::Remounted
         }
     }
+}
+
+/// Combines the identities of the page caches that hold the image and the other files. They differ
+/// for an image that is in place on another file system.
+pub(crate) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
+    let image = directory.cache_identity(&identity.image);
+    let others = directory.cache_identity(Path::new(IDENTITY_FILE));
+    image.zip(others).map_or(Cache::Lost, |(image, others)| {
+        Cache::Held(image ^ others.rotate_left(1))
+    })
+}
+
+/// Returns what a [`Witness`] knows the copy's files by. A `chown` leaves that as it is.
+pub(crate) fn name_for_witness(directory: &dyn Directory, identity: &Identity) -> Option<u64> {
+    let (seconds, nanos) = directory.metadata(Path::new(IDENTITY_FILE))?.modified;
+    match cache_of(directory, identity) {
+        Cache::Held(cache) => Some(cache ^ (seconds.cast_unsigned() << 32) ^ u64::from(nanos)),
+        Cache::Empty | Cache::Lost => None,
+    }
+}
+
+/// Whether `witness` shows that the state file, the image and the log are as the last process left them. An older one
+/// that was put back with its times would have a lower revision, or an earlier time.
+pub(crate) fn has_latest_writes(
+    directory: &dyn Directory,
+    identity: &Identity,
+    witness: &Witness,
+) -> bool {
+    let is_older = |name: &Path, word| {
+        (directory.metadata(name)).is_some_and(|it| witness.knows_of_later_write(word, it.modified))
+    };
+    name_for_witness(directory, identity) == Some(witness.get(Word::Files))
+        && !is_older(&identity.image, Word::ImageWritten)
+        && !is_older(Path::new(LOG_FILE), Word::LogWritten)
 }
 
 /// Whether something other than a write changed the state file last. That is the trace of a tool

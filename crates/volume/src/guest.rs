@@ -435,7 +435,7 @@ impl Volume {
         // the pipeline by then is in the image.
         let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
         let _wait = self.io_wait.begin();
-        let mut buffer = self.image().submit_read(bytes.clone()).await?;
+        let mut buffer = self.image().submit_unchecked_read(bytes.clone()).await?;
         for write in staged.iter().flatten() {
             write.overlay(&mut buffer, bytes.start);
         }

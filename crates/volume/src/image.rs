@@ -24,8 +24,8 @@ use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, block_on, data_in,
-    is_media_error, is_out_of_space, may_have_lost_writes, unblock,
+    Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, Word, block_on,
+    data_in, file_clock, is_media_error, is_out_of_space, may_have_lost_writes, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
 use crate::volume::in_place::sync_counter::SyncCounter;
@@ -163,9 +163,10 @@ impl Image {
 
     /// Makes `blocks` a hole, which in a thick image keeps its space.
     fn punch(&self, blocks: ByteRange) -> io::Result<()> {
+        let began = file_clock();
         let result = self.erase(blocks.clone());
         self.note_change(blocks);
-        result
+        result.map(|()| self.tell_witness(began))
     }
 
     /// Whether the image or the copy's other files can be put back from a backup or a snapshot alone.
@@ -254,8 +255,20 @@ impl Image {
         self.failure.get().map(String::as_str)
     }
 
-    /// Queues a read of `bytes`. Every read of the image begins here, so that no bad sector goes unnoticed.
+    /// Queues a read of `bytes`. It fails once a sync has.
     pub fn submit_read(
+        &self,
+        bytes: ByteRange,
+    ) -> impl Future<Output = io::Result<Buffer>> + Send + Unpin + use<> {
+        let queued = self
+            .check_readable()
+            .map(|()| self.submit_unchecked_read(bytes));
+        std::future::ready(queued).try_flatten()
+    }
+
+    /// Queues a read whose data may be used only if [`Image::check_readable`] succeeds afterwards.
+    /// Every read of the image begins here, so that no bad sector goes unnoticed.
+    pub(crate) fn submit_unchecked_read(
         &self,
         bytes: ByteRange,
     ) -> impl Future<Output = io::Result<Buffer>> + Send + Unpin + use<> {
@@ -350,12 +363,20 @@ impl Image {
             parts,
             durably: false,
         };
+        let began = file_clock();
         let queued = self.check().map(|()| Arc::clone(&self.file).submit(write));
         self.note_change(offset..offset + length);
         async move {
             let result = queued?.await;
             self.write_count.fetch_add(1, Ordering::Release);
-            result.map(drop)
+            result.map(|_| self.tell_witness(began))
+        }
+    }
+
+    /// Notes that a change which `began` at this time has been made.
+    fn tell_witness(&self, began: u64) {
+        if let Some(state) = &self.state {
+            state.witness().set(Word::ImageWritten, began);
         }
     }
 
@@ -742,6 +763,16 @@ impl Image {
         }
     }
 
+    /// Undoes the unsynced writes that gave the image new blocks, if the drive may have dropped any of them. It blocks.
+    pub(crate) fn undo_lost_blocks(&self) -> io::Result<()> {
+        match self.state.as_ref().map(|state| state.witness()) {
+            Some(witness) if witness.get(Word::HasLostBlocks) != 0 => {
+                self.reserve.spend(0, || self.file.undo_new_blocks())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the image or the state file has had a failure.
     pub(crate) fn check(&self) -> io::Result<()> {
         self.failure().map_or(Ok(()), |failure| {
@@ -753,10 +784,11 @@ impl Image {
 
 impl FlushWatcher for Image {
     fn flush_failed(&self) {
-        if let Some(state) = self.own_failure().and(self.state.as_ref())
-            && matches!(state.get().cache, Cache::Held(_))
-        {
-            state.mark_loss_without_waiting();
+        if let Some(state) = self.own_failure().and(self.state.as_ref()) {
+            state.witness().set(Word::HasLostBlocks, 1);
+            if matches!(state.get().cache, Cache::Held(_)) {
+                state.mark_loss_without_waiting();
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position, Sequence, Validity};
 
 use crate::doubt::DoubtFile;
-use crate::fingerprint::FileEvidence;
+use crate::fingerprint::{FileEvidence, cache_of};
 use crate::notes::NotesFile;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, FileTime, is_earlier, is_same_time};
@@ -21,7 +21,7 @@ use crate::storage::{Directory, FileTime, is_earlier, is_same_time};
 /// What a state file says about the image beside it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ImageStamp {
-    /// Nothing. The copy is not live, its image is in place or new, or an earlier version has stored the state.
+    /// Nothing. The copy is not live, its image is new, or an earlier version has stored the state.
     #[default]
     Absent,
     /// The image was like this when the state was stored.
@@ -82,7 +82,7 @@ impl ImageStamp {
     ) -> Self {
         match self {
             Self::TrustedUpTo(position) if position.epoch == state.epochs.won => self,
-            _ if state.epochs.validity != Validity::Live || identity.is_in_place() => Self::Absent,
+            _ if state.epochs.validity != Validity::Live => Self::Absent,
             _ => SeenImage::now(directory, identity).map_or(Self::Absent, Self::Seen),
         }
     }
@@ -101,13 +101,16 @@ impl ImageStamp {
             _ => None,
         };
         // A tool that skips equal files may have left no other trace.
-        if seen.is_some_and(|(now, then)| now.was_backdated_since(&then)) {
+        let is_backdated = seen.is_some_and(|(now, then)| now.was_backdated_since(&then))
+            // A power cut and a `chown` look the same, and an image that is in place has its sync counter for that.
+            && (!identity.is_in_place() || is_in_same_cache(&**directory, identity, state));
+        if is_backdated {
             doubt.note_replacement()?;
         }
         let epoch = state.epochs.won;
         // A replica whose files were replaced is compared with its owner instead.
-        let owns_image = epoch > Epoch::UNINITIALIZED && !identity.is_in_place();
-        if doubt.evidence() != FileEvidence::Replaced || !owns_image {
+        let owns_image = epoch > Epoch::UNINITIALIZED && (!identity.is_in_place() || is_backdated);
+        if doubt.evidence_on_writes() != FileEvidence::Replaced || !owns_image {
             return Ok(None);
         }
         let no_write = Position {
@@ -129,6 +132,11 @@ impl ImageStamp {
             _ => None,
         })
     }
+}
+
+/// Whether the image is the same file as when `state` was stored, and cannot have met a power cut since.
+fn is_in_same_cache(directory: &dyn Directory, identity: &Identity, state: &State) -> bool {
+    matches!(state.cache, Cache::Held(_)) && state.cache == cache_of(directory, identity)
 }
 
 #[cfg(test)]

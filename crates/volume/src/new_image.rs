@@ -57,6 +57,7 @@ impl NewImage {
             let data = snapshot.read(piece.clone()).map_err(io::Error::other)?;
             self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
         }
+        snapshot.image().check_readable()?;
         snapshot.check().map_err(io::Error::other)
     }
 

@@ -15,7 +15,7 @@ use tidewater_ownership::{
 use crate::doubt::DoubtFile;
 use crate::error::{Corruption, VolumeError};
 use crate::image_stamp::ImageStamp;
-use crate::storage::{Directory, Slot, reuse_or_create};
+use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
 /// The file that makes a directory a copy. It is written once the image is complete.
 pub const IDENTITY_FILE: &str = "identity";
@@ -215,6 +215,7 @@ pub(crate) struct StateFile {
     durable: Mutex<StampedState>,
     /// Set by the first store that fails.
     failure: OnceLock<String>,
+    witness: Arc<Witness>,
 }
 
 impl StateFile {
@@ -265,8 +266,13 @@ impl StateFile {
         }
         let marker = Path::new(LOSS_MARKER_FILE);
         let has_marker = directory.open(marker)?.is_some();
-        if has_marker {
+        let witness = Witness::open(&**directory, slot.revision())?;
+        let losses = [Word::HasLostWrites, Word::HasLostBlocks];
+        if has_marker || losses.iter().any(|loss| witness.get(*loss) != 0) {
             state.cache = Cache::Lost;
+        }
+        if state.epochs.won > Epoch::UNINITIALIZED {
+            doubt.hear(&witness, identity);
         }
         if let Some(position) = stamp.limit_of_trust(directory, identity, &state, doubt)? {
             stamp = ImageStamp::TrustedUpTo(position);
@@ -276,7 +282,10 @@ impl StateFile {
         let stamped = StampedState { state, stamp };
         // What was read may be what a failed sync left in the cache. Storing it also gives the file the
         // present format before any log is written, so that an older version refuses the copy.
+        witness.set(Word::StateBegun, slot.revision() + 1);
         slot.store_anywhere(&**directory, Path::new(STATE_FILE), &stamped)?;
+        witness.set(Word::StateSynced, slot.revision());
+        witness.set(Word::HasLostWrites, 0);
         if has_marker {
             directory.remove(marker)?;
             directory.sync()?;
@@ -287,7 +296,12 @@ impl StateFile {
             slot: Mutex::new(Some(slot)),
             durable: Mutex::new(stamped),
             failure: OnceLock::new(),
+            witness,
         })
+    }
+
+    pub(crate) fn witness(&self) -> &Arc<Witness> {
+        &self.witness
     }
 
     pub(crate) fn get(&self) -> State {
@@ -361,6 +375,7 @@ impl StateFile {
 
     fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
         let stamped = self.stamped(state);
+        self.witness.set(Word::StateBegun, slot.revision() + 1);
         slot.store(&stamped).inspect_err(|error| {
             self.failure
                 .get_or_init(|| format!("storing the copy's state failed: {error}"));
@@ -368,6 +383,7 @@ impl StateFile {
                 self.create_loss_marker();
             }
         })?;
+        self.witness.set(Word::StateSynced, slot.revision());
         *self.durable.lock() = stamped;
         Ok(())
     }
@@ -406,6 +422,7 @@ impl StateFile {
         // After a failure the file may hold a later state, which must not be overwritten.
         if state != self.get() && self.failure().is_none() {
             let stamp = self.stamp();
+            self.witness.set(Word::StateBegun, slot.revision() + 1);
             slot.store_without_sync(&StampedState { state, stamp })?;
             self.durable.lock().state = state;
         }
@@ -427,11 +444,13 @@ impl StateFile {
 
     /// Records a loss without waiting for the state file's lock or the reserve's, which may both be held.
     pub(crate) fn mark_loss_without_waiting(&self) {
+        self.witness.set(Word::HasLostWrites, 1);
         mark_loss(&*self.directory);
     }
 
     /// Leaves [`LOSS_MARKER_FILE`] for the next opening of the copy, unless it is there already.
     fn create_loss_marker(&self) {
+        self.witness.set(Word::HasLostWrites, 1);
         let marker = Path::new(LOSS_MARKER_FILE);
         if let Err(error) = reuse_or_create(&*self.directory, marker) {
             tracing::error!(%error, "cannot record that unflushed writes may have been lost");

@@ -111,6 +111,30 @@ fn a_batch_that_is_durable_in_the_image_is_not_applied_again() {
 }
 
 #[test]
+fn an_older_imported_file_that_is_put_back_after_a_kill_is_not_vouched_for() {
+    for restore in ["mv old db.raw", "cp -a old db.raw", "cp -p old db.raw"] {
+        let (files, volume) = Files::create(true);
+        let run = |script: &str| {
+            let tick = "touch then; until touch now && [ now -nt then ]; do :; done";
+            let mut shell = std::process::Command::new("bash");
+            shell.current_dir(files.image.parent().unwrap());
+            shell.args(["-ec", &format!("{tick}; {script}; {tick}")]);
+            assert!(shell.status().unwrap().success());
+        };
+        volume.track_only(&[]).unwrap();
+        run("cp -a db.raw old");
+        write_and_flush(&volume, 1);
+        volume.bump_durable_sequence().unwrap();
+        let reached = volume.vouched_position();
+        drop(volume);
+
+        run(restore);
+
+        assert!(files.open().vouched_position() < reached, "{restore}");
+    }
+}
+
+#[test]
 fn a_stale_copy_replays_nothing_into_an_imported_file() {
     let (files, volume) = Files::create(true);
     write_and_flush(&volume, 1);

@@ -173,6 +173,48 @@ fn a_restart_or_a_change_of_permissions_is_no_restore() {
 }
 
 #[test]
+fn a_change_of_permissions_and_a_kill_lose_no_acknowledged_write() {
+    for is_killed_first in [false, true] {
+        let site = Site::new(true, ":", End::Killed);
+        let mut owner = Some(Arc::new(site.open()));
+        let data = vec![9; 4096].into();
+        (owner
+            .as_ref()
+            .unwrap()
+            .write_blocking(&WriteOp::Data { offset: 0, data }))
+        .unwrap();
+        owner.take_if(|_| is_killed_first);
+
+        site.run("chmod -R g+r host");
+
+        drop(owner);
+        for _ in 0..2 {
+            let owner = site.open();
+            assert!(!owner.lost_writes());
+            assert_eq!(owner.image().read(0..512).unwrap(), [9; 512]);
+            assert_eq!(owner.vouched_position(), owner.durable_position());
+        }
+    }
+}
+
+#[test]
+fn a_restore_is_noticed_although_the_state_has_not_changed_since_the_backup() {
+    for is_tracked in [false, true] {
+        let site = Site::new(is_tracked, ":", End::Killed);
+        let owner = Arc::new(site.open());
+        site.run("cp -aT host backup");
+        let data = vec![9; 4096].into();
+        (owner.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+        owner.flush().unwrap();
+        drop(owner);
+
+        site.run("cp -aT backup host");
+
+        assert!(site.open().lost_writes(), "{is_tracked}");
+    }
+}
+
+#[test]
 fn a_stopped_agents_files_may_be_moved_again_after_it_has_touched_the_image_without_an_epoch() {
     let site = Site::new(false, ":", End::Stopped);
     for _ in 0..2 {

@@ -13,8 +13,8 @@ use tidewater_transport::{Role, Security};
 use super::Finding;
 use crate::setup::credentials_of;
 
-/// From this release on, the kernel can show that its page cache has outlived a crash of the agent.
-const KERNEL_ADVISED: (u32, u32) = (6, 8);
+/// From this release on, the kernel can leave the result of a sync to the next agent.
+const KERNEL_ADVISED: (u32, u32) = (6, 5);
 /// The `certificate_expiry` alert fires equally early.
 const EXPIRY_WARNING: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// With less free space than this, an agent cannot even keep its logs. The value is a judgement.
@@ -38,7 +38,7 @@ fn judge_kernel(release: &str) -> Finding {
         return finding;
     }
     finding.warn(
-        "Install Linux 6.8 or later. With this one, a crash of the agent disconnects its guests.",
+        "Install Linux 6.5 or later. With this one, an agent that crashes during a sync disconnects its guests.",
     )
 }
 

@@ -154,6 +154,7 @@ impl SnapshotReader {
         let size_bytes = (undo.as_ref()).map_or(image.size_bytes(), |undo| undo.size_bytes());
         let file = directory.create(name)?;
         directory.remove(name)?;
+        file.watch_new_blocks(None)?;
         let reader = Arc::new(Self {
             point,
             image: Arc::clone(image),
@@ -475,6 +476,7 @@ impl SnapshotReader {
         let file = self.directory.create(name.as_ref())?;
         self.directory.remove(name.as_ref())?;
         file.set_length(self.size_bytes)?;
+        file.watch_new_blocks(None)?;
         Ok((self.overflow).get_or_init(|| Image::new(file, self.size_bytes, None)))
     }
 

@@ -45,6 +45,7 @@ impl Spill {
         let [data, index] = files.map(|name| directory.create(Path::new(name)));
         let data = data?;
         data.claim()?;
+        data.watch_new_blocks(None)?;
         let salt = directory.salt()?;
         data.set_length(size_bytes)?;
         directory.sync()?;
@@ -77,6 +78,7 @@ impl Spill {
         let data = data?;
         let index = index?;
         data.claim()?;
+        data.watch_new_blocks(None)?;
         if index_bytes > 0 && data.length()? < size_bytes {
             return Err(Corruption::SpillCutShort.into());
         }

@@ -121,8 +121,8 @@ impl DriveCache {
         }
     }
 
-    /// Waits for the flushes that are under way, and fails unless there have been just `failures`.
-    pub(crate) async fn confirm(&self, failures: u64) -> io::Result<()> {
+    /// Waits for the flushes that are under way.
+    pub(crate) async fn await_flushes(&self) {
         let last = self.flushes.lock().begun;
         loop {
             let ended = self.flush_ended.notified();
@@ -131,6 +131,11 @@ impl DriveCache {
             }
             ended.await;
         }
+    }
+
+    /// Like [`DriveCache::await_flushes`], and fails unless there have been just `failures`.
+    pub(crate) async fn confirm(&self, failures: u64) -> io::Result<()> {
+        self.await_flushes().await;
         match self.failures() == failures {
             true => Ok(()),
             false => Err(VolumeError::DriveFailedFlush.into()),

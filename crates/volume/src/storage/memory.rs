@@ -6,13 +6,21 @@ use std::io;
 use super::Directory;
 use crate::units::ByteRange;
 
-/// One of the pieces of such memory that a copy may have. A standby has both just before it is promoted.
+/// One of the pieces of such memory that a copy may have. A standby has all just before it is promoted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Piece {
     /// The write buffer of a tracker.
     Writes,
     /// The buffer of a standby's log.
     Frames,
+    /// The [`super::Witness`] of an open copy.
+    Witness,
+    /// The numbers by which the copy knows its file systems. It outlasts an orderly close.
+    Mounts,
+}
+
+impl Piece {
+    pub(crate) const ALL: [Self; 4] = [Self::Writes, Self::Frames, Self::Witness, Self::Mounts];
 }
 
 /// Returns a word that holds `value`, which has 32 bits, and its complement. So an erased word does not pass for 0.

@@ -19,6 +19,7 @@ mod range_lock;
 mod records;
 mod reserve;
 mod slot;
+mod witness;
 
 use std::fmt::Debug;
 use std::io;
@@ -54,6 +55,8 @@ pub(crate) use reserve::{Borrower, Reservation, expect_room};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
+pub use witness::Witness;
+pub(crate) use witness::{Word, file_clock};
 
 /// Without a map of a file's extents, a range up to this long is searched for holes block by block.
 /// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.
@@ -171,6 +174,23 @@ pub trait File: Debug + Send + Sync {
     /// Returns the account of this file's writes that may be only in its drive's cache.
     fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
         None
+    }
+
+    /// Lists the blocks that [`File::submit`] gives the file from now on, until they have been synced. A failed flush
+    /// can leave another file's old data in those, so every read and sync then fails. A `witness` passes the list on
+    /// to the next process. Call this at most once, for every file whose data has no checksums.
+    fn watch_new_blocks(&self, _witness: Option<Arc<Witness>>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether the drive may have dropped what was written to a listed block.
+    fn has_lost_new_blocks(&self) -> bool {
+        false
+    }
+
+    /// Durably puts back what the file had in the place of the listed blocks, as a power cut may.
+    fn undo_new_blocks(&self) -> io::Result<()> {
+        Ok(())
     }
 
     /// Returns the file's length in bytes.
@@ -356,6 +376,7 @@ pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
 /// Whether the drive may have dropped unsynced writes of `file`, and no sync has reported that yet.
 pub(crate) fn may_have_lost_writes(file: &dyn File) -> bool {
     (file.unsynced_writes()).is_some_and(|unsynced| unsynced.may_be_lost())
+        || file.has_lost_new_blocks()
 }
 
 /// Runs `write`, which replaces every unsynced write of `file` that matters, so that the next sync does not

@@ -118,6 +118,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(opened)
     }
 
+    /// Returns a number that rises by one with each attempt to store a value.
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
     /// Whether an older version can still read the file.
     pub fn has_older_format(&self) -> bool {
         self.format < FILE_FORMAT

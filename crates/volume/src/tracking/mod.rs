@@ -53,4 +53,4 @@ pub(crate) use samples::lacks_durable_write;
 pub use tracker::{Tracker, TrackerTask};
 
 /// The file of an owner's log.
-const LOG_FILE: &str = "log";
+pub(crate) const LOG_FILE: &str = "log";

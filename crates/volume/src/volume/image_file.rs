@@ -5,7 +5,6 @@
 //! other copies. One that may be older is quarantined.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Validity};
@@ -16,11 +15,11 @@ use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
-use crate::fingerprint::FileEvidence;
+use crate::fingerprint::{FileEvidence, cache_of};
 use crate::image::Image;
 use crate::replica::remove_pins;
-use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, StateFile};
-use crate::storage::{Directory, File};
+use crate::state::{Cache, Identity, Staging, StateFile};
+use crate::storage::{Directory, File, Word};
 use crate::tracking::{discard_logs, lacks_durable_write};
 
 /// Whether an image fits the copy's other files.
@@ -45,7 +44,7 @@ pub(super) fn open(
     state: &Arc<StateFile>,
     doubt: &DoubtFile,
 ) -> io::Result<(Arc<Image>, Fit)> {
-    let files = doubt.evidence();
+    let files = doubt.evidence_on_writes();
     let directory = &**shared_directory;
     let is_in_place = identity.is_in_place();
     let stored = state.get();
@@ -60,7 +59,7 @@ pub(super) fn open(
     }
     let file = opened?.ok_or_else(missing)?;
     let shares_space = directory.shares_space_with(&identity.image)?;
-    let needs_counter = !shares_space || stored.sync_counter > 0;
+    let needs_counter = is_in_place || !shares_space || stored.sync_counter > 0;
     let sync_counter = if needs_counter {
         SyncCounter::open(shared_directory, &identity.image, &file, state)?
     } else {
@@ -153,7 +152,7 @@ pub(super) fn open(
             }
         })?;
     }
-    let may_not_fit = fit == Fit::RolledBack || files == FileEvidence::Replaced;
+    let may_not_fit = fit == Fit::RolledBack || doubt.evidence() == FileEvidence::Replaced;
     if may_not_fit && stored.epochs.won > Epoch::UNINITIALIZED {
         remove_pins(directory)?;
     }
@@ -179,6 +178,16 @@ pub(super) fn open(
         image = image.with_reserve(directory.reserve());
     }
     let image = Arc::new(image);
+    let witness = state.witness();
+    image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
+    if witness.is_inherited() && has_drive_failed(image.file()) {
+        witness.set(Word::HasLostBlocks, 1);
+    }
+    if witness.get(Word::HasLostBlocks) != 0 {
+        state.update(|state| state.cache = Cache::Lost)?;
+        image.undo_lost_blocks()?;
+        witness.set(Word::HasLostBlocks, 0);
+    }
     if let Some(unsynced) = image.file().unsynced_writes() {
         // Only an owner that was closed in good order is known to have left nothing unsynced.
         if stored.cache != Cache::Empty || stored.epochs.won == Epoch::UNINITIALIZED {
@@ -208,16 +217,6 @@ fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
 /// Whether the drive under `file` has failed a flush since this process began.
 pub(super) fn has_drive_failed(file: &dyn File) -> bool {
     (file.unsynced_writes()).is_some_and(|unsynced| unsynced.cache().failures() > 0)
-}
-
-/// Combines the identities of the page caches that hold the image and the other files. They differ
-/// for an image that is in place on another file system.
-pub(super) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
-    let image = directory.cache_identity(&identity.image);
-    let others = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(others).map_or(Cache::Lost, |(image, others)| {
-        Cache::Held(image ^ others.rotate_left(1))
-    })
 }
 
 /// Opens a copy's image, and waits until no write of an earlier process can land in it.

@@ -32,7 +32,7 @@ use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
 use crate::eager_flush::EagerFlush;
-use crate::fingerprint::FileEvidence;
+use crate::fingerprint::{FileEvidence, cache_of, name_for_witness};
 use crate::gate::Gate;
 use crate::guest::BLOCKING_JOBS_MAX;
 use crate::image::Image;
@@ -40,7 +40,7 @@ use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
-use crate::storage::{Directory, Piece, Slot, block_on, free_memory};
+use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::{BLOCK_BYTES, block_count};
@@ -174,8 +174,9 @@ impl Volume {
     pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {
         directory.remove(Path::new(IDENTITY_FILE))?;
         directory.sync()?;
-        free_memory(directory, Piece::Writes);
-        free_memory(directory, Piece::Frames);
+        for piece in Piece::ALL {
+            free_memory(directory, piece);
+        }
         Ok(())
     }
 
@@ -192,6 +193,7 @@ impl Volume {
             if let Ok(Some(file)) = directory.open(Path::new(IDENTITY_FILE))
                 && image_file::has_drive_failed(&*file)
             {
+                Witness::note_failed_flush(&*directory);
                 mark_loss(&*directory);
             }
         })
@@ -217,8 +219,13 @@ impl Volume {
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
-        let tracker =
-            Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
+        let tracker = Tracker::recover(
+            &directory,
+            &state,
+            &image,
+            &backpressure,
+            doubt.evidence_on_writes(),
+        )?;
         let notes = NotesFile::open(&directory)?;
         if let Some(tracker) = &tracker {
             if doubt.evidence() == FileEvidence::Replaced {
@@ -448,6 +455,10 @@ impl Volume {
             }
             state.epochs = epochs;
         })?;
+        if is_win {
+            let name = name_for_witness(&*self.directory, &self.identity);
+            self.state.witness().set(Word::Files, name.unwrap_or(0));
+        }
         self.has_won.fetch_or(is_win, Ordering::Relaxed);
         Ok(())
     }
@@ -635,8 +646,16 @@ impl Volume {
         self.last_write.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
+        // A reboot would take the list of those blocks with it.
+        if was_open && let Err(error) = self.image.undo_lost_blocks() {
+            tracing::warn!(%error, "the writes that the drive may have dropped cannot be undone yet");
+        }
         self.image.close_sync_counter();
         self.state.close();
+        self.state.witness().close();
+        if was_open && result.is_ok() && self.image.failure().is_none() {
+            free_memory(&*self.directory, Piece::Witness);
+        }
         let (directory, state) = (&*self.directory, self.state.get());
         if was_open
             && result.is_ok()
@@ -705,7 +724,7 @@ impl Volume {
     fn cache(&self) -> Cache {
         let is_sound = self.image.failure().is_none();
         if is_sound {
-            image_file::cache_of(&*self.directory, &self.identity)
+            cache_of(&*self.directory, &self.identity)
         } else {
             Cache::Lost
         }

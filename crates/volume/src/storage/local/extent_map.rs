@@ -5,6 +5,7 @@
 //! `FIEMAP` takes both a range and a number of extents.
 
 use std::fs;
+use std::io;
 use std::os::fd::AsRawFd;
 
 use crate::units::ByteRange;
@@ -79,8 +80,58 @@ pub(super) fn is_shared(file: &fs::File, bytes: &ByteRange) -> bool {
     false
 }
 
+/// Why a part of a file has no data in blocks of its own.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Lack {
+    Hole,
+    Unwritten,
+    Shared,
+}
+
+/// Returns whether the file system has a map of `file`.
+pub(super) fn exists(file: &fs::File) -> io::Result<bool> {
+    match ask(file, &(0..1)) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOTTY)) => {
+            Ok(false)
+        }
+        found => found.map(|_| true),
+    }
+}
+
+/// Returns the parts of `bytes` that a write would not simply overwrite, in order.
+pub(super) fn without_own_data(
+    file: &fs::File,
+    bytes: &ByteRange,
+) -> io::Result<Vec<(ByteRange, Lack)>> {
+    let (mut parts, mut rest) = (Vec::new(), bytes.clone());
+    let mut count = EXTENTS_MAX;
+    while count == EXTENTS_MAX && !rest.is_empty() {
+        count = 0;
+        for extent in ask(file, &rest)? {
+            let [start, end] = [extent.logical, extent.logical.saturating_add(extent.length)]
+                .map(|offset| offset.clamp(rest.start, rest.end));
+            if rest.start < start {
+                parts.push((rest.start..start, Lack::Hole));
+            }
+            if start < end && extent.flags & UNWRITTEN != 0 {
+                parts.push((start..end, Lack::Unwritten));
+            } else if start < end && extent.flags & SHARED != 0 {
+                parts.push((start..end, Lack::Shared));
+            }
+            count += 1;
+            rest.start = end;
+        }
+    }
+    parts.extend((!rest.is_empty()).then_some((rest, Lack::Hole)));
+    Ok(parts)
+}
+
 /// Returns the first [`EXTENTS_MAX`] extents in `bytes`, or `None` if the file system has no map.
 fn extents(file: &fs::File, bytes: &ByteRange) -> Option<impl Iterator<Item = Extent> + use<>> {
+    ask(file, bytes).ok()
+}
+
+fn ask(file: &fs::File, bytes: &ByteRange) -> io::Result<impl Iterator<Item = Extent> + use<>> {
     let mut request = Request {
         start: bytes.start,
         length: bytes.end - bytes.start,
@@ -92,7 +143,7 @@ fn extents(file: &fs::File, bytes: &ByteRange) -> Option<impl Iterator<Item = Ex
     };
     // SAFETY: the call writes only to `request`, which has room for `extent_count` extents.
     if unsafe { libc::ioctl(file.as_raw_fd(), FIEMAP as _, &raw mut request) } != 0 {
-        return None;
+        return Err(io::Error::last_os_error());
     }
-    Some((request.extents.into_iter()).take(request.mapped_extents as usize))
+    Ok((request.extents.into_iter()).take(request.mapped_extents as usize))
 }

@@ -1,5 +1,7 @@
 //! A file on this host. Queued operations use direct I/O, and the blocking calls the page cache.
 
+mod undoing;
+
 use std::fs;
 use std::io;
 use std::num::NonZeroU64;
@@ -21,7 +23,9 @@ use crate::storage::queue::{
     self, Attempt, Direction, Helpers, Transfer, block_on, read_all, unblock, write_all,
 };
 use crate::storage::range_lock::Access;
-use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
+use crate::storage::{
+    Completion, File, Operation, UnsyncedWrites, Witness, data_in, is_out_of_space,
+};
 use crate::units::{ByteRange, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
@@ -45,6 +49,7 @@ pub(super) struct LocalFile {
     unsynced: Arc<UnsyncedWrites>,
     flusher: Flusher,
     records_writes: bool,
+    watch: OnceLock<undoing::Watch>,
 }
 
 impl LocalFile {
@@ -58,6 +63,7 @@ impl LocalFile {
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
             has_failed_sync: false.into(),
+            watch: OnceLock::new(),
         })
     }
 
@@ -69,7 +75,7 @@ impl LocalFile {
         Ok(self.direct.get_or_init(|| direct))
     }
 
-    fn queue_read(&self, bytes: ByteRange) -> io::Result<Completion> {
+    fn queue_read(self: Arc<Self>, bytes: ByteRange) -> io::Result<Completion> {
         let direct = self.direct()?;
         let guard = direct.lock(&bytes, Access::Read);
         let blocks = direct.widen(&bytes);
@@ -79,6 +85,7 @@ impl LocalFile {
         Ok(Box::pin(async move {
             transfer.guard.insert(guard).granted().await;
             let blocks = queue::run(transfer, helpers).await?;
+            self.confirm_read(&bytes).await?;
             if blocks.len() == wanted.len() {
                 return Ok(blocks);
             }
@@ -98,7 +105,8 @@ impl LocalFile {
         let bytes = offset..offset + length;
         let direct = self.direct()?;
         direct.claim()?;
-        let guard = direct.lock(&bytes, Access::Write);
+        let blocks = self.blocks_around(&bytes);
+        let guard = direct.lock(&blocks, Access::Write);
         Ok(Box::pin(async move {
             guard.granted().await;
             let direct = self.direct()?;
@@ -107,6 +115,8 @@ impl LocalFile {
             } else {
                 Box::pin(direct.write_in_part(&self.plain, &bytes, parts, durably, guard)).await?
             };
+            transfer.listed = self.list_write(direct, &blocks).await?;
+            let needs_sync = transfer.listed.as_ref().is_some_and(|it| it.needs_sync);
             let is_synced = transfer.is_synced();
             let cache = self.unsynced.cache();
             let failures = cache.failures();
@@ -128,6 +138,9 @@ impl LocalFile {
             }
             if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
                 self.has_failed_sync.store(true, Ordering::Release);
+            }
+            if needs_sync {
+                Box::pin(self.sync_new_blocks()).await?;
             }
             result
         }))
@@ -166,14 +179,24 @@ impl LocalFile {
         if !self.flusher.is_recording() || self.has_failed_sync.load(Ordering::Acquire) {
             return unblock(move || self.sync()).await;
         }
+        self.covering_new_blocks(self.unsynced.cover_with(self.flush()))
+            .await
+    }
+
+    /// Syncs the file, and tells only the drive's cache of that.
+    async fn flush(&self) -> io::Result<()> {
         let helpers = self.direct()?.helpers;
-        let sync = async {
-            let mut transfer = Transfer::new(&self.plain, 0, Direction::Sync, None);
-            transfer.flush = Some(self.unsynced.cache().begin_flush());
-            transfer.flusher = Some(self.flusher);
-            queue::run(transfer, helpers).await.map(drop)
-        };
-        self.unsynced.cover_with(sync).await
+        let mut transfer = Transfer::new(&self.plain, 0, Direction::Sync, None);
+        transfer.flush = Some(self.unsynced.cache().begin_flush());
+        transfer.flusher = Some(self.flusher);
+        match self.flusher.is_recording() {
+            true => queue::run(transfer, helpers).await.map(drop),
+            false => {
+                helpers
+                    .run(|| transfer.run_with_plain_calls().map(drop))
+                    .await
+            }
+        }
     }
 
     fn is_huge_on_ext4(&self) -> bool {
@@ -223,13 +246,18 @@ impl LocalFile {
     fn write_out_and_flush(&self, data_only: bool) -> io::Result<()> {
         let mut receipt = Receipt::default();
         let flush = || self.flusher.sync(&self.plain, data_only, &mut receipt);
-        self.unsynced.sync(|| self.write_out(), flush)
+        let sync = async { self.unsynced.sync(|| self.write_out(), flush) };
+        block_on(self.covering_new_blocks(sync))
     }
 
     /// Makes `bytes` read as zeroes, by the `mode` of `fallocate` if the file system has that.
     fn zero(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
         let guard = self.direct()?.lock(&bytes, Access::Write);
         block_on(guard.granted());
+        self.zero_locked(bytes, mode)
+    }
+
+    fn zero_locked(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
         let _write = self.unsynced.begin_write();
         let flags = mode | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
@@ -322,6 +350,8 @@ impl File for LocalFile {
             src_length: bytes.end - bytes.start,
             dest_offset: bytes.start,
         };
+        // The blocks may hold writes that only the drive's cache has.
+        let _write = self.unsynced.begin_write();
         // SAFETY: both descriptors are open, and the call only reads `range`.
         match unsafe { libc::ioctl(self.plain.as_raw_fd(), libc::FICLONERANGE, &raw const range) } {
             0 => Ok(()),
@@ -338,12 +368,19 @@ impl File for LocalFile {
     }
 
     fn unshare(&self, bytes: ByteRange) -> io::Result<()> {
-        // The file's data is copied to new blocks.
-        let _write = self.unsynced.begin_write();
-        let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
-        Ok(rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start)
-        })?)
+        self.unshare_and_list(bytes)
+    }
+
+    fn watch_new_blocks(&self, witness: Option<Arc<Witness>>) -> io::Result<()> {
+        self.start_watch(witness)
+    }
+
+    fn has_lost_new_blocks(&self) -> bool {
+        self.watch.get().is_some_and(|watch| watch.list.is_lost())
+    }
+
+    fn undo_new_blocks(&self) -> io::Result<()> {
+        self.undo()
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {

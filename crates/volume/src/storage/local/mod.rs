@@ -7,6 +7,8 @@ mod extent_map;
 mod file;
 mod flush_record;
 mod imported;
+mod mounts;
+mod new_blocks;
 mod shared_memory;
 mod spares;
 mod work;
@@ -25,13 +27,11 @@ use self::file::LocalFile;
 pub(super) use self::flush_record::{Flusher, Receipt};
 pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::imported::{ImportedFile, OtherUsers};
+pub(super) use self::new_blocks::ListedWrite;
 pub use self::shared_memory::remove_orphaned_memory;
 pub(super) use self::spares::{SPARE_BYTES, Spares};
 pub use self::work::{DriveWork, WorkCounter};
 use super::{Allocation, Directory, File, Metadata};
-
-/// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
-const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
 /// The type that `statfs` gives for ZFS, whose `zfs rollback` works on a mounted file system.
 const ZFS_MAGIC: rustix::fs::FsWord = 0x2fc1_2fc1;
@@ -143,18 +143,16 @@ impl Directory for LocalDirectory {
     /// A file system loses its page cache only by being unmounted or by a reboot, and a file that
     /// was put back from a backup has another creation time.
     fn cache_identity(&self, name: &Path) -> Option<u64> {
-        let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
+        let wanted = StatxFlags::INO | StatxFlags::BTIME;
         let file = probe(
             "statx",
             rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted),
         )?;
-        if file.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
-            return None;
-        }
+        let mount = mounts::number_of(self, name)?;
         let boot = probe("boot_id", fs::read("/proc/sys/kernel/random/boot_id"))?;
         let created = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
         let mut hasher = DefaultHasher::new();
-        (boot, file.stx_mnt_id, file.stx_ino, created).hash(&mut hasher);
+        (boot, mount, file.stx_ino, created).hash(&mut hasher);
         Some(hasher.finish())
     }
 }

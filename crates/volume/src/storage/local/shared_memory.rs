@@ -1,7 +1,7 @@
 //! The files in `/dev/shm` through which a killed agent leaves things to the next one.
 //!
-//! Each piece of a copy's [`Memory`] is such a file. Its first page has the path of the copy's directory, so that the
-//! file of a copy that was never opened again can be told from one that is still needed.
+//! Each piece of a copy's [`Memory`] is such a file. Its first page says where the copy's directory is, so that the
+//! file of a copy that was removed can be told from one that is still needed, even by an agent that sees other mounts.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -23,7 +23,7 @@ use crate::storage::{Mapping, Memory, Piece};
 use crate::units::{ByteRange, in_memory};
 
 pub(super) const DIRECTORY: &str = "/dev/shm";
-/// The room for the path of the copy's directory.
+/// The room for what [`describe_place`] returns.
 const PATH_BYTES: u64 = 4096;
 /// Write buffers leave this much for the record of flushes, without which a kill during a sync counts as a power
 /// cut. It is enough for 128 syncs at once.
@@ -31,7 +31,7 @@ const SPARE_BYTES: u64 = 1 << 20;
 /// The mode of a file whose directory was not found at the time of its last change. That time counts from the boot,
 /// because the wall clock may jump.
 const ORPHAN_MODE: u32 = 0o1600;
-/// Such a file is kept this long, because its agent may see other mounts, and be about to start again.
+/// Such a file is kept this long, because its directory may only have been renamed.
 const ORPHAN_TIME: Duration = Duration::from_secs(300);
 
 /// Returns a name that begins with `prefix`, and that no other directory has in this boot.
@@ -85,27 +85,54 @@ fn prefix_of(piece: Piece) -> &'static str {
     match piece {
         Piece::Writes => "tidewater-writes-",
         Piece::Frames => "tidewater-frames-",
+        Piece::Witness => "tidewater-witness-",
+        Piece::Mounts => "tidewater-mounts-",
     }
 }
 
 /// Frees the memory of the copies that were removed while no agent was running. It blocks.
 pub fn remove_orphaned_memory() {
     let uptime = (clock_gettime(ClockId::Monotonic).try_into()).expect("it is never negative");
-    for piece in [Piece::Writes, Piece::Frames] {
+    for piece in Piece::ALL {
         remove_orphans(Path::new(DIRECTORY), prefix_of(piece), uptime);
     }
+}
+
+/// Returns the path of `directory`, and then what identifies each directory above it. Zeroes part them.
+fn describe_place(directory: &Path) -> io::Result<Vec<u8>> {
+    let directory = std::path::absolute(directory)?;
+    let mut place = directory.as_os_str().as_bytes().to_vec();
+    for above in directory.ancestors().skip(1) {
+        place.push(0);
+        place.extend(name_for("", above)?.bytes());
+    }
+    place.truncate(in_memory(PATH_BYTES));
+    Ok(place)
+}
+
+/// Whether the directory at `place`, whose file is called `name`, is known to be gone. That takes the sight of the very
+/// directory from which it, or one above it, is missing.
+fn is_gone(place: &[u8], prefix: &str, name: &OsStr) -> bool {
+    let mut fields = place.split(|byte| *byte == 0);
+    let directory = Path::new(OsStr::from_bytes(fields.next().unwrap_or_default()));
+    if name_for(prefix, directory).is_ok_and(|it| *it == *name) {
+        return false;
+    }
+    let mut above = directory.ancestors().skip(1).zip(fields);
+    let is_nearest_the_same = above.find_map(|(path, then)| {
+        let now = unless_missing(name_for("", path)).transpose()?;
+        Some(now.is_ok_and(|now| now.as_bytes() == then))
+    });
+    is_nearest_the_same == Some(true)
 }
 
 fn remove_orphans(directory: &Path, prefix: &str, uptime: Duration) {
     let now = UNIX_EPOCH + uptime;
     remove_unused(directory, prefix, |name, file| {
-        let mut path = vec![0; in_memory(PATH_BYTES)];
-        read_all(file, &mut path, 0)?;
-        path.retain(|byte| *byte != 0);
-        let is_found =
-            name_for(prefix, OsStr::from_bytes(&path).as_ref()).is_ok_and(|it| *it == *name);
+        let mut place = vec![0; in_memory(PATH_BYTES)];
+        read_all(file, &mut place, 0)?;
         let metadata = file.metadata()?;
-        if is_found {
+        if !is_gone(&place, prefix, name) {
             return Ok(false);
         } else if metadata.mode() & 0o7777 == ORPHAN_MODE {
             return Ok(now > metadata.modified()? + ORPHAN_TIME);
@@ -132,6 +159,7 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 impl Memory for LocalDirectory {
     fn create(&self, piece: Piece, length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
         let path = self.memory_path(piece)?;
+        let place = describe_place(&self.0)?;
         // The file is a new one, because a stalled thread may still write to the last.
         let draft = path.with_extension("new");
         unless_missing(fs::remove_file(&draft))?;
@@ -139,7 +167,7 @@ impl Memory for LocalDirectory {
         file.lock()?;
         file.set_len(PATH_BYTES + length)?;
         let head = Head {
-            directory: std::path::absolute(&self.0)?,
+            place,
             start: start.to_vec(),
         };
         let mapping = MappedFile::of(file, Some(head))?;
@@ -177,7 +205,7 @@ struct MappedFile {
 
 #[derive(Debug)]
 struct Head {
-    directory: PathBuf,
+    place: Vec<u8>,
     start: Vec<u8>,
 }
 
@@ -189,10 +217,9 @@ impl MappedFile {
 
     fn write_head(&self) -> io::Result<()> {
         let mut head = self.head.lock();
-        if let Some(Head { directory, start }) = &*head {
+        if let Some(Head { place, start }) = &*head {
             self.file.write_all_at(start, PATH_BYTES)?;
-            self.file
-                .write_all_at(directory.as_os_str().as_bytes(), 0)?;
+            self.file.write_all_at(place, 0)?;
             *head = None;
         }
         Ok(())
@@ -272,10 +299,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_file_of_an_agent_that_sees_other_directories_is_kept() {
+        let memory = tempfile::tempdir().unwrap();
+        let [piece, data, hidden] = ["piece-1", "data", "hidden"].map(|it| memory.path().join(it));
+        fs::create_dir_all(data.join("copy")).unwrap();
+        fs::write(&piece, describe_place(&data.join("copy")).unwrap()).unwrap();
+        fs::rename(&data, hidden).unwrap();
+        fs::create_dir(data).unwrap();
+        for seconds in [1000, 2000] {
+            remove_orphans(memory.path(), "piece-", Duration::from_secs(seconds));
+        }
+        assert!(piece.exists());
+    }
+
+    #[test]
     fn an_orphan_ages_by_the_uptime_alone() {
         let memory = tempfile::tempdir().unwrap();
         let orphan = memory.path().join("piece-1");
-        fs::write(&orphan, vec![0; in_memory(PATH_BYTES)]).unwrap();
+        fs::write(
+            &orphan,
+            describe_place(&memory.path().join("gone")).unwrap(),
+        )
+        .unwrap();
         for (seconds, is_kept) in [(1000, true), (1290, true), (1310, false)] {
             remove_orphans(memory.path(), "piece-", Duration::from_secs(seconds));
             assert_eq!(orphan.exists(), is_kept, "after {seconds} s");

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustix::io::ReadWriteFlags;
 use tidewater_device::Buffer;
 
-use crate::storage::local::{Flusher, Receipt};
+use crate::storage::local::{Flusher, ListedWrite, Receipt};
 use crate::storage::range_lock::RangeGuard;
 use crate::storage::{Flush, WriteInFlight};
 
@@ -19,6 +19,8 @@ pub(crate) struct Transfer {
     pub file: Arc<fs::File>,
     pub offset: u64,
     pub direction: Direction,
+    /// Set for a write that gives its file new blocks. It is dropped before `guard`.
+    pub listed: Option<ListedWrite>,
     /// Keeps conflicting transfers waiting until this one has ended.
     pub guard: Option<RangeGuard>,
     /// Set for a write that is not synced as it is made.
@@ -52,6 +54,7 @@ impl Transfer {
             file: Arc::clone(file),
             offset,
             direction,
+            listed: None,
             guard,
             write: None,
             flush: None,
@@ -61,6 +64,7 @@ impl Transfer {
 
     /// Tells the drive's other files how the transfer has ended.
     pub(super) fn end(&mut self, result: &io::Result<()>) {
+        self.listed = None;
         self.write = None;
         if let Some(flush) = self.flush.take() {
             flush.end(result);

@@ -15,7 +15,8 @@ use crate::image::Image;
 use crate::log::frame::frame_bytes;
 use crate::log::{Log, Record};
 use crate::storage::{
-    Directory, block_on, is_blocking, is_out_of_space, on_blocking_thread, unblock,
+    Directory, Word, block_on, file_clock, is_blocking, is_out_of_space, on_blocking_thread,
+    unblock,
 };
 use crate::tracking::LOG_FILE;
 use crate::tracking::batch::Batch;
@@ -213,7 +214,12 @@ impl Tracker {
         if contents == Contents::Bare {
             record = Record::without_data(record.header);
         }
-        Ok(log.append(&record).await?.then_some(contents))
+        let began = file_clock();
+        if !log.append(&record).await? {
+            return Ok(None);
+        }
+        self.state.witness().set(Word::LogWritten, began);
+        Ok(Some(contents))
     }
 
     fn note_logged(&self, log: &Log, batch: &Batch, contents: Contents) {

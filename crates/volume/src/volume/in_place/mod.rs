@@ -1,8 +1,8 @@
 //! An image that an earlier version imported *in place*, and that is still its operator's file.
 //!
 //! No such image is made any more. Those that exist are served until their [`crate::Migration`] to an image of
-//! the copy's own has ended. Meanwhile the file is locked, [`sync_counter`] shows a revert of its file
-//! system, and no backlog is trusted unless the file is provably as an orderly close left it. Once the
+//! the copy's own has ended. Meanwhile the file is locked, [`sync_counter`] shows that an older one
+//! was put back, and no backlog is trusted unless the file is provably as an orderly close left it. Once the
 //! copy is stale the file is its operator's again, so it is neither read nor written. It is never deleted.
 
 pub(crate) mod sync_counter;

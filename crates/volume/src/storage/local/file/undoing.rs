@@ -1,0 +1,179 @@
+//! Lists a file's new blocks as it is written, and undoes those writes after a failed flush.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rustix::fs::FallocateFlags;
+
+use super::LocalFile;
+use crate::error::VolumeError;
+use crate::storage::local::direct::Direct;
+use crate::storage::local::extent_map::{self, Lack};
+use crate::storage::local::new_blocks::{Former, ListedWrite, NewBlocks};
+use crate::storage::queue::{self, block_on, write_all};
+use crate::storage::{Access, File, Witness, is_media_error};
+use crate::units::{BLOCK_BYTES, ByteRange, pieces};
+
+/// No file system has larger blocks. One that names a larger size means the best size for a request.
+const SYSTEM_BLOCK_BYTES_MAX: u64 = 64 << 10;
+/// How much is unshared at a time. It is a quarter of what the list can save.
+const UNSHARED_BYTES_MAX: u64 = 1 << 20;
+
+/// What a file keeps once its new blocks are watched.
+#[derive(Debug)]
+pub(super) struct Watch {
+    pub list: Arc<NewBlocks>,
+    /// The size of the file system's blocks, unless it has no map of them. It then keeps them in memory or on a
+    /// server, or has checksums for them.
+    block_bytes: Option<u64>,
+}
+
+impl LocalFile {
+    pub(super) fn start_watch(&self, witness: Option<Arc<Witness>>) -> io::Result<()> {
+        let block_bytes = self.plain.metadata()?.blksize().next_power_of_two();
+        let watch = Watch {
+            list: NewBlocks::open(Arc::clone(self.unsynced.cache()), witness)?.into(),
+            block_bytes: extent_map::exists(&self.plain)?
+                .then(|| block_bytes.clamp(BLOCK_BYTES, SYSTEM_BLOCK_BYTES_MAX)),
+        };
+        assert!(self.watch.set(watch).is_ok(), "a file is watched once");
+        Ok(())
+    }
+
+    /// Returns the range that a write to `bytes` must lock. Writes to one block take turns, so that only the first
+    /// is listed. Undoing a second could undo a first that has been synced.
+    pub(super) fn blocks_around(&self, bytes: &ByteRange) -> ByteRange {
+        let unit = self.watch.get().and_then(|it| it.block_bytes).unwrap_or(1);
+        bytes.start - bytes.start % unit..bytes.end.next_multiple_of(unit)
+    }
+
+    /// Lists a write to the locked `blocks`, if it will give any of them a new place on the drive.
+    pub(super) async fn list_write(
+        &self,
+        direct: &Direct,
+        blocks: &ByteRange,
+    ) -> io::Result<Option<ListedWrite>> {
+        let Some(watch) = self.watch.get().filter(|it| it.block_bytes.is_some()) else {
+            return Ok(None);
+        };
+        let (mut parts, mut is_incomplete) = (Vec::new(), false);
+        for (bytes, lack) in extent_map::without_own_data(&self.plain, blocks)? {
+            let former = match lack {
+                Lack::Hole => Former::Hole,
+                Lack::Unwritten => Former::Unwritten,
+                Lack::Shared => {
+                    match Box::pin(queue::run(direct.read(&bytes, None), direct.helpers)).await {
+                        // A write over a bad sector heals it, and so must go ahead. It is synced at once instead.
+                        Err(error) if is_media_error(&error) => {
+                            is_incomplete = true;
+                            continue;
+                        }
+                        data => Former::Shared(data?.freeze()),
+                    }
+                }
+            };
+            parts.push((bytes, former));
+        }
+        if parts.is_empty() && !is_incomplete {
+            return Ok(None);
+        }
+        let mut listed = watch.list.begin_write(parts);
+        listed.needs_sync |= is_incomplete;
+        Ok(Some(listed))
+    }
+
+    /// Copies the shared blocks in `bytes` to new ones, which the drive can drop like those of any write.
+    pub(super) fn unshare_and_list(&self, bytes: ByteRange) -> io::Result<()> {
+        let direct = self.direct()?;
+        let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
+        for piece in pieces(bytes, UNSHARED_BYTES_MAX) {
+            let blocks = self.blocks_around(&piece);
+            let guard = direct.lock(&blocks, Access::Write);
+            block_on(guard.granted());
+            let listed = block_on(self.list_write(direct, &blocks))?;
+            let write = self.unsynced.begin_write();
+            let result = rustix::io::retry_on_intr(|| {
+                rustix::fs::fallocate(&self.plain, flags, piece.start, piece.end - piece.start)
+            });
+            let needs_sync = listed.is_some_and(|listed| listed.needs_sync);
+            drop((write, guard));
+            if needs_sync {
+                block_on(self.sync_new_blocks())?;
+            }
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Runs `sync`, and takes the writes that it covers off the list before anybody learns that they are durable.
+    pub(super) async fn covering_new_blocks(
+        &self,
+        sync: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let begun = (self.watch.get()).map(|watch| (&watch.list, watch.list.begin_sync()));
+        let result = sync.await;
+        if let Some((list, covered)) = begun {
+            list.end_sync(covered, &result);
+        }
+        result.and_then(|()| self.check_new_blocks())
+    }
+
+    /// Empties a list that is full. The file's next real sync still reports any failure.
+    pub(super) async fn sync_new_blocks(&self) -> io::Result<()> {
+        (self.covering_new_blocks(self.flush_and_confirm()).await)
+            .inspect_err(|_| self.has_failed_sync.store(true, Ordering::Release))
+    }
+
+    async fn flush_and_confirm(&self) -> io::Result<()> {
+        let failures = self.unsynced.cache().failures();
+        self.flush().await?;
+        self.unsynced.cache().confirm(failures).await
+    }
+
+    fn check_new_blocks(&self) -> io::Result<()> {
+        match self.has_lost_new_blocks() {
+            true => Err(VolumeError::DriveFailedFlush.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails unless what has just been read from `bytes` was written there. A drive drops its cache before it says
+    /// so, and so a read of a new block waits for the flushes that are under way.
+    pub(super) async fn confirm_read(&self, bytes: &ByteRange) -> io::Result<()> {
+        if self.watch.get().is_some_and(|it| it.list.overlaps(bytes)) {
+            self.unsynced.cache().await_flushes().await;
+        }
+        self.check_new_blocks()
+    }
+
+    /// See [`File::undo_new_blocks`].
+    pub(super) fn undo(&self) -> io::Result<()> {
+        let Some(Watch { list, .. }) = self.watch.get() else {
+            return Ok(());
+        };
+        let guard = (self.direct()?.range_lock).enqueue(0..u64::MAX, Access::Write);
+        block_on(guard.granted());
+        let (parts, length) = (list.to_undo(), self.plain.metadata()?.len());
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let failures = self.unsynced.cache().failures();
+        for (bytes, former) in parts {
+            match former {
+                Former::Hole => self.zero_locked(bytes, FallocateFlags::PUNCH_HOLE)?,
+                Former::Unwritten => self.zero_locked(bytes, FallocateFlags::ZERO_RANGE)?,
+                Former::Shared(mut data) => {
+                    let inside = length.saturating_sub(bytes.start);
+                    data.truncate(usize::try_from(inside).unwrap_or(usize::MAX));
+                    write_all(&self.plain, &[&data], bytes.start, false)?;
+                }
+            }
+        }
+        block_on(self.flush())?;
+        block_on(self.unsynced.cache().confirm(failures))?;
+        list.forget_all();
+        Ok(())
+    }
+}
