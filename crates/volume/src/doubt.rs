@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position};
 
 use crate::fingerprint::{
-    FileEvidence, Fingerprint, has_latest_writes, was_state_restored_in_place,
+    Caches, FileEvidence, Fingerprint, has_latest_writes, was_state_restored_in_place,
     was_state_restored_since_creation,
 };
 use crate::state::Identity;
@@ -148,8 +148,9 @@ impl DoubtFile {
     }
 
     /// Asks `witness` about an owner's files. One that does not vouch for them now never will.
-    pub(crate) fn hear(&mut self, witness: &Witness, identity: &Identity) {
-        self.has_latest_writes = has_latest_writes(&*self.directory, identity, witness);
+    pub(crate) fn hear(&mut self, witness: &Witness, identity: &Identity, caches: Caches) {
+        self.has_latest_writes = caches.for_witness == Some(witness.get(Word::Files))
+            && has_latest_writes(&*self.directory, identity, witness);
         if !self.has_latest_writes {
             for word in [Word::Files, Word::ImageWritten, Word::LogWritten] {
                 witness.set(word, 0);

@@ -110,27 +110,37 @@ impl Fingerprint {
     }
 }
 
-/// Combines the identities of the page caches that hold the image and the other files. They differ
-/// for an image that is in place on another file system.
-pub(crate) fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
-    let image = directory.cache_identity(&identity.image);
-    let others = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(others).map_or(Cache::Lost, |(image, others)| {
-        Cache::Held(image ^ others.rotate_left(1))
-    })
+/// The page caches that hold a copy's files. They cannot change while the files are open, so they are asked for
+/// only once. A later question could fail, such as for lack of descriptors.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caches {
+    /// The identity of the cache that holds the files other than the image, or 0 if it has none.
+    pub of_directory: u64,
+    /// That combined with the image's, which differs for an image that is in place on another file system.
+    pub of_all: Cache,
+    /// What a [`Witness`] knows the files by. A `chown` leaves that as it is.
+    pub for_witness: Option<u64>,
 }
 
-/// Returns what a [`Witness`] knows the copy's files by. A `chown` leaves that as it is.
-pub(crate) fn name_for_witness(directory: &dyn Directory, identity: &Identity) -> Option<u64> {
-    let (seconds, nanos) = directory.metadata(Path::new(IDENTITY_FILE))?.modified;
-    match cache_of(directory, identity) {
-        Cache::Held(cache) => Some(cache ^ (seconds.cast_unsigned() << 32) ^ u64::from(nanos)),
-        Cache::Empty | Cache::Lost => None,
+impl Caches {
+    pub(crate) fn of(directory: &dyn Directory, identity: &Identity) -> Self {
+        let identity_path = Path::new(IDENTITY_FILE);
+        let image = directory.cache_identity(&identity.image);
+        let others = directory.cache_identity(identity_path);
+        let both = (image.zip(others)).map(|(image, others)| image ^ others.rotate_left(1));
+        let written = directory.metadata(identity_path).map(|it| it.modified);
+        let written =
+            written.map(|(seconds, nanos)| (seconds.cast_unsigned() << 32) ^ u64::from(nanos));
+        Self {
+            of_directory: others.unwrap_or(0),
+            of_all: both.map_or(Cache::Lost, Cache::Held),
+            for_witness: both.zip(written).map(|(both, written)| both ^ written),
+        }
     }
 }
 
-/// Whether `witness` shows that the state file, the image and the log are as the last process left them. An older one
-/// that was put back with its times would have a lower revision, or an earlier time.
+/// Whether `witness` shows that the image and the log are the latest. An older one that was put back with its times
+/// would have an earlier time.
 pub(crate) fn has_latest_writes(
     directory: &dyn Directory,
     identity: &Identity,
@@ -139,8 +149,7 @@ pub(crate) fn has_latest_writes(
     let is_older = |name: &Path, word| {
         (directory.metadata(name)).is_some_and(|it| witness.knows_of_later_write(word, it.modified))
     };
-    name_for_witness(directory, identity) == Some(witness.get(Word::Files))
-        && !is_older(&identity.image, Word::ImageWritten)
+    !is_older(&identity.image, Word::ImageWritten)
         && !is_older(Path::new(LOG_FILE), Word::LogWritten)
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position, Sequence, Validity};
 
 use crate::doubt::DoubtFile;
-use crate::fingerprint::{FileEvidence, cache_of};
+use crate::fingerprint::{Caches, FileEvidence};
 use crate::notes::NotesFile;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, FileTime, is_earlier, is_same_time};
@@ -94,16 +94,19 @@ impl ImageStamp {
         directory: &Arc<dyn Directory>,
         identity: &Identity,
         state: &State,
+        caches: Caches,
         doubt: &mut DoubtFile,
     ) -> io::Result<Option<Position>> {
         let seen = match self {
             Self::Seen(then) => SeenImage::now(&**directory, identity).zip(Some(then)),
             _ => None,
         };
+        let is_in_same_cache =
+            matches!(state.cache, Cache::Held(_)) && state.cache == caches.of_all;
         // A tool that skips equal files may have left no other trace.
         let is_backdated = seen.is_some_and(|(now, then)| now.was_backdated_since(&then))
             // A power cut and a `chown` look the same, and an image that is in place has its sync counter for that.
-            && (!identity.is_in_place() || is_in_same_cache(&**directory, identity, state));
+            && (!identity.is_in_place() || is_in_same_cache);
         if is_backdated {
             doubt.note_replacement()?;
         }
@@ -132,11 +135,6 @@ impl ImageStamp {
             _ => None,
         })
     }
-}
-
-/// Whether the image is the same file as when `state` was stored, and cannot have met a power cut since.
-fn is_in_same_cache(directory: &dyn Directory, identity: &Identity, state: &State) -> bool {
-    matches!(state.cache, Cache::Held(_)) && state.cache == cache_of(directory, identity)
 }
 
 #[cfg(test)]

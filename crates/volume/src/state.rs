@@ -14,6 +14,7 @@ use tidewater_ownership::{
 
 use crate::doubt::DoubtFile;
 use crate::error::{Corruption, VolumeError};
+use crate::fingerprint::Caches;
 use crate::image_stamp::ImageStamp;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
@@ -216,6 +217,7 @@ pub(crate) struct StateFile {
     /// Set by the first store that fails.
     failure: OnceLock<String>,
     witness: Arc<Witness>,
+    pub(crate) caches: Caches,
 }
 
 impl StateFile {
@@ -267,14 +269,15 @@ impl StateFile {
         let marker = Path::new(LOSS_MARKER_FILE);
         let has_marker = directory.open(marker)?.is_some();
         let witness = Witness::open(&**directory, slot.revision())?;
+        let caches = Caches::of(&**directory, identity);
         let losses = [Word::HasLostWrites, Word::HasLostBlocks];
         if has_marker || losses.iter().any(|loss| witness.get(*loss) != 0) {
             state.cache = Cache::Lost;
         }
         if state.epochs.won > Epoch::UNINITIALIZED {
-            doubt.hear(&witness, identity);
+            doubt.hear(&witness, identity, caches);
         }
-        if let Some(position) = stamp.limit_of_trust(directory, identity, &state, doubt)? {
+        if let Some(position) = stamp.limit_of_trust(directory, identity, &state, caches, doubt)? {
             stamp = ImageStamp::TrustedUpTo(position);
             state.cache = Cache::Lost;
         }
@@ -297,6 +300,7 @@ impl StateFile {
             durable: Mutex::new(stamped),
             failure: OnceLock::new(),
             witness,
+            caches,
         })
     }
 

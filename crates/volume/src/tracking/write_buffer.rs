@@ -13,7 +13,6 @@
 //! ```
 
 use std::io;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, BufMut};
@@ -23,7 +22,7 @@ use tidewater_ownership::Sequence;
 
 use super::batch::{HELD_BYTES, PIECE_BYTES_MAX};
 use crate::log::checksums;
-use crate::state::IDENTITY_FILE;
+use crate::state::StateFile;
 use crate::storage::{Directory, Mapping, Piece, checked_word};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
@@ -79,10 +78,8 @@ impl Remains {
 
 /// Ties a buffer to the page cache of its copy's files. A device that was rolled back is mounted anew, and
 /// the buffer's later writes would otherwise hide that.
-fn key_for(directory: &dyn Directory, salt: u64) -> u64 {
-    salt ^ directory
-        .cache_identity(Path::new(IDENTITY_FILE))
-        .unwrap_or(0)
+fn key_for(state: &StateFile, salt: u64) -> u64 {
+    salt ^ state.caches.of_directory
 }
 
 fn word_offset(sequence: Sequence) -> u64 {
@@ -95,7 +92,7 @@ fn combined(checksums: &[u32]) -> u32 {
 
 impl WriteBuffer {
     /// Makes an empty buffer, in place of any that the copy has.
-    pub(super) fn create(directory: &dyn Directory, salt: u64) -> Self {
+    pub(super) fn create(directory: &dyn Directory, state: &StateFile, salt: u64) -> Self {
         let batch_bytes = directory.limits().batch_bytes;
         let slot_bytes = (batch_bytes + 2 * PIECE_BYTES_MAX).next_multiple_of(STEP_BYTES);
         let empty = [checked_word(0).to_le_bytes(); 3];
@@ -108,7 +105,7 @@ impl WriteBuffer {
         }
         Self {
             mapping: mapping.ok(),
-            key: key_for(directory, salt),
+            key: key_for(state, salt),
             slot_bytes,
             allocated: Default::default(),
         }
@@ -213,13 +210,14 @@ impl Drop for WriteBuffer {
 /// Reads what the buffer that had this `salt` still has of batch `sequence`.
 pub(super) fn recover(
     directory: &dyn Directory,
+    state: &StateFile,
     salt: u64,
     sequence: Sequence,
 ) -> io::Result<Remains> {
     let Some(mapping) = directory.memory().open(Piece::Writes)? else {
         return Ok(Remains::LOST);
     };
-    let key = key_for(directory, salt);
+    let key = key_for(state, salt);
     let mut word = [0; 8];
     mapping.read(&mut word, word_offset(sequence))?;
     let mut entry = u64::from((&word[..]).get_u32_le());

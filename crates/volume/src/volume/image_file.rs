@@ -15,7 +15,7 @@ use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
-use crate::fingerprint::{FileEvidence, cache_of};
+use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
@@ -100,7 +100,7 @@ pub(super) fn open(
     }
 
     let is_ahead = edit.is_some() || is_counter_ahead;
-    let cache = cache_of(directory, identity);
+    let cache = state.caches.of_all;
     let kept = match stored.cache {
         _ if is_ahead => false,
         Cache::Empty => true,

@@ -32,7 +32,7 @@ use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
 use crate::eager_flush::EagerFlush;
-use crate::fingerprint::{FileEvidence, cache_of, name_for_witness};
+use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
 use crate::guest::BLOCKING_JOBS_MAX;
 use crate::image::Image;
@@ -456,7 +456,7 @@ impl Volume {
             state.epochs = epochs;
         })?;
         if is_win {
-            let name = name_for_witness(&*self.directory, &self.identity);
+            let name = self.state.caches.for_witness;
             self.state.witness().set(Word::Files, name.unwrap_or(0));
         }
         self.has_won.fetch_or(is_win, Ordering::Relaxed);
@@ -724,7 +724,7 @@ impl Volume {
     fn cache(&self) -> Cache {
         let is_sound = self.image.failure().is_none();
         if is_sound {
-            cache_of(&*self.directory, &self.identity)
+            self.state.caches.of_all
         } else {
             Cache::Lost
         }
