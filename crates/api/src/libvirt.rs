@@ -69,7 +69,7 @@ pub struct Report {
     /// copy has put an adopted guest on storage that its stored definition does not name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bypassed: BTreeSet<DiskName>,
-    /// Whether the service is stopping, and so sees no further change.
+    /// Whether the service is stopping, and so sees no further change. Only a controller of version 10 reads this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_last: bool,
     /// The attachments that the active domains really have on NBD, whatever their definitions say. A service of
@@ -88,6 +88,18 @@ pub struct Report {
     /// Whether this host meets each of the [`Orders::questions`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub answers: BTreeMap<PrerequisiteId, bool>,
+    /// The domains whose guests have ended with the host, and that have not started since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub interrupted: BTreeSet<String>,
+    /// The domains whose boots the hook has put off.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub deferred: BTreeSet<String>,
+    /// The domains whose definitions have an operator's word that their guests are never put on overlays.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub without_overlays: BTreeSet<String>,
+    /// The disks of each guest that runs or is saved, if they are not those of its domain's definition.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub guest_disks: BTreeMap<String, Vec<DiskName>>,
 }
 
 /// One of libvirt's domains.
@@ -233,6 +245,9 @@ pub struct Orders {
     /// into a domain may lack that VM's label, so they are not listed by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub runs: BTreeMap<DiskName, (RunName, Process)>,
+    /// The latest run of each disk that this host holds, whether or not it has ended.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub latest: Stamp,
     /// What the cluster's domains need of their destinations. The service says whether this host has each.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub questions: BTreeMap<PrerequisiteId, Prerequisite>,
@@ -444,6 +459,9 @@ pub struct Admission {
     /// A disk on NBD on which QEMU keeps an image format, encryption or an offset, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub formatted_disk: Option<DiskName>,
+    /// Whether the domain is one of [`Report::without_overlays`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_without_overlays: bool,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<String>,
@@ -454,7 +472,7 @@ pub struct Admission {
 pub enum SavedMemory {
     /// libvirt has ended the stamp's runs on this host in order to save the memory.
     Final,
-    /// An operator has vouched for the memory, whatever its stamp says.
+    /// An operator has vouched for the memory. That does not outweigh a stamp which is known to be outdated.
     Trusted,
 }
 

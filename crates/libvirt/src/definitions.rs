@@ -10,6 +10,8 @@ use std::time::Duration;
 use tidewater_api::libvirt::{Definition, Exports, Identity, Orders};
 use tokio::time::timeout;
 
+use crate::adoption::bypass;
+use crate::handovers;
 use crate::service::Service;
 use crate::variables::{self, Known};
 use crate::virsh::Outcome;
@@ -23,6 +25,7 @@ pub(crate) async fn keep_current(service: &Service) {
     let mut orders = service.orders.subscribe();
     let mut definitions = service.definitions.subscribe();
     let mut variables = BTreeMap::<String, Known>::new();
+    let mut present = Vec::<String>::new();
     loop {
         let Orders {
             residents,
@@ -30,6 +33,17 @@ pub(crate) async fn keep_current(service: &Service) {
             ..
         } = orders.borrow_and_update().clone();
         let known = definitions.borrow_and_update().clone();
+        let is_here = |vm: &String| identities.get(vm).is_some_and(|it| it.is_resident);
+        for vm in present.iter().filter(|vm| !is_here(vm)) {
+            if let Err(error) = handovers::end_trust(&service.config.host, vm) {
+                tracing::warn!(vm, error, "cannot end the word for a VM that has left");
+            }
+        }
+        present = identities
+            .keys()
+            .filter(|vm| is_here(vm))
+            .cloned()
+            .collect();
         variables.retain(|vm, _| residents.contains_key(vm));
         for (vm, resident) in &residents {
             let Some(xml) = known.get(vm) else { continue };
@@ -80,6 +94,7 @@ pub(crate) async fn keep_current(service: &Service) {
 async fn redefine(service: &Service, vm: &str, exports: &Exports) -> Outcome<()> {
     let virsh = &service.virsh;
     let _editing = service.editing.lock().await;
+    bypass::note_redefinition(&service.config.host, virsh, vm).await?;
     let xml = DomainXml::parse(&virsh.definition(vm).await?, &service.config.host.vhost_dir)?;
     if let Some(edited) = xml.with_exports(exports)
         && virsh.names("--persistent").await?.contains(vm)

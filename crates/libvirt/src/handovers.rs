@@ -4,8 +4,8 @@
 //! | --- | --- | --- |
 //! | `arrivals/VM` in the run directory | the admission of a migration or a restore | its hypervisor has started |
 //! | `handovers/VM` in the state directory | a guest has migrated away or been restored | a controller has answered |
-//! | `saved/VM` there | a guest has been ended in order to save its memory | the next time |
-//! | `trusted/VM` there | an operator vouches for saved memory | the domain next starts |
+//! | `saved/VM` there | a guest has been ended in order to save its memory | the domain next starts |
+//! | `trusted/VM` there | an operator vouches for saved memory | the domain next starts, leaves or arrives |
 
 use std::fs;
 use std::path::PathBuf;
@@ -60,16 +60,32 @@ pub(crate) fn note_save(host: &Host, vm: &str, stamp: &Stamp) -> Outcome<()> {
     write_json(host, &host.state_dir.join("saved"), vm, stamp)
 }
 
+/// The stamp of the memory of `vm` that was saved last, unless a guest has started on this host since.
+pub(crate) fn unused_save(host: &Host, vm: &str) -> Option<Stamp> {
+    read_json(&host.state_dir.join("saved").join(vm)).ok()?
+}
+
 /// What this host knows of the memory of `vm` that has this `stamp`.
 pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> Option<SavedMemory> {
-    let saved = read_json::<Stamp>(&host.state_dir.join("saved").join(vm));
     if trust(host, vm).is_set() == Ok(true) {
         return Some(SavedMemory::Trusted);
     }
-    (saved.ok()?.as_ref() == Some(stamp)).then_some(SavedMemory::Final)
+    (unused_save(host, vm)? == *stamp).then_some(SavedMemory::Final)
 }
 
-/// An operator's word holds only until the VM has started.
+/// Whether a boot of `vm` would outdate saved memory that is still good, given the `latest` runs on this host.
+pub(crate) fn has_good_memory(host: &Host, vm: &str, latest: &Stamp) -> bool {
+    unused_save(host, vm)
+        .is_some_and(|it| it.iter().all(|(disk, run)| latest.get(disk) == Some(run)))
+}
+
+/// Forgets the saved memory of `vm`, whose guest is about to run.
+pub(crate) fn use_up(host: &Host, vm: &str) -> Outcome<()> {
+    end_trust(host, vm)?;
+    Mark(host.state_dir.join("saved").join(vm)).clear()
+}
+
+/// An operator's word holds only until the VM has started, which it may have once it has been elsewhere.
 pub(crate) fn end_trust(host: &Host, vm: &str) -> Outcome<()> {
     trust(host, vm).clear()
 }

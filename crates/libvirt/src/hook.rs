@@ -18,7 +18,7 @@ use crate::handovers::{self, Arrival};
 use crate::metadata::REFUSAL;
 use crate::virsh::Outcome;
 use crate::xml::{DomainXml, Source};
-use crate::{ends, stamps};
+use crate::{ends, lives, stamps};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -116,6 +116,7 @@ async fn attach(
         stamp,
         attempt: Some(fastrand::u64(..)),
         formatted_disk: xml.formatted_disk.clone(),
+        is_without_overlays: xml.is_without_overlays(),
     };
 
     let deferred = Deferred::under(&host.run_dir);
@@ -126,13 +127,17 @@ async fn attach(
     match &outcome {
         Err(HookError::NotReady(..)) if !request.is_migration => {
             let unnoted = |why| refused(format!("the cluster is not ready, and {why}"));
-            deferred.add(vm).map_err(unnoted)?;
+            (deferred.add(vm, request.is_restore || request.is_arrival)).map_err(unnoted)?;
         }
         _ => deferred.remove(vm),
     }
     let (edited, disks) = outcome?;
     if let Some(edited) = &edited {
         bypass::note_renaming(host, vm, edited).map_err(refused)?;
+    }
+    if request.is_migration {
+        lives::forget(host, vm);
+        handovers::end_trust(host, vm).map_err(refused)?;
     }
     if !is_start {
         let text = edited.unwrap_or(xml.text);
@@ -181,27 +186,26 @@ async fn note_started(
     connect: impl FnOnce() -> Outcome<Client>,
 ) -> Outcome<()> {
     let (host, vm) = (&config.host, &config.domain);
-    match Arrival::take(host, vm, &stamps::read(xml)) {
-        Some(Arrival { handover, .. }) => {
-            if let Some(handover) = handover {
-                handovers::send(host, connect(), &handover).await?;
-            }
-            // The memory has been used up, so a failure to remove a file must not stop its guest.
-            let _kept = handovers::end_trust(host, vm);
-            Ok(())
-        }
-        // libvirt reverts to a snapshot's memory without calling the hook for a restore.
-        None if ends::loads_memory(vm)
-            && !DomainXml::parse(xml, &host.vhost_dir)?.disks.is_empty() =>
-        {
-            Err(
-                "it is being given memory that is not known to match its disks. Boot it anew, or \
-                 run `tidewater upgrade finish` if an upgrade is under way"
-                    .to_owned(),
-            )
-        }
-        None => Ok(()),
+    if DomainXml::parse(xml, &host.vhost_dir)?.disks.is_empty() {
+        lives::forget(host, vm);
+        return Ok(());
     }
+    let arrival = Arrival::take(host, vm, &stamps::read(xml));
+    // libvirt reverts to a snapshot's memory without calling the hook for a restore.
+    if arrival.is_none() && ends::loads_memory(vm) {
+        return Err(
+            "it is being given memory that is not known to match its disks. Boot it anew, or \
+             run `tidewater upgrade finish` if an upgrade is under way"
+                .to_owned(),
+        );
+    }
+    if let Some(handover) = arrival.and_then(|it| it.handover) {
+        handovers::send(host, connect(), &handover).await?;
+    }
+    // The memory has been used up, so a failure to remove a file must not stop its guest.
+    let _kept = handovers::use_up(host, vm);
+    lives::note_start(host, vm);
+    Ok(())
 }
 
 /// Handles a hypervisor that has ended. Only the reason shows that its guest has stopped at the memory that was
@@ -212,6 +216,7 @@ async fn note_release(
     connect: impl FnOnce() -> Outcome<Client>,
 ) -> Outcome<()> {
     let (host, vm, stamp) = (&config.host, &config.domain, stamps::read(xml));
+    lives::note_end(host, vm);
     if stamp.is_empty() {
         return Ok(());
     }

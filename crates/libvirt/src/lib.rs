@@ -14,6 +14,7 @@
 //! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
 //!   `variables` does that for their UEFI variables.
 //! - `deferred` starts the domains that could not start by themselves while the cluster was not ready.
+//!   `lives` notices those whose guests have ended with the host.
 //! - `service` runs those loops, and talks to the controllers.
 
 mod adoption;
@@ -23,6 +24,7 @@ mod definitions;
 mod ends;
 mod handovers;
 mod hook;
+mod lives;
 mod marks;
 mod metadata;
 mod mobility;

@@ -15,6 +15,12 @@ pub(crate) const REFUSAL: Note = Note {
     name: "refused",
 };
 
+/// With the text `never`, an operator's word that no snapshot or block copy puts the guest on other storage.
+pub(crate) const OVERLAYS: Note = Note {
+    namespace: "urn:tidewater:overlays",
+    name: "overlays",
+};
+
 impl Note {
     /// The text of this note in a domain's `xml`.
     pub(crate) fn read(self, xml: &str) -> Option<String> {

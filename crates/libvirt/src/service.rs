@@ -15,7 +15,7 @@ use crate::config::{Config, processors};
 use crate::survey::Survey;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
-use crate::{adoption, deferred, definitions, ends, handovers, mobility, stamps, tasks};
+use crate::{adoption, deferred, definitions, ends, handovers, lives, mobility, stamps, tasks};
 
 /// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -129,6 +129,9 @@ impl Service {
             // These two are noted first, so that the domains are at least as new.
             report.surveyed_after = self.orders.borrow().mark;
             report.tasks = self.tasks.borrow().clone();
+            // So are these, or a domain that starts meanwhile would seem to have been stopped.
+            report.interrupted = lives::interrupted(&self.config.host);
+            report.deferred = deferred::Deferred::under(&self.config.host.run_dir).boots();
             match survey
                 .take(
                     &self.virsh,
@@ -151,13 +154,18 @@ impl Service {
             report.bypassed.extend(bypassed.cloned());
             report.on_vhost_user = survey.on_vhost_user();
             report.on_nbd = survey.on_nbd();
+            report.guest_disks = survey.guest_disks(&self.config.host);
+            let definitions = survey.definitions();
+            let vouched = definitions
+                .iter()
+                .filter(|(_, it)| it.is_without_overlays());
+            report.without_overlays = vouched.map(|(vm, _)| vm.clone()).collect();
             report.prerequisites = survey.prerequisites();
             report.answers = self.answers.borrow().clone();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;
                 self.report.send_replace(Some(report.clone()));
             }
-            let definitions = survey.definitions();
             if *self.definitions.borrow() != definitions {
                 self.definitions.send_replace(definitions);
             }

@@ -84,10 +84,9 @@ fn candidates(service: &Service, vm: &str) -> Runs {
         Process::Local { pid, .. } => hypervisor == Some(*pid),
         Process::Remote => true,
     };
-    let runs = orders
-        .runs
-        .iter()
-        .filter(|_| orders.residents.contains_key(vm));
+    // The registry knows no domain whose only disks have been plugged in for this one boot.
+    let is_at_rest = orders.residents.contains_key(vm) || !orders.identities.contains_key(vm);
+    let runs = orders.runs.iter().filter(|_| is_at_rest);
     let runs = runs.filter(|(_, (_, process))| may_be_own(process));
     runs.map(|(disk, run)| (disk.clone(), *run)).collect()
 }
@@ -96,7 +95,7 @@ async fn refresh(service: &Service, virsh: &Virsh, vm: &str, runs: &Runs) -> Out
     let xml = virsh.on(vm, "dumpxml", &[]).await?;
     let xml = DomainXml::parse(&xml, &service.config.host.vhost_dir)?;
     let stamp = completed(&xml, ends::hypervisor(vm), runs);
-    if stamp != read(&xml.text) {
+    if stamp != read(&xml.text) && !xml.is_novas {
         let Note { namespace, name } = NOTE;
         let note = format!("<{name}>{}</{name}>", text(&stamp));
         let arguments = [namespace, "--live", "--key", name, "--set", &note];

@@ -8,10 +8,11 @@ use tidewater_api::libvirt::{Domain, Prerequisite, PrerequisiteId};
 use tidewater_ownership::{AttachmentNumber, DiskName};
 use tokio::time::Instant;
 
-use crate::ends;
+use crate::config::Host;
 use crate::mobility::{self, Mobility};
 use crate::virsh::{Listed, Outcome, Virsh};
 use crate::xml::{DomainXml, Source};
+use crate::{ends, handovers};
 
 /// The stored XML of every domain. Reading one takes a process of its own, so each survey reads only those of
 /// the domains that have started or stopped, and the one that was read longest ago. The XML of an active domain is
@@ -27,6 +28,8 @@ struct Known {
     read_at: Instant,
     /// What the active domain has on NBD.
     exported: BTreeMap<DiskName, AttachmentNumber>,
+    /// The disks that the active domain has, once libvirt has shown them.
+    running_disks: Option<Vec<DiskName>>,
     mobility: Mobility,
     /// The domain's [`ends::last_change`] before `exported` was read.
     changed_at: Option<SystemTime>,
@@ -44,11 +47,13 @@ impl Known {
         self.changed_at = ends::last_change(vm);
         if !self.listed.state.is_active() {
             self.exported.clear();
+            self.running_disks = None;
             self.mobility = Mobility::default();
         } else if let Ok(text) = virsh.on(vm, "dumpxml", &[]).await
             && let Ok(xml) = DomainXml::parse(&text, vhost_dir)
         {
             self.exported = xml.exported();
+            self.running_disks = Some(xml.disk_names());
             self.mobility = match xml.disks.is_empty() {
                 true => Mobility::default(),
                 false => mobility::examine(virsh, vm, &xml, migrate_options).await,
@@ -110,6 +115,7 @@ impl Survey {
                 xml,
                 read_at: Instant::now(),
                 exported: self.0.remove(&vm).map(|it| it.exported).unwrap_or_default(),
+                running_disks: None,
                 mobility: Mobility::default(),
                 changed_at: None,
             };
@@ -151,6 +157,19 @@ impl Survey {
             .flat_map(|xml| &xml.disks);
         let sockets = disks.filter(|(_, source)| matches!(source, Source::VhostUser(_)));
         sockets.map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// The disks of each guest that runs or is saved, if they are not those of its stored definition.
+    pub(crate) fn guest_disks(&self, host: &Host) -> BTreeMap<String, Vec<DiskName>> {
+        let differing = self.0.iter().filter_map(|(vm, known)| {
+            let disks = match known.listed.state.is_active() {
+                true => BTreeSet::from_iter(known.running_disks.clone()?),
+                false => handovers::unused_save(host, vm)?.into_keys().collect(),
+            };
+            let stored = BTreeSet::from_iter(known.xml.iter().flat_map(DomainXml::disk_names));
+            (disks != stored).then(|| (vm.clone(), Vec::from_iter(disks)))
+        });
+        differing.collect()
     }
 
     /// What the active domains need of their destinations.

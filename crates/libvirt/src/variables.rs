@@ -40,7 +40,6 @@ impl Known {
     pub(crate) async fn refresh(&mut self, nvram: &Nvram) -> Option<String> {
         let path = match nvram {
             Nvram::File(path) => path.clone(),
-            Nvram::Unnamed => return Some(String::new()),
             Nvram::Elsewhere => return None,
         };
         let changed_at = last_change(&path);

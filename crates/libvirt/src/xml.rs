@@ -13,6 +13,10 @@ use roxmltree::{Document, Node};
 use tidewater_api::libvirt::Exports;
 use tidewater_ownership::{AttachmentNumber, DiskName};
 
+use crate::metadata::OVERLAYS;
+
+/// Where libvirt keeps the UEFI variables of a domain that names no file for them.
+const NVRAM_DIRECTORY: &str = "/var/lib/libvirt/qemu/nvram";
 /// The namespace of Nova's metadata, less its version.
 const NOVA_NAMESPACE: &str = "http://openstack.org/xmlns/libvirt/nova/";
 
@@ -45,8 +49,6 @@ pub(crate) struct DomainXml {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Nvram {
     File(PathBuf),
-    /// libvirt names a file when the domain first starts.
-    Unnamed,
     /// They are on a block device or on the network.
     Elsewhere,
 }
@@ -75,7 +77,7 @@ impl DomainXml {
                 .filter(|_| !is_novas)
                 .flat_map(|devices| children(devices, "disk"))
         };
-        let nvram = children(domain, "os").find_map(|os| children(os, "nvram").next().map(nvram));
+        let nvram = nvram(domain);
         let has_nvram = nvram.is_some();
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
         let all = || devices().flat_map(|devices| devices.children());
@@ -105,6 +107,11 @@ impl DomainXml {
 
     pub(crate) fn disk_names(&self) -> Vec<DiskName> {
         self.disks.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether an operator has vouched that the guest is never put on an overlay.
+    pub(crate) fn is_without_overlays(&self) -> bool {
+        (OVERLAYS.read(&self.text)).is_some_and(|word| word.trim() == "never")
     }
 
     /// The attachment through which the domain reaches each disk that it has on NBD.
@@ -151,21 +158,32 @@ pub(crate) fn children<'a, 'text>(
         .filter(move |child| child.has_tag_name(name))
 }
 
-fn is_novas(domain: Node) -> bool {
+pub(crate) fn is_novas(domain: Node) -> bool {
     let notes = children(domain, "metadata").flat_map(|it| it.children());
     let mut namespaces = notes.filter_map(|it| it.tag_name().namespace());
     namespaces.any(|it| it.starts_with(NOVA_NAMESPACE))
 }
 
-/// Reads an `<nvram>` element, which has its file's path either as its text or in a `<source>`.
-fn nvram(element: Node) -> Nvram {
+/// Finds a domain's UEFI variables. An `<nvram>` has its file's path either as its text or in a `<source>`. libvirt
+/// 9.0 adds that element only to the running domain, if it has chosen the firmware itself.
+fn nvram(domain: Node) -> Option<Nvram> {
+    let os = children(domain, "os").next()?;
+    let name = children(domain, "name").find_map(|it| it.text());
+    let usual = format!("{NVRAM_DIRECTORY}/{}_VARS.fd", name.unwrap_or_default());
+    let Some(element) = children(os, "nvram").next() else {
+        let is_stateless = children(os, "loader").any(|it| {
+            it.attribute("stateless") == Some("yes") || it.attribute("type") == Some("rom")
+        });
+        let has_variables = os.attribute("firmware") == Some("efi") && !is_stateless;
+        return has_variables.then(|| Nvram::File(usual.into()));
+    };
     let source = children(element, "source").find_map(|it| it.attribute("file"));
     let path = source.or(element.text()).map(str::trim);
-    match (element.attribute("type"), path) {
-        (None | Some("file"), None | Some("")) => Nvram::Unnamed,
+    Some(match (element.attribute("type"), path) {
+        (None | Some("file"), None | Some("")) => Nvram::File(usual.into()),
         (None | Some("file"), Some(path)) => Nvram::File(path.into()),
         (Some(_), _) => Nvram::Elsewhere,
-    }
+    })
 }
 
 /// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, persistent
@@ -269,6 +287,18 @@ mod tests {
         };
         assert_eq!(local_state(&xml), None);
         assert!(local_state(&xml.replace("cdrom", "disk")).is_some());
+    }
+
+    #[test]
+    fn firmware_that_libvirt_chooses_has_variables_although_no_file_is_named() {
+        let parse = |loader: &str| {
+            let xml = format!("<domain><name>web</name><os firmware='efi'>{loader}</os></domain>");
+            let xml = DomainXml::parse(&xml, Path::new("/sockets/")).unwrap();
+            (xml.nvram, xml.local_state)
+        };
+        let file = Nvram::File("/var/lib/libvirt/qemu/nvram/web_VARS.fd".into());
+        assert_eq!(parse(""), (Some(file), Some("UEFI variables")));
+        assert_eq!(parse("<loader stateless='yes'/>"), (None, None));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::disks::revise_within;
 use crate::fleet::LIBVIRT_UP_SECONDS;
 use crate::placement::{self, Candidate, MachineNeeds, Seat, Share, may_take};
 use crate::store::{FailoverGroup, Migration, NamedMachine, RegistryUpdate, Stage, VmEntry};
-use crate::vms::{has_usable_definition, restart_machine};
+use crate::vms::{arrived_on, has_usable_definition, restart_machine};
 
 /// Whether the group's VM had its machine on the failed `host`, and nobody has attached all of its disks
 /// elsewhere since they were fenced. The other end of a migration that was under way does not count.
@@ -19,8 +19,10 @@ pub(super) fn is_due(cluster: &Cluster, host: &HostName, group: &FailoverGroup) 
         let has_left_source = cluster.libvirt(&machine.host).is_some()
             && !cluster.is_domain_active(&machine.host, vm);
         let is_here = machine.host == *host || (is_coming(machine, host) && has_left_source);
-        let mut records = cluster.catalog.records(&group.disks);
-        is_here && !records.all(|record| third_host(machine, record).is_some())
+        let records = || cluster.catalog.records(&group.disks);
+        // The failover has fenced the host, so it has been given these since. The registry may have been restored.
+        let is_back = records().any(|record| record.attachments.on(host).is_some());
+        is_here && !is_back && !records().all(|record| third_host(machine, record).is_some())
     })
 }
 
@@ -79,6 +81,9 @@ pub(super) fn decide(
             )));
         }
     }
+    if let Some(to) = arrived_on(cluster, vm, machine).filter(|to| *to != failed) {
+        return Some(Ok((to.clone(), restart_machine(cluster, vm, to)?)));
+    }
     let is_heard = |host| cluster.fleet.libvirt.contains_key(host);
     let destination = (machine.migration.iter().map(|it| &it.to)).filter(|to| *to != failed);
     let owners = cluster.catalog.of_vm(vm).map(|record| &record.owner.host);
@@ -102,18 +107,17 @@ pub(super) fn decide(
         )));
     };
     // Such a domain may well run on without Tidewater's disks, and its host may have its only definition.
-    if !cluster.is_domain_active(to, vm) && !has_usable_definition(cluster, vm, machine) {
+    if !has_usable_definition(cluster, vm, machine) {
         return Some(Err(format!(
             "the registry has no definition of it that names its current storage, so its domain on {failed} \
              is left alone. If {failed} will not return, define the domain on another host by hand, and \
              run {by_hand}"
         )));
     }
-    if machine.is_unwatched && !cluster.is_domain_active(to, vm) {
+    if machine.may_have_overlay {
         return Some(Err(format!(
-            "it has not booted since its adoption, and ran on while the libvirt service on {failed} was down. \
-             If a snapshot or a block copy was made meanwhile, its latest writes are in that file. Otherwise \
-             run {by_hand}"
+            "it was running on NBD, so a snapshot or a block copy may have put it on other storage just before \
+             {failed} failed. If one was made, its latest writes are in that file. Otherwise run {by_hand}"
         )));
     }
     let attach = [Change::Attach(to.clone(), AttachMode::Force)];
@@ -127,7 +131,7 @@ pub(super) fn decide(
     )
 }
 
-/// Prefers a host on which a migration has already left the machine running, then one that the rule of placement
+/// Prefers a host that the rule of placement
 /// allows, then the host that has most of its data, and then any open host with the most free memory. The disks
 /// follow the machine later.
 fn choose_host<'a>(
@@ -138,18 +142,6 @@ fn choose_host<'a>(
 ) -> Option<&'a HostName> {
     let state = |host| cluster.domain_state(host, vm);
     let destination = machine.migration.as_ref().map(|migration| &migration.to);
-    // Without a handover, the memory of the guest there may be out of date.
-    let has_disks = |to: &HostName| {
-        let disks = machine.migration.iter().flat_map(|it| &it.disks);
-        (cluster.catalog.records(disks)).all(|it| {
-            it.deleted || (it.attachments.holder()).is_some_and(|holder| holder.host == *to)
-        })
-    };
-    if let Some(to) = destination
-        .filter(|to| *to != failed && state(to) == Some(DomainState::Running) && has_disks(to))
-    {
-        return Some(to);
-    }
     let wants = placement::wants(cluster, placement::needs_of_vm(cluster, vm));
     // A VM that breaks a rule or is short of processors is better than one that is down.
     let essential = MachineNeeds {

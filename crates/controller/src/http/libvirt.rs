@@ -103,6 +103,12 @@ async fn report_domains(
         {
             controller.notify_all();
         }
+        // The order to remove a leftover depends on the report.
+        if (state.catalog.machines.concerning(&host))
+            .any(|(_, it)| it.leftovers.contains_key(&host))
+        {
+            controller.notify([&host]);
+        }
         controller
             .agenda
             .wake(wakeups::of_libvirt_report(&state.current(), &host));

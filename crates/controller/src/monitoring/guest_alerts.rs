@@ -105,8 +105,25 @@ fn check_handover(cluster: &Cluster, record: &DiskRecord, firing: &mut Firing) -
     true
 }
 
-/// Checks the machines of the VMs on `host`. A host that is down has an alert of its own.
+/// Names each VM on `host` that should run, and is not known to.
+fn check_stopped(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    let machines = &cluster.catalog.machines;
+    let present = machines.concerning(host).map(|(vm, _)| vm);
+    let interrupted = (cluster.libvirt(host).into_iter()).flat_map(|it| &it.report.interrupted);
+    for vm in present.chain(interrupted) {
+        if let Some(entry) = machines.stored(vm).filter(|it| it.host == *host)
+            && let Some(why) = vms::why_down(cluster, vm, entry)
+            && let Some(record) = cluster.catalog.of_vm(vm).next()
+        {
+            let message = format!("the VM {vm} should run, but {why}");
+            firing.about_disk(AlertKind::VmStuck, record, host, message);
+        }
+    }
+}
+
+/// Checks the machines of the VMs on `host`.
 pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    check_stopped(cluster, host, firing);
     let catalog = cluster.catalog;
     let machines = catalog.machines.concerning(host);
     let has = |is_novas| {

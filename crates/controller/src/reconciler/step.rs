@@ -230,15 +230,10 @@ fn step_host(cluster: &Cluster, host: &HostName, next: &mut Next) {
     next.updates.extend(hosts::note_guests(cluster, host));
     next.updates
         .extend(disks::reported_differences(cluster, host));
-    next.updates.extend(vms::note_unwatched(cluster, host));
     let status = cluster.host_status(host);
     next.wait_if(
         status.is_some_and(|it| !it.differing.is_empty()),
         Wait::Records,
-    );
-    next.wait_if(
-        vms::watched_on(cluster, host).next().is_some(),
-        Wait::Machine,
     );
     if cluster.is_known_down(host) {
         next.affected.extend(groups_on(cluster, host));

@@ -22,7 +22,7 @@ const NOVA: &str = "nova";
 pub(crate) struct VmEntry {
     /// Where the machine runs, or is defined while it is shut off.
     pub host: HostName,
-    /// Whether it ran when its host last reported. A failover starts it only if it did.
+    /// Whether it ran when its host last reported, or should have. A failover starts it only then.
     pub is_running: bool,
     pub memory_bytes: u64,
     pub autostart: bool,
@@ -65,10 +65,11 @@ pub(crate) struct VmEntry {
     /// storage on `host`, so the machine must not be started anywhere else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bypassed: Option<DiskName>,
-    /// Whether an adopted guest has run on while the libvirt service on `host` was down, so that a disk may
-    /// be bypassed without the registry's knowledge.
+    /// Whether the guest runs with a disk on NBD, and no operator has vouched that it stays on that. libvirt can put
+    /// such a guest on an overlay at any moment, and asks nobody first.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_unwatched: bool,
+    #[serde(rename = "is_unwatched")]
+    pub may_have_overlay: bool,
     /// Whether the guest was paused when its host last reported, or has been restored from saved memory since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_paused: bool,
@@ -193,7 +194,7 @@ impl VmEntry {
             uuid: None,
             disks: BTreeSet::new(),
             bypassed: None,
-            is_unwatched: false,
+            may_have_overlay: false,
             may_be_paused: false,
         }
     }

@@ -9,6 +9,7 @@ use tidewater_api::libvirt::{Admission, DomainState};
 use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, Process};
 
 use super::migration::{arrive, new_migration};
+use super::state::holds;
 use super::succession::{self, Disks};
 use super::{has_guest, store};
 use crate::changes::random_id;
@@ -16,8 +17,8 @@ use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
+use crate::placement;
 use crate::store::{Migration, RegistryUpdate, Stage, Succession, Versioned, VmEntry};
-use crate::{placement, vms};
 
 type Records<'a> = Vec<&'a Versioned<DiskRecord>>;
 
@@ -97,6 +98,7 @@ pub(crate) fn admit(
     if source.is_none() || entry.is_none() {
         next.uuid.clone_from(&request.uuid);
         next.disks.clear();
+        next.may_have_overlay = !request.exported.is_empty() && !request.is_without_overlays;
     }
     next.disks.extend(records.iter().map(|record| record.id));
     next.leftovers.remove(host);
@@ -129,6 +131,8 @@ pub(crate) fn admit(
         boot(cluster, &mut next, vm, host);
         // libvirt does not tell the hook whether the memory is that of a paused guest.
         next.may_be_paused |= request.is_restore;
+        // A guest that is restored is still on the storage that its adoption gave it.
+        (next.adoption).take_if(|it| !request.is_restore && matches!(it.result, Some(Ok(_))));
     }
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
@@ -223,9 +227,6 @@ fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
     // A disk that an operator has moved away stays there when its VM merely reboots.
     entry.wants_disks |= former != *host || cluster.catalog.machines.get(vm).is_none();
     entry.is_running = true;
-    entry
-        .adoption
-        .take_if(|it| matches!(it.result, Some(Ok(_))));
 }
 
 /// The records of the domain's disks, provided that they belong to no other VM and that `host` can offer them.
@@ -291,7 +292,7 @@ fn check_entry(
     entry: &Versioned<VmEntry>,
 ) -> ApiResult<()> {
     let (vm, there) = (&request.vm, &entry.host);
-    if entry.leftovers.contains_key(host) && !vms::has_all_disks(cluster, vm, host) {
+    if entry.leftovers.contains_key(host) && !holds(cluster, vm, host, &request.disks) {
         let message = format!(
             "{vm} now belongs on {there}, and the domain on {host} is left over from before. It is \
              being removed. To bring the VM back, run `tidewater vm move {vm} --to {host}`"

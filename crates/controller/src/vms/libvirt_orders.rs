@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
+use tidewater_api::libvirt::{
+    AdoptedDisk, Exports, NbdExport, Orders, Resident, Stamp, Task, TaskId,
+};
 use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, HostName, Process, RunName};
 
+use super::state::has_lost_restart;
 use crate::cluster::Cluster;
 use crate::store::{Migration, Stage, VmEntry};
 use crate::vms;
@@ -20,6 +23,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         mark: cluster.catalog.mark(),
         tasks: (cluster.fleet.libvirt_tasks.get(host).cloned()).unwrap_or_default(),
         runs: runs(cluster, host),
+        latest: latest(cluster, host),
         questions: cluster.fleet.questions.asked(),
         ..Orders::default()
     };
@@ -53,7 +57,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         }
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
-    (&orders.identities, &orders.runs).hash(&mut hasher);
+    (&orders.identities, &orders.runs, &orders.latest).hash(&mut hasher);
     orders.questions.keys().for_each(|id| id.hash(&mut hasher));
     orders.token = hasher.finish();
     orders
@@ -88,14 +92,19 @@ fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option
             autostart: entry.autostart,
             exports: exports(cluster, host, vm),
         };
-        return Some((entry.restart?, restart));
+        let id = entry
+            .restart
+            .filter(|_| !has_lost_restart(cluster, vm, entry))?;
+        return Some((id, restart));
     }
     // The old domain stays until the new one has been started, because the VM may have to go back to it.
     let id = entry
         .leftovers
         .get(host)
         .filter(|_| entry.restart.is_none())?;
-    (!vms::has_all_disks(cluster, vm, host)).then(|| (*id, Task::Remove { vm: vm.to_owned() }))
+    // Only the host can say which disks its domain has now.
+    let is_lost = vms::has_surveyed(cluster, host) && !vms::holds_its_disks(cluster, vm, host);
+    is_lost.then(|| (*id, Task::Remove { vm: vm.to_owned() }))
 }
 
 /// The task that fills the disks of an adoption, once they are all attached. It stays in the orders during
@@ -191,6 +200,14 @@ fn runs(cluster: &Cluster, host: &HostName) -> BTreeMap<DiskName, (RunName, Proc
         let holder = record.attachments.holder().filter(|it| it.host == *host)?;
         let run = (record.run_name(holder.run()), holder.process()?);
         Some((record.name.clone(), run))
+    });
+    runs.collect()
+}
+
+fn latest(cluster: &Cluster, host: &HostName) -> Stamp {
+    let runs = cluster.catalog.on_host(host).filter_map(|record| {
+        let holder = record.attachments.holder().filter(|it| it.host == *host)?;
+        (!record.deleted).then(|| (record.name.clone(), record.run_name(holder.run())))
     });
     runs.collect()
 }

@@ -197,11 +197,18 @@ fn evidence(
         let status = cluster.libvirt(host).filter(|_| result.is_ok());
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
+    let source = seen(&entry.host, Stage::Watching)?;
+    let destination = seen(&migration.to, Stage::Receiving)?;
+    // A restored registry may still have a definition on its way that has since come back, and has been given the disks.
+    let is_undone = migration.is_offline
+        && source != Seen::Absent
+        && succession::disks(cluster, migration) == Disks::Lost
+        && vms::holds_its_disks(cluster, vm, &entry.host);
     Some(Evidence {
-        source: seen(&entry.host, Stage::Watching)?,
-        destination: seen(&migration.to, Stage::Receiving)?,
+        source,
+        destination,
         disks: (migration.is_live()).then(|| succession::disks(cluster, migration)),
-        is_confirmed: migration.is_confirmed(),
+        is_confirmed: migration.is_confirmed() && !is_undone,
         has_failed: matches!(migration.result, Some(Err(_))),
         is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
     })

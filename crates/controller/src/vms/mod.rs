@@ -34,14 +34,15 @@ pub(crate) use adoption::{
 pub(crate) use input::MachineInput;
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};
 pub(crate) use migration::{is_called_off, start_migration};
-pub(crate) use observation::{forget_machine, note_service, note_unwatched, observe, watched_on};
-pub(crate) use restart::{has_usable_definition, order_restart, restart_machine};
+pub(crate) use observation::{forget_machine, note_service, observe};
+pub(crate) use restart::{arrived_on, has_usable_definition, order_restart, restart_machine};
 pub(crate) use state::{
-    are_disks_settled, has_all_disks, is_lent, libvirt_problem, on_vhost_user, vm_host, vms_on,
+    are_disks_settled, has_surveyed, holds_its_disks, is_lent, libvirt_problem, on_vhost_user,
+    vm_host, vms_on,
 };
 pub(crate) use succession::hand_over;
 use tidewater_ownership::{Change, DiskRecord, HostName};
-pub(crate) use view::{machine_error, vm};
+pub(crate) use view::{machine_error, vm, why_down};
 pub(crate) use vm_move::{choose_host, follow, order_vm_move};
 
 use crate::cluster::Cluster;

@@ -1,14 +1,14 @@
 //! Keeps the machines' entries in step with what one host's libvirt service reports.
 
 use tidewater_api::agent::RegistryMark;
-use tidewater_api::libvirt::{Definition, Domain, DomainState};
+use tidewater_api::libvirt::{Definition, Domain, DomainState, Report};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 
 use super::{detach, has_usable_definition, revise_each, store};
 use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::fleet::LibvirtStatus;
-use crate::store::{HostEntry, NamedMachine, RegistryUpdate, Versioned, VmEntry};
+use crate::store::{HostEntry, RegistryUpdate, Versioned, VmEntry};
 use crate::vms;
 
 /// The updates that the latest report of `host` calls for.
@@ -38,32 +38,6 @@ pub(crate) fn note_service(cluster: &Cluster, host: &HostName) -> Option<Registr
     Some(cluster.new_update().replace(host, Some(entry), &noted))
 }
 
-/// The updates that note the adopted guests whose host runs on without its libvirt service. A host that fails
-/// loses both at once, and its agent is missed first.
-pub(crate) fn note_unwatched(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate> {
-    let has_stopped = cluster.libvirt(host).is_some_and(|it| it.report.is_last);
-    let is_blind = cluster.is_up(host) && (cluster.is_libvirt_down(host) || has_stopped);
-    let adopted = watched_on(cluster, host).take_while(|_| is_blind);
-    let note = |(vm, entry): NamedMachine| {
-        let unwatched = VmEntry {
-            is_unwatched: true,
-            ..entry.value.clone()
-        };
-        store(cluster, vm, &unwatched)
-    };
-    adopted.map(note).collect()
-}
-
-/// The adopted machines that run on `host`, and that its libvirt service has watched without a break.
-pub(crate) fn watched_on<'a>(
-    cluster: &Cluster<'a>,
-    host: &HostName,
-) -> impl Iterator<Item = NamedMachine<'a>> {
-    (cluster.catalog.machines.concerning(host)).filter(move |(_, it)| {
-        it.host == *host && it.adoption.is_some() && it.is_running && !it.is_unwatched
-    })
-}
-
 /// Makes the disks that a running domain uses part of its VM, if they belong to none, or to a machine that
 /// has given them up. The hook labels disks too, but it is not run for a disk that is plugged in later.
 fn label<'a>(
@@ -78,8 +52,13 @@ fn label<'a>(
         .filter_map(|disk| cluster.catalog.named(disk));
     let unlabelled = records.filter(move |record| {
         let is_given_up = |other: &str| {
-            let entry = cluster.catalog.machines.get(other).filter(|_| other != vm);
-            entry.is_some_and(|entry| !entry.is_in_transit() && entry.is_without(record.id))
+            let entry = cluster
+                .catalog
+                .machines
+                .stored(other)
+                .filter(|_| other != vm);
+            entry
+                .is_some_and(|it| it.is_absent || (!it.is_in_transit() && it.is_without(record.id)))
         };
         record.vm.as_deref().is_none_or(is_given_up)
             && record.attachments.on(host).is_some()
@@ -90,7 +69,11 @@ fn label<'a>(
         // Of two domains with one name, only the one that gets the entry may give its disks that label.
         let update = match cluster.catalog.machines.get(vm) {
             Some(entry) => cluster.new_update().expect(vm, Some(entry)),
-            None => store(cluster, vm, &described(cluster, &VmEntry::on(host), domain)),
+            None => store(
+                cluster,
+                vm,
+                &described(cluster, vm, &VmEntry::on(host), domain),
+            ),
         };
         let label = [Change::SetVm(Some(vm.to_owned()))];
         revise_within(cluster, update, record, &label, None).ok()
@@ -106,13 +89,42 @@ pub(crate) fn forget_machine(cluster: &Cluster, vm: &str) -> RegistryUpdate {
         .note(format!("{vm} has no machine any more"))
 }
 
-/// `entry` with what the report says of its `domain`.
-fn described(cluster: &Cluster, entry: &VmEntry, domain: &Domain) -> VmEntry {
+/// Whether the guest of `domain` runs, or would but for a fault. One that has ended with its host is started again if
+/// it is marked for autostart, or by the failover of a host that has come back without its agent.
+fn should_run(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> bool {
+    let is_due = |report: &Report| {
+        let is_interrupted = entry.is_running && report.interrupted.contains(vm);
+        match domain.autostart || entry.settling.is_some_and(|it| it.autostart) {
+            true => is_interrupted || report.deferred.contains(vm),
+            false => is_interrupted && !cluster.is_up(&entry.host),
+        }
+    };
+    domain.state.is_active()
+        || (!domain.is_saved
+            && cluster
+                .libvirt(&entry.host)
+                .is_some_and(|it| is_due(&it.report)))
+}
+
+/// The value of [`VmEntry::may_have_overlay`] for a `domain` in `report`.
+fn may_have_overlay(report: &Report, vm: &str, domain: &Domain) -> bool {
+    let is_on_nbd = |disk: &DiskName| {
+        !report.on_vhost_user.contains(disk) || report.on_nbd.iter().any(|(it, _)| it == disk)
+    };
+    domain.state.is_active()
+        && domain.disks.iter().any(is_on_nbd)
+        && !report.without_overlays.contains(vm)
+}
+
+/// `entry` with what the report of its host says of its `domain`.
+fn described(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> VmEntry {
     let disks = (domain.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
+    let status = cluster.libvirt(&entry.host);
     VmEntry {
         uuid: domain.uuid.clone(),
         disks: disks.map(|record| record.id).collect(),
-        is_running: domain.state.is_active(),
+        is_running: should_run(cluster, vm, entry, domain),
+        may_have_overlay: status.is_none_or(|it| may_have_overlay(&it.report, vm, domain)),
         may_be_paused: domain.state == DomainState::Paused,
         memory_bytes: domain.memory_bytes,
         autostart: domain.autostart,
@@ -137,7 +149,7 @@ fn refresh(
     match cluster.domain(&entry.host, vm) {
         Some(domain) if domain.is_unread => {
             let current = VmEntry {
-                is_running: domain.state.is_active(),
+                is_running: should_run(cluster, vm, entry, domain),
                 ..entry.value.clone()
             };
             (current != entry.value).then(|| store(cluster, vm, &current))
@@ -146,8 +158,7 @@ fn refresh(
             let is_bypassed = |disk: &&DiskName| status.report.bypassed.contains(*disk);
             let mut current = VmEntry {
                 bypassed: domain.disks.iter().find(is_bypassed).cloned(),
-                is_unwatched: entry.is_unwatched && status.report.is_last,
-                ..described(cluster, entry, domain)
+                ..described(cluster, vm, entry, domain)
             };
             let is_done = |task| status.outcome(task).is_some_and(Result::is_ok);
             current.settling.take_if(|it| is_done(it.task));
@@ -210,10 +221,15 @@ fn clear_leftover(
     let mut cleared = entry.clone();
     let task = cleared.leftovers.remove(host)?;
     let update = store(cluster, vm, &cleared);
-    if vms::has_all_disks(cluster, vm, host) {
+    vms::has_surveyed(cluster, host).then_some(())?;
+    if vms::holds_its_disks(cluster, vm, host) {
         return vms::are_disks_settled(cluster, vm).then_some(update);
     }
     status.outcome(task)?.as_ref().ok()?;
+    // The host had removed that leftover before the registry was restored, and this domain is a later one.
+    if cluster.domain(host, vm).is_some() {
+        return Some(update);
+    }
     let update = update.note(format!("the leftover of {vm} on {host} is removed"));
     revise_each(cluster, update, vm, |it| detach(cluster, vm, it, host)).ok()
 }
@@ -244,10 +260,11 @@ fn discover(
         && vms::are_disks_settled(cluster, vm);
     is_here.then(|| {
         let former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
-        let found = VmEntry {
+        let moved = VmEntry {
             host: host.clone(),
-            ..described(cluster, &former, domain)
+            ..former
         };
+        let found = described(cluster, vm, &moved, domain);
         store(cluster, vm, &found).note(format!("{vm} is found on {host}"))
     })
 }

@@ -4,6 +4,8 @@ use tidewater_api::EvacuationState;
 use tidewater_api::libvirt::TaskId;
 use tidewater_ownership::{AttachMode, Change, HostName};
 
+use super::migration::arrive;
+use super::state::has_lost_restart;
 use super::succession::{Disks, disks};
 use super::{store, unconfirmed_switch};
 use crate::changes::random_id;
@@ -12,14 +14,14 @@ use crate::cluster::Cluster;
 use crate::disks::revise_within;
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Migration, RegistryUpdate, VmEntry};
+use crate::store::{RegistryUpdate, VmEntry};
 use crate::vms;
 
 /// The update that has the machine of `vm` defined on `to`, and started there if it was running. The
 /// domain on its old host is removed once that has succeeded and that host has returned.
 ///
 /// The disks must be attached to no other host than `to`, at the latest by the same transaction. There is no update if the VM is only a
-/// label, or if its machine is settled on `to` already.
+/// label, or if its machine is settled on `to` already. A guest that has just migrated there carries on.
 pub(crate) fn restart_machine(
     cluster: &Cluster,
     vm: &str,
@@ -30,6 +32,15 @@ pub(crate) fn restart_machine(
         .machines
         .stored(vm)
         .filter(|it| it.host != *to || it.is_absent || it.migration.is_some())?;
+    if let Some(migration) = &entry.migration
+        && arrived_on(cluster, vm, entry) == Some(to)
+    {
+        let mut arrived = entry.value.clone();
+        let resume = migration.is_held || entry.settling.is_some_and(|it| it.resume);
+        arrive(cluster, &mut arrived, migration, resume);
+        arrived.leftovers.insert(entry.host.clone(), random_id());
+        return Some(store(cluster, vm, &arrived).note(format!("{vm} carries on on {to}")));
+    }
     let last_ran_on = match entry.restart {
         Some(_) => (entry.last_ran_on.clone()).filter(|_| has_failed_to_start(cluster, vm, entry)),
         None => entry.migration.is_none().then(|| entry.host.clone()),
@@ -37,7 +48,7 @@ pub(crate) fn restart_machine(
     let mut next = VmEntry {
         last_ran_on,
         is_absent: false,
-        is_unwatched: false,
+        may_have_overlay: false,
         settling: None,
         host: to.clone(),
         migration: None,
@@ -52,6 +63,27 @@ pub(crate) fn restart_machine(
     next.leftovers.remove(to);
     let note = format!("{vm} is to restart on {to}, in place of {}", entry.host);
     Some(store(cluster, vm, &next).note(note))
+}
+
+/// The destination of the machine's migration, if that has been given the disks and its guest is not known to be lost.
+/// Without a handover, the memory there may be out of date.
+pub(crate) fn arrived_on<'a>(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &'a VmEntry,
+) -> Option<&'a HostName> {
+    let migration = entry.migration.as_ref().filter(|it| it.is_live())?;
+    let to = &migration.to;
+    let may_have_guest = match cluster.libvirt(to) {
+        Some(_) => (cluster.domain(to, vm)).is_some_and(|it| it.state.is_active() || it.is_saved),
+        None => true,
+    };
+    let mut holders =
+        (cluster.catalog.records(&migration.disks)).filter_map(|it| it.attachments.holder());
+    let has_arrived = disks(cluster, migration) == Disks::HandedOver
+        && !cluster.is_known_down(to)
+        && (may_have_guest || holders.any(|it| it.has_local_process()));
+    has_arrived.then_some(to)
 }
 
 /// Whether the machine is to be restarted, and its new host says that the latest try has failed.
@@ -101,12 +133,15 @@ pub(crate) fn order_restart(
     } else if cluster.has_namesake(to, vm) {
         return refuse(namesake_problem(to, vm));
     }
+    let arrived = arrived_on(cluster, vm, entry);
+    if let Some(there) = arrived.filter(|there| *there != to) {
+        return refuse(format!(
+            "its guest has migrated to {there}. Run `tidewater vm restart {vm} --host {there}` to keep it"
+        ));
+    }
     // The restart would take a guest that has been fenced for the new one.
-    let has_arrived = |it: &Migration| it.to == *to && disks(cluster, it) == Disks::HandedOver;
     let old = cluster.domain(to, vm).filter(|it| it.state.is_active());
-    if !entry.migration.as_ref().is_some_and(has_arrived)
-        && old.is_some_and(|it| it.is_unread || !it.disks.is_empty())
-    {
+    if arrived.is_none() && old.is_some_and(|it| it.is_unread || !it.disks.is_empty()) {
         return refuse(format!(
             "an old guest of it still runs on {to}. Run `virsh destroy {vm}` there first"
         ));
@@ -159,11 +194,7 @@ pub(super) fn finish(
         return Some(redirected);
     }
     let outcome = cluster.libvirt(&entry.host).and_then(|it| it.outcome(task));
-    let is_elsewhere = cluster.catalog.of_vm(vm).any(|record| {
-        let attachments = &record.attachments;
-        !attachments.live().is_empty() && attachments.on(&entry.host).is_none()
-    });
-    let is_pointless = is_elsewhere && vms::are_disks_settled(cluster, vm);
+    let is_pointless = has_lost_restart(cluster, vm, entry) && vms::are_disks_settled(cluster, vm);
     let ended = VmEntry {
         restart: None,
         last_ran_on: None,

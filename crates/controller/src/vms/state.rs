@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::disks::has_guest;
@@ -42,11 +42,34 @@ pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostNam
     )
 }
 
-/// Whether every disk of `vm` has an attachment to `host` that is not fenced. One disk proves nothing,
-/// because a disk that was lost with its host keeps its attachment there.
-pub(crate) fn has_all_disks(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
-    let mut records = cluster.catalog.of_vm(vm).peekable();
-    records.peek().is_some() && records.all(|record| record.attachments.on(host).is_some())
+/// Whether the domain of `vm` on `host` has lost none of its disks, and so is the VM's machine whatever the entry says.
+///
+/// The entry may have been restored from a backup, so this rests on the attachments and on what the host reports.
+/// One disk proves nothing, because a disk that was lost with its host keeps its attachment there.
+pub(crate) fn holds_its_disks(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
+    let domain = cluster.domain(host, vm);
+    let of_guest = domain.and(cluster.libvirt(host));
+    let of_guest = of_guest.and_then(|it| it.report.guest_disks.get(vm));
+    let defined = domain.map_or(&[][..], |it| &it.disks);
+    holds(cluster, vm, host, of_guest.map_or(defined, Vec::as_slice))
+}
+
+/// Whether `host` holds some of these `disks` of `vm`, and no other host holds any. If none is named, as in a domain
+/// that runs on overlays, those count that the machine was last seen to use.
+pub(super) fn holds(cluster: &Cluster, vm: &str, host: &HostName, disks: &[DiskName]) -> bool {
+    let entry = cluster.catalog.machines.stored(vm);
+    let used = cluster.catalog.of_vm(vm).filter(|record| match disks {
+        [] => entry.is_none_or(|it| !it.is_without(record.id)),
+        named => named.contains(&record.name),
+    });
+    let holders = used.filter_map(|record| Some(&record.attachments.holder()?.host));
+    BTreeSet::from_iter(holders) == BTreeSet::from([host])
+}
+
+/// Whether the disks that the machine uses have been attached elsewhere since its restart was ordered.
+pub(super) fn has_lost_restart(cluster: &Cluster, vm: &str, entry: &VmEntry) -> bool {
+    let mut used = (cluster.catalog.of_vm(vm)).filter(|it| !entry.is_without(it.id));
+    used.any(|it| !it.attachments.live().is_empty() && it.attachments.on(&entry.host).is_none())
 }
 
 /// Whether a disk that has the label `vm` is in use on `host` by another guest than that VM's machine.
@@ -74,6 +97,12 @@ pub(crate) fn on_vhost_user<'a>(
     let disks =
         disks.filter(|disk| status.is_some_and(|it| it.report.on_vhost_user.contains(disk)));
     (disks.filter_map(|disk| Some(&cluster.catalog.named(disk)?.value))).collect()
+}
+
+/// Whether `host` has listed its domains since the registry last started cold.
+pub(crate) fn has_surveyed(cluster: &Cluster, host: &HostName) -> bool {
+    let generation = cluster.catalog.mark().generation;
+    (cluster.libvirt(host)).is_some_and(|it| it.report.surveyed_after.generation == generation)
 }
 
 /// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.

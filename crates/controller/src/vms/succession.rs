@@ -225,16 +225,17 @@ pub(super) fn resume(
     };
     let latest = record.run_name(holder.run());
     match (&request.memory, request.stamp.get(disk)) {
+        // An operator's word only makes up for what is not known.
+        (_, Some(saved)) if *saved != latest => {
+            let since = "has been used, attached elsewhere or started from an older copy since";
+            return refuse(format!("{disk} {since}"), "");
+        }
         (Some(SavedMemory::Trusted), _) => {}
         (_, None) => {
             return refuse(
                 format!("it does not say which run of {disk} it is from"),
                 &trust,
             );
-        }
-        (_, Some(saved)) if *saved != latest => {
-            let since = "has been used, attached elsewhere or started from an older copy since";
-            return refuse(format!("{disk} {since}"), "");
         }
         (None, _) => {
             return refuse(

@@ -116,6 +116,48 @@ pub(crate) fn machine_error(cluster: &Cluster, entry: &VmEntry) -> Option<String
     ))
 }
 
+/// Why a machine that should run does not, with the next step. A restart that fails has a [`machine_error`] instead.
+pub(crate) fn why_down(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<String> {
+    let host = &entry.host;
+    if !entry.is_running || entry.is_novas() {
+        return None;
+    }
+    let groups = (cluster.catalog.failovers.get(host).into_iter()).flat_map(|it| &it.groups);
+    let mut own = groups.filter(|group| group.vm.as_deref() == Some(vm));
+    if let Some(why) = own.find_map(|group| group.restart.as_ref()?.as_ref().err())
+        && !entry.is_absent
+        && !vms::holds_its_disks(cluster, vm, host)
+    {
+        return Some(format!(
+            "the failover of {host} has not started it, because {why}"
+        ));
+    }
+    let Some(status) = cluster.libvirt(host) else {
+        return (cluster.is_known_down(host) && cluster.is_libvirt_down(host)).then(|| {
+            format!(
+                "{host} does not answer. If it has failed, run `tidewater failover --host {host}`"
+            )
+        });
+    };
+    if entry.is_in_transit() || cluster.is_domain_active(host, vm) {
+        None
+    } else if status.report.deferred.contains(vm) {
+        Some(format!(
+            "its start on {host} has been put off, and is being tried again. `virsh start {vm}` there says why"
+        ))
+    } else if !status.report.interrupted.contains(vm) {
+        None
+    } else if !entry.is_absent {
+        Some(format!(
+            "its guest ended when {host} stopped. Run `virsh start {vm}` there"
+        ))
+    } else {
+        entry.autostart.then(|| {
+            format!("{host} has stopped, and has lost its domain. Run `tidewater vm restart {vm} --host {host}`")
+        })
+    }
+}
+
 fn migration_note(cluster: &Cluster, entry: &VmEntry, migration: &Migration) -> Option<String> {
     let mut hosts = [&entry.host, &migration.to].into_iter();
     if let Some(silent) = hosts.find(|host| cluster.is_libvirt_down(host)) {

@@ -18,7 +18,7 @@ on_both_registries!(
     a_vm_that_is_being_adopted_is_not_let_into_another_host,
     a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart,
     an_adoption_that_does_not_catch_up_raises_an_alert,
-    an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover,
+    an_adopted_vm_that_still_runs_on_nbd_is_not_started_by_a_failover,
 );
 
 /// Reports once that web is running with these `bypassed` disks, and that each task for which there is an
@@ -196,21 +196,20 @@ async fn an_adoption_that_does_not_catch_up_raises_an_alert(cluster: Cluster) {
     assert!(alert.await.message.contains("the adoption of web"));
 }
 
-async fn an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover(mut cluster: Cluster) {
+async fn an_adopted_vm_that_still_runs_on_nbd_is_not_started_by_a_failover(mut cluster: Cluster) {
     adopt(&cluster, &["vda"]).await.unwrap();
     define(&cluster, &["web-vda"]).await;
-    let report = async |is_last| {
-        let edit = |report: &mut Report| (report.bypassed, report.is_last) = ([].into(), is_last);
+    let report = async || {
+        let edit = |report: &mut Report| report.bypassed.clear();
         report_edited(&cluster, &["web-vda"], |_| Some(Ok(String::new())), edit).await
     };
     until(async || {
-        report(false).await?;
+        report().await?;
         (adoption_state(&cluster).await == AdoptionState::Completed).then_some(())
     })
     .await;
     cluster.hand_over("web-vda", "birch").await;
-    until(async || report(false).await).await;
-    until(async || report(true).await).await;
+    until(async || report().await).await;
     cluster.stop_until_down("ash").await;
 
     let (client, ash) = (&cluster.client, name("ash"));
@@ -232,10 +231,7 @@ async fn an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover(mut clu
         (vm.error.is_some() || has_left).then_some(vm)
     });
     let error = vm.await.error.unwrap_or_default();
-    assert!(
-        error.contains("ran on while the libvirt service"),
-        "{error}"
-    );
+    assert!(error.contains("it was running on NBD"), "{error}");
 }
 
 /// Restores the registry to when web-vda had no copy yet, while ash has no trace of that disk.

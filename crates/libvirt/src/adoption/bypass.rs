@@ -11,12 +11,13 @@
 //! that disk, as it is after `blockcommit --pivot`. The hook refuses a domain that names a marked disk.
 //! A power cut may come before either has looked, and `watermark` covers that.
 //!
-//! A domain that is defined on NBD is in the same position just after a migration, and `renamed` lists its disks.
+//! Any other disk on NBD is in the same position while the two definitions differ, and `renamed` lists those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use tidewater_api::libvirt::DomainState;
 use tidewater_ownership::DiskName;
 use tokio::time::{Instant, sleep};
 
@@ -72,7 +73,8 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
     Err(format!(
         "{disk} lacks the guest's latest writes, because a snapshot or a block copy has put the guest \
          on other storage, which {path} names. Copy those writes to {disk} and remove {path}, or give \
-         the domain that storage with `virsh edit`",
+         the domain that storage with `virsh edit`. But if {disk} was unplugged, and that storage was \
+         plugged in in its place, copy nothing and only remove {path}",
         path = mark.0.display()
     ))
 }
@@ -126,12 +128,33 @@ pub(crate) fn forget_earlier_renaming(host: &Host, vm: &str, xml: &str) -> Outco
     renamed::retain(host, vm, |target, disk| disks.get(target) == Some(disk)).map(drop)
 }
 
-/// Stops watching the renamed disks that the stored definition has caught up with. `xml` is the running domain, as
+/// Watches the disks that `vm` runs with on NBD, because its stored definition is about to get other exports. The
+/// caller holds the service's `editing`.
+pub(crate) async fn note_redefinition(host: &Host, virsh: &Virsh, vm: &str) -> Outcome<()> {
+    if !virsh.state(vm).await?.is_some_and(DomainState::is_active) {
+        return Ok(());
+    }
+    let mut disks = Definition::parse(&running_xml(virsh, vm).await?)?.nbd_disks();
+    disks.extend(renamed::read(host, vm)?);
+    renamed::write(host, vm, &disks)
+}
+
+/// Watches just those disks on NBD in which the stored definition differs from `xml`. That is the running domain, as
 /// the marks have it. Returns whether the domain has to be looked at again.
-pub(super) async fn end_renaming(host: &Host, virsh: &Virsh, vm: &str, xml: &str) -> Outcome<bool> {
-    if renamed::read(host, vm)?.is_empty() {
+pub(super) async fn compare_definitions(
+    service: &Service,
+    virsh: &Virsh,
+    vm: &str,
+    xml: &str,
+) -> Outcome<bool> {
+    let (host, running) = (&service.config.host, Definition::parse(xml)?);
+    let mut disks = running.nbd_disks();
+    if disks.is_empty() && renamed::read(host, vm)?.is_empty() {
         return Ok(false);
     }
+    let Ok(_editing) = service.editing.try_lock() else {
+        return Ok(true);
+    };
     // libvirt shows a transient domain's running XML in place of the stored one.
     let stored = match virsh.names("--persistent").await?.contains(vm) {
         true => stored_xml(virsh, vm).await?,
@@ -141,17 +164,19 @@ pub(super) async fn end_renaming(host: &Host, virsh: &Virsh, vm: &str, xml: &str
     if running_xml(virsh, vm).await? != xml {
         return Ok(true);
     }
-    let (running, stored) = (Definition::parse(xml)?, Definition::parse(&stored)?);
+    let stored = Definition::parse(&stored)?;
     // A snapshot that came just after it has changed both, and so has bypassed nothing.
     let is_shared = |target: &str| running.shares_overlay_with(&stored, target);
-    for (target, disk) in renamed::read(host, vm)? {
-        if is_shared(&target) {
-            mark(host, &disk).clear()?;
-        }
+    let watched = renamed::read(host, vm)?;
+    for (_, disk) in watched.iter().filter(|(target, _)| is_shared(target)) {
+        mark(host, disk).clear()?;
     }
-    renamed::retain(host, vm, |target, _| {
-        !running.agrees_with(&stored, target) && !is_shared(target)
-    })
+    disks.extend(watched.clone());
+    disks.retain(|target, _| !running.agrees_with(&stored, target) && !is_shared(target));
+    match disks == watched {
+        true => Ok(false),
+        false => renamed::write(host, vm, &disks).map(|()| true),
+    }
 }
 
 /// Handles a domain that is about to start. It has adopted disks if it migrates here, or is restored.
@@ -197,14 +222,16 @@ pub(super) async fn set_note(virsh: &Virsh, vm: &str, note: &str) -> Outcome<()>
 }
 
 /// Adds one disk to the note that an earlier version has adopted, and so has not noted. Such a disk is on NBD
-/// in the running domain, whose `xml` this is, and on vhost-user in the stored one. Returns whether there was one.
+/// in the running domain, whose `xml` this is, and on vhost-user in the stored one. Or takes the unplugged disks out
+/// of the note, because their targets may be used again. Returns whether it has changed the note.
 pub(super) async fn complete_note(
     service: &Service,
     virsh: &Virsh,
     vm: &str,
     xml: &str,
 ) -> Outcome<bool> {
-    if Definition::parse(xml)?.unnoted_targets().is_empty() {
+    let seen = Definition::parse(xml)?;
+    if seen.unnoted_targets().is_empty() && seen.adopted_note_without_unplugged().is_none() {
         return Ok(false);
     }
     let _editing = (service.editing.try_lock()).map_err(|_| "a definition is being edited")?;
@@ -217,7 +244,8 @@ pub(super) async fn complete_note(
             && stored.adopted_note_with(target).is_none()
     };
     let target = running.unnoted_targets().into_iter().find(is_adopted);
-    match target.and_then(|target| running.adopted_note_with(target)) {
+    let completed = || running.adopted_note_with(target?);
+    match running.adopted_note_without_unplugged().or_else(completed) {
         Some(note) => set_note(virsh, vm, &note).await.map(|()| true),
         None => Ok(false),
     }
@@ -277,7 +305,7 @@ async fn look(
         Outcome::Ok(is_complete)
     };
     let noted = match note() {
-        Ok(true) => (end_renaming(host, virsh, vm, &xml).await).map(|is_due| !is_due),
+        Ok(true) => (compare_definitions(service, virsh, vm, &xml).await).map(|is_due| !is_due),
         other => other,
     };
     (noted.inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")))

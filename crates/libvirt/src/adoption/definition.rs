@@ -11,7 +11,7 @@ use tidewater_ownership::{DiskId, DiskName};
 
 use super::renamed::Renamed;
 use crate::virsh::Outcome;
-use crate::xml::is_local_disk;
+use crate::xml::{is_local_disk, is_novas};
 
 /// The agent puts a disk's NBD socket beside its vhost-user socket, and these extensions differ.
 pub(super) const NBD_EXTENSION: &str = "nbd";
@@ -209,14 +209,14 @@ impl<'a> Definition<'a> {
             return None;
         }
         let others = self.adopted().filter(|(known, _)| *known != target);
-        let disks = others.chain([(target, name)]).map(|(target, name)| {
-            format!(
-                "<disk target='{}' name='{}'/>",
-                escape(target),
-                escape(name)
-            )
-        });
-        Some(format!("<adopted>{}</adopted>", String::from_iter(disks)))
+        Some(adopted_note(others.chain([(target, name)])))
+    }
+
+    /// The note of the adopted disks without those that have been unplugged, if any has.
+    pub(super) fn adopted_note_without_unplugged(&self) -> Option<String> {
+        let is_plugged = |(target, _): &(&str, &str)| self.disk(target).is_some();
+        (!self.adopted().all(|it| is_plugged(&it)))
+            .then(|| adopted_note(self.adopted().filter(is_plugged)))
     }
 
     /// The targets that QEMU has on a disk's NBD socket, and that the note of the adopted disks lacks.
@@ -226,7 +226,7 @@ impl<'a> Definition<'a> {
         Vec::from_iter(targets.filter(|it| self.adopted_note_with(it).is_some()))
     }
 
-    /// The Tidewater disk at each target that QEMU has on NBD.
+    /// The Tidewater disk at each target that QEMU has on NBD. Nova's domains are left alone.
     pub(super) fn nbd_disks(&self) -> Renamed {
         let named = |disk| {
             Some((
@@ -234,15 +234,21 @@ impl<'a> Definition<'a> {
                 nbd_disk_of(disk)?.parse().ok()?,
             ))
         };
-        self.disks().filter_map(named).collect()
+        let is_own = !is_novas(self.0.root_element());
+        self.disks().filter(|_| is_own).filter_map(named).collect()
     }
 
-    /// Whether `target` has been unplugged from this running domain, or is on the same export as in `stored`.
+    /// Whether `target` has been unplugged from this running domain, or is on the same export and server as in `stored`.
     pub(super) fn agrees_with(&self, stored: &Self, target: &str) -> bool {
         let Some(disk) = self.disk(target) else {
             return true;
         };
-        nbd_disk_of(disk).is_some() && export_of(disk) == stored.disk(target).and_then(export_of)
+        let place = |disk| {
+            let server = child(disk, "source").and_then(|it| child(it, "host"));
+            let server = ["name", "port", "socket"].map(|it| server?.attribute(it));
+            (export_of(disk), server)
+        };
+        nbd_disk_of(disk).is_some() && Some(place(disk)) == stored.disk(target).map(place)
     }
 
     /// Whether this running domain and `stored` have both been put on the same file or device at `target`.
@@ -345,6 +351,15 @@ impl<'a> Definition<'a> {
     }
 }
 
+/// The note that lists these targets, each with the name of its adopted disk.
+fn adopted_note<'a>(disks: impl Iterator<Item = (&'a str, &'a str)>) -> String {
+    let disks = disks.map(|(target, name)| {
+        let (target, name) = (escape(target), escape(name));
+        format!("<disk target='{target}' name='{name}'/>")
+    });
+    format!("<adopted>{}</adopted>", String::from_iter(disks))
+}
+
 /// The destination that `virsh blockcopy` is given: `export`, on the NBD socket beside `socket`.
 /// Without `discard`, QEMU would write out every hole of the original.
 pub(super) fn copy_destination(socket: &Path, export: &str) -> String {
@@ -437,6 +452,35 @@ mod tests {
             "{after}"
         );
         assert_eq!(rewritten(&after), None);
+    }
+
+    fn on_nbd(disk: &str, server: &str) -> String {
+        let source =
+            format!("<source name='follow/{disk}@1-aa/1'><host name='{server}'/></source>");
+        format!("{source}<target dev='vdb'/>")
+    }
+
+    #[test]
+    fn two_names_of_one_server_are_different_storage() {
+        let [named, numbered] = ["ash", "10.0.0.1"].map(|it| domain("", &on_nbd("data", it)));
+        let [named, numbered] = [&named, &numbered].map(|it| Definition::parse(it).unwrap());
+        assert!(named.agrees_with(&named, "vdb"));
+        assert!(!named.agrees_with(&numbered, "vdb"));
+    }
+
+    #[test]
+    fn an_unplugged_disk_is_not_bypassed_by_the_next_one_at_its_target() {
+        let noted = |note: &str, disk: &str| {
+            let note = note.replace("<adopted>", "<adopted xmlns='urn:tidewater:adopted'>");
+            domain(&format!("<metadata>{note}</metadata>"), disk)
+        };
+        let unplugged = noted(&adopted_note([("vdb", "data")].into_iter()), ORIGINAL);
+        let unplugged = Definition::parse(&unplugged).unwrap();
+        let note = unplugged.adopted_note_without_unplugged().unwrap();
+        let refilled = noted(&note, &on_nbd("spare", "ash"));
+        let refilled = Definition::parse(&refilled).unwrap();
+        assert_eq!(refilled.bypasses(&Renamed::new()), []);
+        assert_eq!(refilled.adopted_note_without_unplugged(), None);
     }
 
     #[test]

@@ -1,6 +1,6 @@
-//! Remembers the disks whose NBD exports the hook has renamed in a running domain, but not in its stored definition.
+//! Remembers the disks that a running domain has on NBD, and that its stored definition names otherwise or not at all.
 //!
-//! Until the two name the same export again, libvirt leaves the stored definition out of a snapshot, just as it
+//! Until the two name the same export and server, libvirt leaves the stored definition out of a snapshot, just as it
 //! does after an adoption. So `bypass` watches these disks for that long. The list is a file and no note in the
 //! domain, because libvirt stores the hook's XML for good if the domain migrates while it is shut off.
 

@@ -230,7 +230,7 @@ async fn a_renamed_export_is_watched_until_the_stored_definition_has_it() {
         };
         bypass::note_renaming(host, "web", &show(SWITCHED).await).unwrap();
         let xml = show(running).await;
-        (bypass::end_renaming(host, virsh, "web", &xml).await).unwrap();
+        (bypass::compare_definitions(&service, virsh, "web", &xml).await).unwrap();
 
         bypass::note_stop(host, "web", &show(ORIGINAL).await).unwrap();
         assert_eq!(bypass::marked_disks(host).len(), usize::from(is_watched));
@@ -253,8 +253,32 @@ async fn a_snapshot_that_the_stored_definition_has_too_bypasses_no_renamed_expor
         bypass::note_switch(host, virsh, "web").await.unwrap();
         assert_eq!(bypass::marked_disks(host).len(), 1);
 
-        (bypass::end_renaming(host, virsh, "web", &xml).await).unwrap();
+        (bypass::compare_definitions(&service, virsh, "web", &xml).await).unwrap();
         bypass::note_stop(host, "web", &xml).unwrap();
         assert_eq!(bypass::marked_disks(host).len(), usize::from(is_bypassed));
+    }
+}
+
+#[tokio::test]
+async fn a_disk_on_nbd_is_watched_whoever_has_made_its_two_definitions_differ() {
+    let elsewhere = SWITCHED.replace("/vhost/", "/link/");
+    for (stored, is_redefined, is_watched) in [
+        (elsewhere.as_str(), false, true),
+        (SWITCHED, true, true),
+        (SWITCHED, false, false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let service = service(&directory);
+        let (host, virsh) = (&service.config.host, &service.virsh);
+        set_domain(&directory, SWITCHED, stored);
+        let xml = running_xml(virsh, "web").await.unwrap();
+        (bypass::compare_definitions(&service, virsh, "web", &xml).await).unwrap();
+        if is_redefined {
+            bypass::note_redefinition(host, virsh, "web").await.unwrap();
+        }
+
+        set_domain(&directory, ORIGINAL, stored);
+        bypass::note_stop(host, "web", &running_xml(virsh, "web").await.unwrap()).unwrap();
+        assert_eq!(bypass::marked_disks(host).len(), usize::from(is_watched));
     }
 }

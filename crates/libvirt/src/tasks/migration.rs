@@ -19,9 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
+use crate::deferred::Deferred;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
-use crate::{ends, handovers};
+use crate::{ends, handovers, lives};
 
 /// How often libvirt is asked whether a domain is still busy.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -319,17 +320,18 @@ async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
 
 /// Waits for the end of a migration to this host, and marks the domain for autostart if it has come. It does not wait
 /// for a migration onward, whose hook waits for the verdict on this one.
-pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
-    await_no_job(virsh, vm, "Incoming migration").await?;
-    keep(virsh, vm, autostart).await
+pub(super) async fn receive(run: &Run, vm: &str, autostart: bool) -> Outcome<()> {
+    await_no_job(&run.virsh, vm, "Incoming migration").await?;
+    keep(run, vm, autostart).await
 }
 
 /// Like [`receive`], once the other host has been detached. libvirt leaves a guest paused if it cannot tell
 /// whether that runs elsewhere, and now it is known not to. A guest that an operator has paused stays so.
 /// One that `is_held` was made to arrive paused, which libvirt shows as an operator's pause.
-pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool, is_held: bool) -> Outcome<()> {
+pub(super) async fn settle(run: &Run, vm: &str, autostart: bool, is_held: bool) -> Outcome<()> {
+    let virsh = &run.virsh;
     await_idle(virsh, vm).await?;
-    keep(virsh, vm, autostart).await?;
+    keep(run, vm, autostart).await?;
     if virsh.state(vm).await? == Some(DomainState::Paused)
         && (is_held || (virsh.on(vm, "domstate", &["--reason"]).await?).contains("(migrating)"))
     {
@@ -339,12 +341,18 @@ pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool, is_held: bo
 }
 
 /// Makes the stored definition of `vm` outlast a power cut, if it has one, and marks it for `autostart`.
-pub(super) async fn keep(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
+pub(super) async fn keep(run: &Run, vm: &str, autostart: bool) -> Outcome<()> {
+    let (host, virsh) = (&run.service.config.host, &run.virsh);
     if !virsh.names("--persistent").await?.contains(vm) {
         return Ok(());
     }
     if autostart {
         virsh.on(vm, "autostart", &[]).await?;
+        // The host has booted before the mark was set, so libvirt has not started the domain.
+        if lives::interrupted(host).contains(vm) {
+            let deferred = Deferred::under(&host.run_dir).add(vm, false);
+            deferred.map_err(|why| format!("cannot note that it is to start: {why}"))?;
+        }
     }
     for directory in STORED_DIRECTORIES {
         let synced = async { tokio::fs::File::open(directory).await?.sync_all().await };

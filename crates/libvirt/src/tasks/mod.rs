@@ -1,12 +1,12 @@
 //! Carries out the tasks in the orders, each once and all at the same time, and cancels those that leave them.
 
+mod ledger;
 mod migration;
 mod restart;
 mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{Task, TaskId, TaskState};
@@ -27,10 +27,6 @@ pub(crate) struct Run {
     /// The way to libvirt, in which the name in the task stands for no namesake of its VM.
     pub virsh: Virsh,
     id: TaskId,
-    /// Whether an earlier try of a restart has defined the domain.
-    has_defined: Arc<AtomicBool>,
-    /// Whether the registry's definition came without UEFI variables.
-    lacks_variables: Arc<AtomicBool>,
     /// Fires once the task has left the orders.
     pub cancelled: CancellationToken,
 }
@@ -50,8 +46,6 @@ pub(crate) async fn keep_running(service: &Arc<Service>) {
                     service: Arc::clone(service),
                     virsh: service.virsh.clone(),
                     id,
-                    has_defined: Arc::default(),
-                    lacks_variables: Arc::default(),
                     cancelled: cancelled.clone(),
                 };
                 tokio::spawn(run.until_done());
@@ -83,7 +77,7 @@ impl Run {
         // A task that is tried again is read again, because its details may have changed.
         while let Some(task) = self.task() {
             let outcome = match self.about(task.vm()).await {
-                Ok(run) => run.carry_out(&task).await,
+                Ok(run) => run.carry_out_once(&task).await,
                 // An adoption that is done promises that nothing is being copied or switched.
                 Err(error) if matches!(task, Task::Adopt { .. } | Task::StopAdoption { .. }) => {
                     self.show_progress(format!("waiting for libvirt: {error}"));
@@ -131,6 +125,22 @@ impl Run {
         Ok(is_ordered.then_some(run).ok_or("it was called off")?)
     }
 
+    /// Carries `task` out, unless it would change a domain for the second time.
+    async fn carry_out_once(&self, task: &Task) -> Outcome {
+        let (Task::Restart { vm, .. } | Task::Remove { vm } | Task::Settle { vm, .. }) = task
+        else {
+            return self.carry_out(task).await;
+        };
+        let done = ledger::done(&self.service.config.host, self.id);
+        if !done.is_set()? {
+            self.carry_out(task).await?;
+            if let Err(error) = done.set(vm) {
+                tracing::warn!(vm, error, "cannot note that a task is done");
+            }
+        }
+        Ok(String::new())
+    }
+
     async fn carry_out(&self, task: &Task) -> Outcome {
         let virsh = &self.virsh;
         match task {
@@ -146,13 +156,13 @@ impl Run {
                 migration::judge_end(self, vm).await
             }
             Task::Receive { vm, autostart } => {
-                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
+                (self.unless_cancelled(migration::receive(self, vm, *autostart))).await
             }
             Task::Settle {
                 vm,
                 autostart,
                 resume,
-            } => (self.unless_cancelled(migration::settle(virsh, vm, *autostart, *resume))).await,
+            } => (self.unless_cancelled(migration::settle(self, vm, *autostart, *resume))).await,
             Task::Restart {
                 vm,
                 start,
@@ -169,7 +179,7 @@ impl Run {
             Task::Adopt { vm, disks } | Task::StopAdoption { vm, disks } => {
                 adoption::adopt(self, vm, disks).await
             }
-            Task::Remove { vm } => self.unless_cancelled(restart::remove(virsh, vm)).await,
+            Task::Remove { vm } => self.unless_cancelled(restart::remove(self, vm)).await,
         }
     }
 

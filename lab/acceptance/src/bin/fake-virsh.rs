@@ -9,6 +9,7 @@
 //! | `stamp` | the note that `virsh metadata` has put in the running domain |
 //! | `autostart` | the domain is marked for autostart |
 //! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot. An empty `saved` makes `destroy` save it |
+//! | `file` | memory that libvirt does not manage, which `restore` loads |
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
 //! | `ended` | why the domain's latest hypervisor has ended |
@@ -133,6 +134,7 @@ fn run(args: &[String]) -> Result<()> {
             }
             domain.remove("saved");
         }
+        "restore" => domain.start(&domain.edit("restore", &domain.get("file")?)?)?,
         "start" => domain.start(&domain.get("stored")?)?,
         "migrate" => {
             let log = fs::File::options()

@@ -446,7 +446,12 @@ fn a_domain_boots_at_once_after_an_offline_migration() -> Result<()> {
             &format!("migrate --domain web {options} {}", peer.display()),
         )?;
         let stored = std::fs::read_to_string(libvirt.path("birch", "web/stored"))?;
-        ensure!(!stored.contains("urn:tidewater"), "{stored}");
+        ensure!(
+            !stored
+                .replace(super::NO_OVERLAYS, "")
+                .contains("urn:tidewater"),
+            "{stored}"
+        );
         libvirt.virsh("birch", "start --domain web")?;
         libvirt.write("web", "birch", 2)?;
         libvirt.start_service("birch", "--memory 4G")?;

@@ -7,7 +7,9 @@ mod failovers;
 mod faults;
 mod power_off;
 mod random;
+mod reboots;
 mod restarts;
+mod restored_registry;
 mod saved_memory;
 mod starts;
 mod upgrades;
@@ -28,6 +30,9 @@ use crate::harness::{ClusterExt, run_scenario, three_hosts, words};
 const VIRSH: &str = env!("CARGO_BIN_EXE_fake-virsh");
 const HOSTS: [&str; 3] = ["ash", "birch", "cedar"];
 const LOCAL_DISK: &str = "<disk type='file'><source file='/images/web.raw'/></disk>";
+/// An operator's word, without which no failover starts a domain on NBD.
+const NO_OVERLAYS: &str =
+    "<metadata><overlays xmlns='urn:tidewater:overlays'>never</overlays></metadata>";
 
 /// The libvirt services of a cluster's three hosts, each of which has 4 GiB for VMs.
 struct Libvirt<'a> {
@@ -172,7 +177,9 @@ impl Libvirt<'_> {
 
     fn put_definition(&self, vm: &str, host: &str, devices: &str) -> Result<()> {
         let memory = "<memory unit='KiB'>1048576</memory>";
-        let xml = format!("<domain><name>{vm}</name>{memory}<devices>{devices}</devices></domain>");
+        let xml = format!(
+            "<domain>{NO_OVERLAYS}<name>{vm}</name>{memory}<devices>{devices}</devices></domain>"
+        );
         fs::create_dir_all(self.path(host, vm))?;
         fs::write(self.path(host, vm).join("draft"), xml)?;
         Ok(fs::rename(
@@ -272,6 +279,14 @@ impl Libvirt<'_> {
             ensure!(attached.all(|attached| attached == host), "{disk}");
         }
         Ok(())
+    }
+
+    fn await_alert(&self, words: &str) -> Result<()> {
+        wait_for("an alert", TIMEOUT, || {
+            let alerts = format!("{:?}", self.cluster.cli().alerts()?);
+            ensure!(alerts.contains(words), alerts);
+            Ok(())
+        })
     }
 
     fn host_of(&self, vm: &str) -> Result<String> {

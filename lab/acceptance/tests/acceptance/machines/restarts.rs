@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use tidewater_rig::{Cluster, TIMEOUT, wait_for, wait_until};
 
 use super::failovers::{fail_ash, protect};
-use super::{LOCAL_DISK, Libvirt, text, with_libvirt};
+use super::{LOCAL_DISK, Libvirt, NO_OVERLAYS, text, with_libvirt};
 use crate::harness::{ClusterExt, finish};
 
-const NETWORK_DISK: &str = "<disk type='network'><source protocol='rbd' name='data'/></disk>";
+pub(super) const NETWORK_DISK: &str =
+    "<disk type='network'><source protocol='rbd' name='data'/></disk>";
 
 /// Fails ash over, and returns the reason why `web` is not running afterwards.
 fn refused_failover(cluster: &Cluster) -> Result<String> {
@@ -20,7 +21,12 @@ fn refused_failover(cluster: &Cluster) -> Result<String> {
 
 /// Boots `web` on ash with a `foreign` device beside its own disk, and fails ash over to cedar, where the
 /// VM is not started because of `reason`.
-fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str, reason: &str) -> Result<()> {
+pub(super) fn fail_over_with(
+    cluster: &Cluster,
+    libvirt: &Libvirt,
+    foreign: &str,
+    reason: &str,
+) -> Result<()> {
     let disks = libvirt.create_disks("web", "ash", &["web"], "ash")?;
     libvirt.put_definition("web", "ash", &(disks + foreign))?;
     libvirt.virsh("ash", "autostart --domain web")?;
@@ -35,7 +41,7 @@ fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str, reason: &
     Ok(())
 }
 
-fn bring_ash_back(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
+pub(super) fn bring_ash_back(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
     cluster.node("ash").start()?;
     libvirt.start_service("ash", "--memory 4G")
 }
@@ -286,5 +292,83 @@ fn a_definition_outlives_a_domain_that_libvirt_has_lost() -> Result<()> {
         })?;
         libvirt.await_vm("web", "birch", "running")?;
         libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn only_an_operator_starts_a_vm_that_may_have_been_put_on_an_overlay() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.define("web", "ash", &["web"], "birch")?;
+        libvirt.kill_service("ash");
+        let stored = libvirt.path("ash", "web/stored");
+        fs::write(
+            &stored,
+            fs::read_to_string(&stored)?.replace(NO_OVERLAYS, ""),
+        )?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 1)?;
+        fail_ash(cluster, libvirt);
+        let refusal = refused_failover(cluster)?;
+        ensure!(refusal.contains("it was running on NBD"), refusal);
+        libvirt.await_alert("the VM web should run, but the failover")?;
+
+        wait_for("the restart", TIMEOUT, || {
+            cluster.operate("vm restart web --host birch")
+        })?;
+        libvirt.await_vm("web", "birch", "running")?;
+        libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn a_guest_that_has_been_given_its_disks_outlives_the_failover_of_its_source() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "birch")?;
+        libvirt.await_stamp("web", "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        cluster.operate("vm move web --to birch")?;
+        libvirt.await_incoming("web")?;
+        fail_ash(cluster, libvirt);
+        // The migration has died with the service here, whereas libvirt would take these last steps.
+        libvirt.set("birch", "web/suspended", true)?;
+        fs::copy(
+            libvirt.path("ash", "web/stored"),
+            libvirt.path("birch", "web/stored"),
+        )?;
+        let mut dump = libvirt.command("ash");
+        let xml = dump.args(["dumpxml", "--domain", "web"]).output()?.stdout;
+        fs::write(libvirt.path("ash", "xml"), xml)?;
+        let mut hook = std::process::Command::new("sh");
+        hook.arg(libvirt.path("ash", "hook"));
+        hook.args(["web", "release", "end", "migrated"]);
+        ensure!(
+            hook.stdin(fs::File::open(libvirt.path("ash", "xml"))?)
+                .status()?
+                .success()
+        );
+        libvirt.set("birch", "web/incoming", false)?;
+
+        cluster.operate("failover --host ash --wait")?;
+        libvirt.await_vm("web", "birch", "running")?;
+        ensure!(
+            !libvirt.path("cedar", "logs/web.log").exists(),
+            "it has booted anew"
+        );
+        libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn a_disk_of_an_undefined_vm_joins_the_vm_that_it_is_plugged_into() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        let data = libvirt.create_disks("old", "ash", &["data"], "ash")?;
+        libvirt.put_definition("old", "ash", &data)?;
+        libvirt.await_vm("old", "ash", "shut_off")?;
+        libvirt.virsh("ash", "undefine --domain old")?;
+        let own = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+        libvirt.put_definition("web", "ash", &own)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.put_definition("web", "ash", &(own + &data))?;
+        (libvirt.await_shown("web", |shown| shown["disks"][0] == "data")).map(drop)
     })
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{Cluster, TIMEOUT, wait_for};
+use tidewater_rig::{Cluster, TIMEOUT, wait_for, wait_until};
 
 use super::failovers::{fail_ash, protect};
 use super::{Libvirt, with_libvirt};
@@ -297,5 +297,44 @@ fn a_guest_that_was_booted_while_the_service_was_down_is_stamped_once_that_is_ba
             libvirt.write("web", "ash", turn)?;
         }
         Ok(())
+    })
+}
+
+#[test]
+fn an_operators_word_does_not_restore_it_once_it_is_known_to_be_outdated() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        save(libvirt)?;
+        fs::create_dir_all(libvirt.path("ash", "state/trusted"))?;
+        libvirt.set("ash", "state/trusted/web", true)?;
+        for host in ["cedar", "ash"] {
+            cluster.operate(&format!("disk attach web --host {host} --force"))?;
+        }
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
+
+#[test]
+fn a_restore_that_is_put_off_does_not_become_a_boot() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        boot(cluster, libvirt)?;
+        libvirt.virsh("ash", "autostart --domain web")?;
+        save(libvirt)?;
+        fs::rename(
+            libvirt.path("ash", "web/saved"),
+            libvirt.path("ash", "web/file"),
+        )?;
+        let controllers = || cluster.with_role(tidewater_rig::Role::Controller);
+        controllers().for_each(|node| node.kill());
+        ensure!(libvirt.virsh("ash", "restore --domain web").is_err());
+        controllers().try_for_each(|node| node.start())?;
+        wait_until("the service to deal with the start", TIMEOUT, || {
+            Ok(!libvirt.path("ash", "run/deferred/web").exists())
+        })?;
+        ensure!(!libvirt.has("web", "ash", "live"), "it has booted");
+        wait_for("the restore", TIMEOUT, || {
+            libvirt.virsh("ash", "restore --domain web")
+        })?;
+        libvirt.write("web", "ash", 2)
     })
 }
