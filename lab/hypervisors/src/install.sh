@@ -1,5 +1,6 @@
 # Sets up one host by hand, without `tidewater init` and `join`, with a member of etcd, a controller and an agent.
 # The rig sets $name, $address, $rack, $shared, and the lists $members, $stores and $controllers.
+set -x
 cat "$shared/hosts" >/etc/hosts
 cp -rT "$shared/ssh" /root/.ssh
 

@@ -362,6 +362,14 @@ fn start(containers: &Containers, binary: PathBuf) -> Result<(Vec<Container>, Cl
             shared.display(),
             include_str!("install.sh")
         ))
+        .with_context(|| {
+            let state = host.shell("systemctl list-jobs; ps -eLo pid,stat,etimes,wchan:32,comm");
+            format!(
+                "{} was not set up. It runs:\n{}",
+                host.name(),
+                state.unwrap_or_default()
+            )
+        })
     })?;
 
     let authority = Authority::adopt(&binary, &shared.join("ca"), shared.join("tls"))?;

@@ -330,7 +330,7 @@ impl Builder {
             node.set_launch(self.launch(node, &nodes, authority.as_ref())?);
         }
         let cli = Cli {
-            binary: self.binary,
+            binary: std::sync::Arc::new(self.binary.into()),
             place: network.add(0)?,
             controllers: list(&nodes, Role::Controller, |node| {
                 node.listen_address().to_string()

@@ -1,5 +1,6 @@
 //! Runs the operator's command line against a cluster, and parses its JSON output.
 
+use std::sync::Arc;
 use std::{
     ffi::OsString,
     net::Ipv4Addr,
@@ -9,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -45,7 +47,7 @@ type Result<T> = std::result::Result<T, CliError>;
 /// exit.
 #[derive(Clone, Debug)]
 pub struct Cli {
-    pub(crate) binary: PathBuf,
+    pub(crate) binary: Arc<Mutex<PathBuf>>,
     pub(crate) place: Place,
     pub(crate) controllers: String,
     pub(crate) security: Vec<OsString>,
@@ -63,7 +65,7 @@ impl Cli {
         let place = Place::on_loopback(Ipv4Addr::LOCALHOST);
         let security = security_args(authority, "operator", "rig", None)?;
         Ok(Self {
-            binary,
+            binary: Arc::new(binary.into()),
             place,
             controllers: controllers.into(),
             security,
@@ -98,9 +100,14 @@ impl Cli {
     /// Returns the same operator, who runs the command line of another `binary`.
     pub fn with_binary(&self, binary: &Path) -> Self {
         Self {
-            binary: binary.into(),
+            binary: Arc::new(Mutex::new(binary.into())),
             ..self.clone()
         }
+    }
+
+    /// Has this operator, and those made from it, run the command line of `binary` from now on.
+    pub fn install(&self, binary: &Path) {
+        *self.binary.lock() = binary.into();
     }
 
     /// Returns another user, whose certificates are in `directory`.
@@ -118,7 +125,7 @@ impl Cli {
         command
             .arg("--foreground")
             .arg(self.timeout.as_secs_f64().to_string())
-            .arg(&self.binary);
+            .arg(&*self.binary.lock());
         command
             .args(args)
             .args(["--controller", &self.controllers])
@@ -130,7 +137,7 @@ impl Cli {
     /// and has the binary first in its `PATH`.
     pub fn script(&self, script: &Path) -> Command {
         let mut command = self.place.command(script);
-        let mut path = OsString::from(self.binary.parent().unwrap_or(Path::new(".")));
+        let mut path = OsString::from(self.binary.lock().parent().unwrap_or(Path::new(".")));
         path.push(":");
         path.push(std::env::var_os("PATH").unwrap_or_default());
         command

@@ -37,7 +37,7 @@ pub(crate) struct State {
     pub script: Option<Script>,
     pub refusal: Option<ClientError>,
     /// What the leaders have said of the lag of this host's standbys, and when.
-    lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
+    pub lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
     handed_over: Vec<MoveReport>,
     pub arrivals: Vec<Arrival>,
     pub standing: Option<Standing>,

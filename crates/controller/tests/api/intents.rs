@@ -5,17 +5,15 @@ use serde_json::{Value, json};
 use tidewater_api::agent::Report;
 use tidewater_api::*;
 use tidewater_registry::Transaction;
-use tidewater_version::Version;
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 use crate::evacuations::{evacuation_until, of};
 use crate::precedence::{bring_back, empty, until_completed};
-use crate::upgrades::{PREVIOUS, set_cluster_version};
 use crate::whole_vms::mend_at_once;
 
 on_both_registries! {
     an_evacuation_and_its_return_list_no_disks,
-    what_the_previous_version_stores_is_migrated_midway_and_carries_on,
+    what_version_9_has_stored_is_migrated_midway_and_carries_on,
     a_put_exchanges_a_vms_disks_with_their_standbys_and_then_moves_those,
     an_evacuation_is_refused_if_a_disks_next_standby_has_no_host,
     each_way_of_losing_a_standby_is_noticed_without_the_sweep,
@@ -27,6 +25,43 @@ async fn stored(cluster: &Cluster, prefix: &str) -> Vec<Value> {
         .iter()
         .map(|it| serde_json::from_slice(&it.value).unwrap()))
     .collect()
+}
+
+/// Puts the intent `id` into the form of version 9, whose one entry lists the homes of all its disks and `machines`.
+pub(crate) async fn store_as_version_9(cluster: &Cluster, id: &str, machines: Value) {
+    let mut entry = stored(cluster, &format!("intent/{id}")).await.remove(0);
+    let fields = entry.as_object_mut().unwrap();
+    let wish = fields.remove("wish").unwrap();
+    fields.retain(|name, _| !["producer", "bytes_seeded"].contains(&name.as_str()));
+    let (put, returns) = (&wish["Put"], &wish["Return"]["of"]);
+    let homes = stored(
+        cluster,
+        &format!("homes/{}/", returns.as_str().unwrap_or(id)),
+    )
+    .await;
+    entry["homes"] = Value::from_iter(
+        homes
+            .iter()
+            .flat_map(|it| it["disks"].as_object().unwrap().clone()),
+    );
+    entry["machine_homes"] = machines;
+    entry["hosts"] = wish["Avoid"].get("hosts").cloned().unwrap_or(json!([]));
+    entry["returns"] = returns.clone();
+    entry["vm"] = json!(put.get("owner").map(|to| [&put["group"]["Vm"], to]));
+    let mut edit = (Transaction::new()
+        .put("head", "")
+        .delete(format!("intent/{id}")))
+    .put(format!("evacuation/{id}"), entry.to_string());
+    for home in cluster
+        .registry
+        .list(&format!("homes/{id}/"))
+        .await
+        .unwrap()
+        .entries
+    {
+        edit = edit.delete(home.key);
+    }
+    let _ = cluster.registry.commit(edit).await.unwrap();
 }
 
 /// The hosts of the disk's owner and of its standby.
@@ -61,16 +96,16 @@ async fn an_evacuation_and_its_return_list_no_disks(cluster: Cluster) {
     assert_no_missed_wakeups(&cluster).await;
 }
 
-async fn what_the_previous_version_stores_is_migrated_midway_and_carries_on(cluster: Cluster) {
+async fn what_version_9_has_stored_is_migrated_midway_and_carries_on(cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("logs", "aspen").await;
     cluster.create("mail", "beech").await;
     cluster.protect("mail", Some("aspen"), false).await;
     cluster.create_for(Some("web"), "root", "birch").await;
-    set_cluster_version(&cluster, PREVIOUS).await;
     cluster.client.cordon_host(&name("ash")).await.unwrap();
     let ended = empty(&cluster, "aspen").await;
-    let returning = bring_back(&cluster, &empty(&cluster, "ash").await, true).await;
+    let emptied = empty(&cluster, "ash").await;
+    let returning = bring_back(&cluster, &emptied, true).await;
     cluster.decline_handoffs(true);
     let request = MoveVm {
         to: Some(name("beech")),
@@ -78,15 +113,9 @@ async fn what_the_previous_version_stores_is_migrated_midway_and_carries_on(clus
     };
     let moving = cluster.client.move_vm("web", &request).await.unwrap().id;
 
-    // A controller of that version knows only these entries, and needs every disk in them.
-    let old = stored(&cluster, "evacuation/").await;
-    let listed = old.iter().map(|it| it["homes"].as_object().unwrap().len());
-    assert_eq!((old.len(), listed.sum()), (4, 5));
-    for prefix in ["intent/", "homes/"] {
-        assert!(stored(&cluster, prefix).await.is_empty());
+    for id in [&ended, &emptied, &returning.id, &moving] {
+        store_as_version_9(&cluster, id, json!({})).await;
     }
-
-    set_cluster_version(&cluster, Version::CURRENT).await;
     until(async || {
         stored(&cluster, "evacuation/")
             .await

@@ -203,6 +203,12 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
     cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = Sequence(9));
+    // Until then birch repeats a lag that was measured at sequence 0, which is still true of a standby at 4.
+    let is_at_9 = || {
+        (cluster.agents["birch"].state.lock().lag_bounds.values())
+            .any(|(bound, _)| bound.durable.sequence == Sequence(9))
+    };
+    until(async || is_at_9().then_some(())).await;
     cluster.agents["birch"].script(|report| {
         let copy = &mut report.copies[0];
         copy.open_id += 1;

@@ -313,15 +313,12 @@ async fn a_return_takes_along_a_standby_that_its_unit_has_gained(cluster: Cluste
 }
 
 async fn an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned(cluster: Cluster) {
-    // Only the previous version lists every disk in that entry.
-    crate::upgrades::set_cluster_version(&cluster, crate::upgrades::PREVIOUS).await;
     cluster.create("db", "ash").await;
     let id = until_completed(&cluster, cluster.client.evacuate(&of("ash")).await).await;
     // Machines stand in for thousands of disks, since a return lists them even if they have gone.
     let machines = (0..5000).map(|number| (format!("{number:0>120}"), "ash".into()));
     let machines = serde_json::Value::Object(machines.collect());
-    let key = format!("evacuation/{id}");
-    crate::upgrades::edit_entry(&cluster, &key, |it| it["machine_homes"] = machines).await;
+    crate::intents::store_as_version_9(&cluster, &id, machines).await;
     until_completed(
         &cluster,
         cluster.client.return_evacuation(&id, &RETURN).await,

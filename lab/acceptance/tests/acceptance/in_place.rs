@@ -1,4 +1,4 @@
-//! Disks that the previous version imported in place, before and after they get images of their own.
+//! Disks that version 9 imported in place, before and after they get images of their own.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -8,14 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
-    Builder, Cluster, FileSystem, PowerLoss, Role, StandbyState, TIMEOUT, built_binary, have_root,
-    previous_binary, wait_for, wait_until,
+    Builder, Cluster, FileSystem, PowerLoss, Role, StandbyState, TIMEOUT, binary_of, built_binary,
+    have_root, wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario};
 use crate::imports::{empty_image, import, open_in_qemu, write_with_qemu};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 
+use crate::upgrades::{VERSION_9, raise_to_version_10};
+
+const OWN_IMAGE: &str = "own-image";
 /// The points at which a migration can be interrupted, in their order.
 const STEPS: [&str; 4] = [
     "while-migrating",
@@ -24,19 +27,24 @@ const STEPS: [&str; 4] = [
     "migration-before-fingerprint",
 ];
 
-/// Like [`crate::harness::three_hosts`], with the previous version, whose imports are in place.
+/// Like [`crate::harness::three_hosts`], with version 9, whose imports are in place.
 pub(crate) fn three_old_hosts() -> Result<Builder> {
-    let builder = Cluster::builder(previous_binary()?);
+    let builder =
+        Cluster::builder(binary_of(VERSION_9)?).env(Role::Agent, "TIDEWATER_HOLD_AT", OWN_IMAGE);
     Ok(builder
         .host("ash", "north")
         .host("birch", "north")
         .host("cedar", "south"))
 }
 
-/// Restarts every daemon with this version. The upgrade is not finished, so images stay in place.
+/// Restarts every daemon with this version. Images stay in place until [`release_images`].
 pub(crate) fn upgrade_daemons(cluster: &Cluster) -> Result<()> {
-    for node in (cluster.with_role(Role::Controller)).chain(cluster.with_role(Role::Agent)) {
+    for node in (cluster.with_role(Role::Agent)).chain(cluster.with_role(Role::Controller)) {
         ensure!(node.stop()?.success());
+    }
+    raise_to_version_10(cluster)?;
+    cluster.cli().install(&built_binary()?);
+    for node in (cluster.with_role(Role::Controller)).chain(cluster.with_role(Role::Agent)) {
         node.install(&built_binary()?);
         node.start()?;
     }
@@ -52,17 +60,17 @@ pub(crate) fn upgrade_daemons(cluster: &Cluster) -> Result<()> {
     cluster.wait_until_up()
 }
 
-fn finish_upgrade(cluster: &Cluster) -> Result<()> {
-    wait_for("the upgrade to be finished", TIMEOUT, || {
-        cluster.operate("upgrade finish").map(drop)
-    })
+fn release_images(cluster: &Cluster) -> Result<()> {
+    cluster
+        .with_role(Role::Agent)
+        .try_for_each(|node| node.end_stall(OWN_IMAGE))
 }
 
 fn layout() -> Layout {
     Layout::scattered(64 * MIB, 16 * MIB)
 }
 
-/// Has the previous version import a file on ash as the disk `db`, and returns that file and the guest.
+/// Has version 9 import a file on ash as the disk `db`, and returns that file and the guest.
 fn import_in_place(cluster: &Cluster) -> Result<(PathBuf, Guest)> {
     let path = cluster.node("ash").import_dir().join("db.raw");
     File::create(&path)?.set_len(layout().size_bytes)?;
@@ -118,7 +126,7 @@ fn a_disk_gets_its_own_image_under_a_guest_that_notices_nothing() -> Result<()> 
 
             // The guest overwrites blocks that have been copied already.
             ash.stall_at("while-migrating", Duration::from_millis(500))?;
-            finish_upgrade(cluster)?;
+            release_images(cluster)?;
             await_own_image(cluster)?;
             writing.wait_for_more()?;
             wait_for("the file to be released", TIMEOUT, || {
@@ -157,7 +165,7 @@ fn a_migration_outlasts_a_crash_at_each_step_and_loses_no_acknowledged_write() -
             // This guest is disconnected if the owner may have lost a write.
             let uri = cluster.node("birch").follow_uri("db");
             let mut writing = guest.start(&uri, Pattern::Random)?;
-            finish_upgrade(cluster)?;
+            release_images(cluster)?;
             wait_until(step, TIMEOUT, || Ok(!ash.is_stall_pending(step)))?;
             ash.kill();
             ash.start()?;
@@ -185,7 +193,7 @@ fn a_migration_from_another_volume_outlasts_a_power_cut_at_each_step() -> Result
             upgrade_daemons(cluster)?;
             let ash = cluster.node("ash");
             step.map(|step| ash.stall_at(step, TIMEOUT)).transpose()?;
-            finish_upgrade(cluster)?;
+            release_images(cluster)?;
             match step {
                 Some(step) => wait_until(step, TIMEOUT, || Ok(!ash.is_stall_pending(step)))?,
                 None => await_own_image(cluster)?,
@@ -219,9 +227,8 @@ fn without_room_a_disk_stays_in_place_and_raises_an_alert_until_it_has_room_or_m
             upgrade_daemons(cluster)?;
             let ash = cluster.node("ash");
             ash.fill_file_system()?;
-            finish_upgrade(cluster)?;
-            // The previous version's command line does not know this alert.
-            let cli = cluster.cli().with_binary(&built_binary()?);
+            release_images(cluster)?;
+            let cli = cluster.cli();
             let is_firing = || {
                 let mut alerts = cli.alerts()?.into_iter();
                 anyhow::Ok(
@@ -263,8 +270,8 @@ fn a_migration_leaves_a_tenth_of_its_drive_to_the_guests() -> Result<()> {
         ensure!(allocate.arg("-l160M").arg(&room).status()?.success());
         ash.fill_file_system()?;
         fs::remove_file(room)?;
-        finish_upgrade(cluster)?;
-        let cli = cluster.cli().with_binary(&built_binary()?);
+        release_images(cluster)?;
+        let cli = cluster.cli();
         wait_until("the alert", TIMEOUT, || {
             Ok(cli.alerts()?.iter().any(|it| it.kind == "image_in_place"))
         })?;
@@ -283,7 +290,7 @@ fn a_migration_waits_for_an_open_backup_and_keeps_its_change_record() -> Result<
         let begun = cluster.operate("backup begin db --name first")?;
         let ash = cluster.node("ash");
         ash.stall_at("while-migrating", Duration::ZERO)?;
-        finish_upgrade(cluster)?;
+        release_images(cluster)?;
         wait_until("the migration to begin", TIMEOUT, || {
             Ok(!ash.is_stall_pending("while-migrating"))
         })?;
@@ -323,7 +330,7 @@ fn a_standby_in_an_imported_file_gets_its_own_image_and_can_be_promoted() -> Res
         assert_eq!(cluster.image("db", "ash")?, path);
 
         let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
-        finish_upgrade(cluster)?;
+        release_images(cluster)?;
         await_own_image(cluster)?;
         overwrite(&path)?;
         writing.wait_for_more()?;
@@ -347,7 +354,7 @@ fn a_file_that_its_disk_has_left_is_neither_recovered_from_nor_written_by_a_retu
             let id = has_left_before.then(evacuate).transpose()?;
             upgrade_daemons(cluster)?;
             let id = id.map_or_else(evacuate, Ok)?;
-            finish_upgrade(cluster)?;
+            release_images(cluster)?;
             let files = cluster.node("ash").data_files()?;
             let is_leftover = |name| files.iter().any(|file| file.ends_with(name));
             ensure!(
@@ -374,39 +381,6 @@ fn a_file_that_its_disk_has_left_is_neither_recovered_from_nor_written_by_a_retu
         })?;
     }
     Ok(())
-}
-
-#[test]
-fn during_an_upgrade_an_import_copies_its_file_or_is_refused() -> Result<()> {
-    run_scenario(three_old_hosts()?, |cluster| {
-        let path = empty_image(cluster)?;
-        let cli = cluster.cli().with_binary(&built_binary()?);
-        let upgrade = |name| {
-            let node = cluster.node(name);
-            node.install(&built_binary()?);
-            node.restart().and_then(|()| cluster.wait_until_up())
-        };
-        let refusal = |line: &str| {
-            let refused = cli.run(&crate::harness::words(line)).err();
-            anyhow::Ok(refused.context("it was imported")?.message)
-        };
-        let ensure_copied = |disk| {
-            let made = wait_for("the import", TIMEOUT, || {
-                Ok(cli.disk_import(disk, &path, "ash")?)
-            })?;
-            write_mark(cluster, disk, "ash", 1)?;
-            assert_ne!(made.copies[0].path, path);
-            ensure!(fs::read(&path)?[0] == 0, "the file was written");
-            Ok(())
-        };
-        upgrade("ash")?;
-        ensure_copied("under-old-controller")?;
-        upgrade("controller-0")?;
-        ensure_copied("under-new-controller")?;
-        ensure!(refusal(&import("db", &path, "birch"))?.contains("Upgrade that agent"));
-        ensure!(refusal(&(import("db", &path, "ash") + " --move"))?.contains("upgrade finish"));
-        Ok(())
-    })
 }
 
 /// The edit comes at once, so that no time of a file could tell it from the agent's own last write.

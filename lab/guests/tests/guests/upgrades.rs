@@ -88,7 +88,6 @@ fn requests_that_the_old_agent_has_taken_are_answered_by_the_new_one() -> Result
         wait_for("the upgrade to finish", TIMEOUT, || {
             Ok(cluster.cli().run(&["upgrade", "finish"])?)
         })?;
-        // The cluster's command line is the old one, which leaves the holder out.
         let controller = cluster.node("controller-0").listen_address();
         wait_until("the guest's run to be recorded", TIMEOUT, || {
             Ok(http(controller, "GET /v1/disks/db", "", TIMEOUT)?.contains(r#""process":""#))

@@ -2,15 +2,15 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tidewater_guests::Firmware;
 use tidewater_hypervisors::{HOSTS, Site};
 use tidewater_rig::{TIMEOUT, built_binary, previous_binary, wait_for};
 
-use crate::checks::{await_home, await_stamp, each, ensure_refused, evacuation, operate};
+use crate::checks::{await_home, await_stamp, each, evacuation, operate};
 
 #[test]
-fn vms_from_before_an_upgrade_are_migrated_and_restored_once_it_is_finished() -> Result<()> {
+fn vms_from_before_an_upgrade_are_migrated_and_restored_during_and_after_it() -> Result<()> {
     Site::run_with(previous_binary, |site| {
         let [ash, birch, cedar] = HOSTS.map(|host| site.host(host));
         let kinds = [
@@ -35,17 +35,11 @@ fn vms_from_before_an_upgrade_are_migrated_and_restored_once_it_is_finished() ->
             }
         }
 
-        ensure_refused(site, "cedar", "virsh start saved", "upgrade finish")?;
-        let migrate = "virsh migrate --live busy qemu+ssh://ash/system";
-        ensure_refused(site, "birch", migrate, "upgrade finish")?;
+        cedar.shell("virsh start saved")?;
         busy.wait_for_boot(1)?;
         site.check_after_cold_boot(busy)?;
         evacuation(site, "evacuate --host ash")?;
-        wait_for("the evacuation to say why it waits", TIMEOUT, || {
-            let shown = operate(site, "vm show idle")?;
-            ensure!(shown.to_string().contains("upgrade finish"), shown);
-            Ok(())
-        })?;
+        operate(site, "host wait ash --safe")?;
 
         let operator = site.authority().issue("operator", "upgrader", None)?;
         let finish = format!(
@@ -55,16 +49,10 @@ fn vms_from_before_an_upgrade_are_migrated_and_restored_once_it_is_finished() ->
         );
         wait_for("the upgrade", TIMEOUT, || ash.shell(&finish))?;
 
-        operate(site, "host wait ash --safe")?;
         site.host(site.host_of(idle)?).shell("virsh resume idle")?;
         await_home(site, idle, |host| host != "ash")?;
         await_stamp(site, busy, "birch")?;
         birch.shell("virsh managedsave busy; virsh start busy")?;
-        ensure_refused(site, "cedar", "virsh start saved", "trusted/saved")?;
-        cedar.shell(
-            "mkdir -p /var/lib/tidewater-libvirt/trusted && touch /var/lib/tidewater-libvirt/trusted/saved
-             virsh start saved",
-        )?;
         [(idle, 1), (busy, 2), (saved, 1)]
             .iter()
             .try_for_each(|(vm, boots)| vm.wait_for_boot(*boots))

@@ -282,6 +282,7 @@ impl Node {
 
     /// Wakes the thread that has stalled at `point`.
     pub fn end_stall(&self, point: &str) -> Result<()> {
+        fs::create_dir_all(self.stall_dir())?;
         Ok(fs::write(
             self.stall_dir().join(format!("{point}.end")),
             "",

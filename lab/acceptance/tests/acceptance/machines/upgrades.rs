@@ -1,10 +1,8 @@
 //! The last release's services and hooks are upgraded, under one VM that runs and one that is saved.
 
-use std::fs;
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parking_lot::Mutex;
-use tidewater_rig::{Cluster, TIMEOUT, built_binary, previous_binary, wait_for};
+use tidewater_rig::{Cluster, built_binary, previous_binary};
 
 use super::{HOSTS, Libvirt};
 use crate::harness::{ClusterExt, run_scenario};
@@ -33,21 +31,16 @@ fn upgrade_in_order(order: [&str; 4]) -> Result<()> {
                 libvirt.await_vm("web", host, "running")?;
                 libvirt.write("web", host, turns.next().expect("it has no end"))
             };
-            let mut has_new_controller = false;
             for name in order {
                 run_as(cluster, cluster.node(name), NEW)?;
                 ensure_runs_on("birch")?;
                 if HOSTS.contains(&name) {
                     libvirt.start_service(name, MEMORY)?;
-                } else {
-                    has_new_controller = true;
                 }
-                if has_new_controller {
-                    let refusal = libvirt.migrate("web", "birch", "ash").err();
-                    ensure!(refusal.is_some(), "two rules of fencing are in force");
-                    libvirt.refused_start("idle", "cedar")?;
+                for host in ["ash", "birch"] {
+                    cluster.operate(&format!("vm move web --to {host} --wait"))?;
+                    ensure_runs_on(host)?;
                 }
-                ensure_runs_on("birch")?;
             }
 
             finish_upgrade(cluster)?;
@@ -56,13 +49,7 @@ fn upgrade_in_order(order: [&str; 4]) -> Result<()> {
             ensure_runs_on("ash")?;
             libvirt.await_only_on("web", "ash", "running")?;
 
-            // That memory has no stamp, so it is restored only on the operator's word.
-            libvirt.refused_start("idle", "cedar")?;
-            fs::create_dir_all(libvirt.path("cedar", "state/trusted"))?;
-            fs::write(libvirt.path("cedar", "state/trusted/idle"), "")?;
-            wait_for("the restore", TIMEOUT, || {
-                libvirt.virsh("cedar", "start --domain idle")
-            })?;
+            libvirt.virsh("cedar", "start --domain idle")?;
             libvirt.write("idle", "cedar", 2)
         },
     )

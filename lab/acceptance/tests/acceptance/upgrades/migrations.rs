@@ -1,4 +1,4 @@
-//! An upgrade meets a VM's migration, which the last release began by its own rules.
+//! An upgrade meets a VM's migration, which the last release has begun.
 
 use std::thread;
 
@@ -22,7 +22,7 @@ fn begin_migration(cluster: &Cluster) -> Result<(String, String)> {
     cluster.cli().disk_create("db", GIB, "dogwood")?;
     let source = attach(cluster, "db", "--host ash")?;
     write(&source, 1)?;
-    let destination = attach(cluster, "db", "--host birch --migrating")?;
+    let destination = attach(cluster, "db", "--host birch --successor --from ash")?;
     Connection::open(&destination)?.read(0, 4096)?;
     Ok((source, destination))
 }
@@ -45,6 +45,7 @@ fn a_guest_that_has_migrated_keeps_its_disk_and_its_source_stays_fenced() -> Res
     for order in ORDERS {
         run_scenario(old_cluster()?, |cluster| {
             let (source, destination) = begin_migration(cluster)?;
+            hand_over(cluster)?;
             write(&destination, 2)?;
             for (name, byte) in order.into_iter().zip(3..) {
                 run_as(cluster, cluster.node(name), NEW)?;
@@ -91,13 +92,11 @@ fn a_source_keeps_its_disk_until_its_migration_is_ended_by_a_handover() -> Resul
     Ok(())
 }
 
-/// Under the last release, the source could not write either once its destination had read.
 #[test]
 fn a_guest_that_has_arrived_and_only_read_gets_its_disk_by_a_handover_before_the_finish()
 -> Result<()> {
     run_scenario(old_cluster()?, |cluster| {
         let (source, destination) = begin_migration(cluster)?;
-        Connection::open(&destination)?.read(4096, 512)?;
         for name in ORDERS[0] {
             run_as(cluster, cluster.node(name), NEW)?;
         }

@@ -21,17 +21,11 @@ fn has_met_unknown_frame(node: &Node) -> Result<bool> {
     Ok(node.log()?.contains("cannot be decoded"))
 }
 
-/// Asks for a feature of the new version, whose records an old daemon cannot read.
-fn ensure_a_successor_is_refused(cluster: &Cluster) -> Result<()> {
+/// A guest's migration can begin, and be called off, at each stage of an upgrade.
+fn ensure_a_successor_is_attached(cluster: &Cluster) -> Result<()> {
     let cli = cluster.cli().with_binary(&built_binary()?);
-    let result = cli.run(&words("disk attach sync --host ash --successor"));
-    // An old leader does not know the mode, and a new one says to finish the upgrade.
-    let is_refused = result.as_ref().is_err_and(|error| {
-        error.is_refusal()
-            && (error.message.contains("finish") || error.message.contains("successor"))
-    });
-    ensure!(is_refused, "a new feature was used too early: {result:?}");
-    Ok(())
+    cli.run(&words("disk attach sync --host ash --successor"))?;
+    Ok(cli.run(&words("disk detach sync --host ash"))?)
 }
 
 #[test]
@@ -84,7 +78,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         run_as(cluster, first, NEW)?;
         run_as(cluster, early, NEW)?;
         complete(cluster, to_early.next().context(too_few)?)?;
-        ensure_a_successor_is_refused(cluster)?;
+        ensure_a_successor_is_attached(cluster)?;
         guests.ensure_all_is_well()?;
 
         // A new leader has an old follower, because one controller has gone back.
@@ -92,7 +86,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         run_as(cluster, old_leader, NEW)?;
         let undone = followers(cluster)?[0];
         run_as(cluster, undone, OLD)?;
-        ensure_a_successor_is_refused(cluster)?;
+        ensure_a_successor_is_attached(cluster)?;
         complete(cluster, to_others.next().context(too_few)?)?;
         guests.ensure_all_is_well()?;
 
@@ -113,7 +107,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         let refusal = cluster.refusal("upgrade finish")?;
         ensure!(refusal.contains(&undone.listen_address().to_string()));
         run_as(cluster, undone, NEW)?;
-        ensure_a_successor_is_refused(cluster)?;
+        ensure_a_successor_is_attached(cluster)?;
         finish_upgrade(cluster)?;
         ensure!((cli.hosts()?.iter()).all(|host| host.other["protocol_version"] == NEW));
 
@@ -122,9 +116,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         }
         cluster.operate(&format!("evacuation show {id} --wait"))?;
         ensure!((cli.moves()?.iter()).all(|job| job.state == MoveState::Completed));
-        let new_cli = cli.with_binary(&built_binary()?);
-        new_cli.run(&words("disk attach sync --host ash --successor"))?;
-        new_cli.run(&words("disk detach sync --host ash"))?;
+        ensure_a_successor_is_attached(cluster)?;
         guests.ensure_all_is_well()?;
         guests.stop_and_verify()?;
         for node in cluster.nodes() {
@@ -201,7 +193,7 @@ fn upgrade_in_order(order: [&str; 5]) -> Result<()> {
         guests.attach("owned", "ash", "ash", Pattern::FlushHeavy)?;
         guests.attach("standing-by", "cedar", "dogwood", Pattern::FlushHeavy)?;
         guests.attach("unprotected", "ash", "birch", Pattern::Overlapping)?;
-        guests.import("in-place", "ash", Pattern::FlushHeavy)?;
+        guests.import("imported", "ash", Pattern::FlushHeavy)?;
         let standbys = [("owned", "cedar"), ("standing-by", "ash")];
         for (disk, host) in standbys {
             cli.standby_add(disk, &["--to", host, "--sync"])?;

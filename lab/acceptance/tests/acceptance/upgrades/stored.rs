@@ -14,7 +14,7 @@ use tidewater_rig::{
 };
 
 use super::going_back::describe_files;
-use super::{NEW, attach, cluster_of, finish_upgrade, run_as};
+use super::{VERSION_9, attach, cluster_of, finish_upgrade, raise_to_version_10};
 use crate::harness::{ClusterExt, MIB, run_scenario, with_cluster, words};
 
 /// A build that has the number of version 9, but lacks much that was added to it later.
@@ -161,7 +161,30 @@ enum Registry {
     Backup,
 }
 
-fn all_opens_whole(old: PathBuf, registry: Registry) -> Result<()> {
+/// Has every daemon of a cluster of version 9 run the last release, and kills them once its upgrade is finished.
+fn pass_through_the_last_release(cluster: &Cluster) -> Result<()> {
+    cluster.cli().install(&previous_binary()?);
+    for node in cluster.nodes() {
+        node.install(&previous_binary()?);
+        node.start()?;
+    }
+    wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
+    cluster.nodes().iter().for_each(|node| node.kill());
+    Ok(())
+}
+
+/// `between` is what happens after the crash of the `old` build, and before this one starts.
+fn all_opens_whole(
+    old: PathBuf,
+    registry: Registry,
+    between: fn(&Cluster) -> Result<()>,
+) -> Result<()> {
+    // This version restores only the backups of the last release.
+    let restorer = if old == previous_binary()? {
+        built_binary()?
+    } else {
+        previous_binary()?
+    };
     run_scenario(cluster_of(old), |cluster| {
         let remains = fill_and_crash(cluster)?;
         let cli = cluster.cli().with_binary(&built_binary()?);
@@ -172,8 +195,11 @@ fn all_opens_whole(old: PathBuf, registry: Registry) -> Result<()> {
             );
             fs::remove_dir_all(&store)?;
             let (file, store) = (file.display(), store.display());
-            cli.run(&words(&format!("registry restore {file} --store {store}")))?;
+            cli.with_binary(&restorer)
+                .run(&words(&format!("registry restore {file} --store {store}")))?;
         }
+        between(cluster)?;
+        cluster.cli().install(&built_binary()?);
         for node in cluster.nodes() {
             node.install(&built_binary()?);
             node.start()?;
@@ -216,64 +242,44 @@ fn all_opens_whole(old: PathBuf, registry: Registry) -> Result<()> {
 
 #[test]
 fn the_last_releases_disks_and_registry_open_whole() -> Result<()> {
-    all_opens_whole(previous_binary()?, Registry::Store)
+    all_opens_whole(previous_binary()?, Registry::Store, |_| Ok(()))
 }
 
 #[test]
 fn the_last_releases_disks_and_backup_open_whole() -> Result<()> {
-    all_opens_whole(previous_binary()?, Registry::Backup)
+    all_opens_whole(previous_binary()?, Registry::Backup, |_| Ok(()))
 }
 
 #[test]
 fn an_early_builds_disks_and_registry_open_whole() -> Result<()> {
-    all_opens_whole(binary_of(EARLY_BUILD)?, Registry::Store)
+    all_opens_whole(
+        binary_of(EARLY_BUILD)?,
+        Registry::Store,
+        raise_to_version_10,
+    )
 }
 
 #[test]
 fn an_early_builds_disks_and_backup_open_whole() -> Result<()> {
-    all_opens_whole(binary_of(EARLY_BUILD)?, Registry::Backup)
+    all_opens_whole(
+        binary_of(EARLY_BUILD)?,
+        Registry::Backup,
+        raise_to_version_10,
+    )
 }
 
 #[test]
-fn an_early_builds_agents_are_refused_but_serve_until_they_are_upgraded() -> Result<()> {
-    run_scenario(cluster_of(binary_of(EARLY_BUILD)?), |cluster| {
-        let guest = cluster.small_disk("db", "ash")?;
-        cluster.operate("standby add db --to cedar --sync")?;
-        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        let uri = cluster.node("ash").follow_uri("db");
-        let mut writing = guest.start_reconnecting(&uri, Pattern::FlushHeavy)?;
-        let upgrade = |name| {
-            let node = cluster.node(name);
-            ensure!(node.stop()?.success());
-            node.install(&built_binary()?);
-            node.start()
-        };
-        upgrade("controller-0")?;
-        wait_for("every host to count as down", TIMEOUT, || {
-            let status = cluster.operate("upgrade status")?;
-            let mut hosts = status["hosts"].as_array().context("no hosts")?.iter();
-            ensure!(hosts.all(|host| host["is_down"] == true), "{status}");
-            Ok(())
-        })?;
-        writing.wait_for_more()?;
-        let birch = cluster.node("birch");
-        birch.restart()?;
-        wait_until("an old agent to stop", TIMEOUT, || {
-            Ok(birch.exit_status().is_some())
-        })?;
-        ensure!(birch.log()?.contains("runs an early build of protocol 9"));
-        birch.kill();
+fn version_9s_disks_and_backup_open_whole() -> Result<()> {
+    all_opens_whole(binary_of(VERSION_9)?, Registry::Backup, raise_to_version_10)
+}
 
-        // The registry has restarted, so a new agent's disks wait until every host has been heard.
-        for host in ["ash", "cedar", "dogwood"] {
-            upgrade(host)?;
-        }
-        run_as(cluster, birch, NEW)?;
-        cluster.operate("evacuate --host cedar --wait")?;
-        writing.wait_for_more()?;
-        writing.stop()?;
-        cluster.ensure_owner("db", "ash", &guest)
-    })
+#[test]
+fn version_9s_disks_and_registry_open_whole_after_a_crash_of_the_last_release() -> Result<()> {
+    all_opens_whole(
+        binary_of(VERSION_9)?,
+        Registry::Store,
+        pass_through_the_last_release,
+    )
 }
 
 /// The archive has what a killed agent of 94616d9 left: its data directory `ash`, and a file that it served in
