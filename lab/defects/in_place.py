@@ -30,6 +30,7 @@ class Process(Popen):
         words = [] if isinstance(command, str) else [str(word) for word in command]
         program = next((word for word in words if os.path.abspath(word) == CURRENT), None)
         if any(word == program and role in ("agent", "controller") for word, role in pairwise(words)):
+            (options.get("env") or os.environ)["TIDEWATER_HOLD_AT"] = "own-image"
             # A story may change its environment once the daemon has started.
             self.restart = words, {**options, "env": dict(options.get("env") or os.environ)}
             daemons.append(self)
@@ -79,5 +80,4 @@ def release(stall_directory: str) -> None:
 
 if IS_IN_PLACE:
     CURRENT, VERSION_9 = os.path.abspath(os.environ.get("TIDEWATER_BINARY", "target/debug/tidewater")), releases.version_9_binary()
-    os.environ["TIDEWATER_HOLD_AT"] = "own-image"
     subprocess.Popen = Process

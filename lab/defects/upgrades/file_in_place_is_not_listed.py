@@ -33,7 +33,7 @@ loopback.stop_controller()
 for host in "ash", "birch":
     agents[host]["p"].terminate()
     agents[host]["p"].wait()
-common.raise_to_version_10(f"{ROOT}/ctl")
+common.raise_to_version_10(f"{ROOT}/store0")
 loopback.start_controller()
 for host in "ash", "birch":
     loopback.start_agent(host)

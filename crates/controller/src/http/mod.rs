@@ -24,7 +24,6 @@ mod libvirt;
 mod metrics;
 mod monitoring;
 mod moves;
-mod old_commands;
 mod openstack;
 mod parameters;
 mod placement;

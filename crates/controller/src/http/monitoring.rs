@@ -15,7 +15,6 @@ use tidewater_api::{
 };
 use utoipa_axum::routes;
 
-use super::old_commands;
 use super::reply::{PAGE_ITEMS_MAX, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::events::EventLog;
@@ -77,7 +76,7 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 
 /// The alerts that are firing now.
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
-async fn alerts(State(controller): Shared, headers: HeaderMap) -> Reply<Vec<Alert>> {
+async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
     // alerts for them. But a lag alert is promised sooner than that.
     let has_heard = async {
@@ -95,11 +94,7 @@ async fn alerts(State(controller): Shared, headers: HeaderMap) -> Reply<Vec<Aler
         () = has_lag_alert => {}
     }
     crate::state_lock::blocking(|| refresh_alerts(&controller));
-    let mut alerts =
-        controller.read(|cluster| Vec::from_iter(cluster.fleet.alerts.values().cloned()));
-    if old_commands::is_old(&headers) {
-        alerts.iter_mut().for_each(old_commands::make_readable);
-    }
+    let alerts = controller.read(|cluster| Vec::from_iter(cluster.fleet.alerts.values().cloned()));
     Ok(Json(alerts))
 }
 
@@ -109,7 +104,7 @@ async fn alerts(State(controller): Shared, headers: HeaderMap) -> Reply<Vec<Aler
 async fn events(
     State(controller): Shared,
     Query(EventCursor { after }): Query<EventCursor>,
-    headers: HeaderMap,
+    _headers: HeaderMap,
 ) -> Reply<Events> {
     if let Some(cursor) = after.as_ref().filter(|cursor| !EventLog::is_cursor(cursor)) {
         return Err(ApiError::invalid(format!(
@@ -122,11 +117,7 @@ async fn events(
     });
     let events = tokio::time::timeout(EVENT_TIMEOUT, events).await;
     let no_events = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
-    let mut events = events.unwrap_or_else(no_events);
-    if old_commands::is_old(&headers) {
-        events.events.retain(old_commands::can_read);
-    }
-    Ok(Json(events))
+    Ok(Json(events.unwrap_or_else(no_events)))
 }
 
 /// The newest 200 events, newest first.

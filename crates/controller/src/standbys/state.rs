@@ -249,6 +249,9 @@ pub(crate) fn measured_lag(
     record: &DiskRecord,
     standby: &CopyLocation,
 ) -> Option<f64> {
+    // The standby may have gone back since it was measured. Only its own host, or a stream to it, can tell.
+    let is_followed = standby_report(cluster, record, standby).is_some_and(|it| it.caught_up);
+    (is_followed || cluster.host_status(&standby.host).is_some()).then_some(())?;
     let own = cluster.copy_report(standby);
     let own = own.map(|copy| ReportedPosition {
         open_id: copy.open_id,
@@ -263,7 +266,7 @@ pub(crate) fn measured_lag(
 }
 
 /// Whether this leader has had reports from the hosts that can tell it the lag of the record's
-/// standby. That is the owner, and the standby's host too if the owner has no measurement.
+/// standby. That is the owner, and the standby's host too if the owner has no valid measurement.
 ///
 /// A measurement from before the election is as old as the election was long. If it is too old to
 /// show that the standby is current, an owner that is still connecting gets time to make a new one.

@@ -4,11 +4,9 @@ use tidewater_api::*;
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 use crate::evacuations::of;
-use crate::upgrades::PREVIOUS;
 
 on_both_registries! {
     the_next_leader_lists_each_order_once_with_its_author_and_what_came_of_it,
-    the_previous_command_line_is_given_only_kinds_that_it_can_read,
 }
 
 pub(crate) async fn past(cluster: &Cluster) -> Vec<Event> {
@@ -72,24 +70,4 @@ async fn the_next_leader_lists_each_order_once_with_its_author_and_what_came_of_
     let since = Some(cordon.at);
     let later = cluster.client.past_events(&EventPeriod { since }).await;
     assert_eq!(later.unwrap()[0], *cordon);
-}
-
-async fn the_previous_command_line_is_given_only_kinds_that_it_can_read(cluster: Cluster) {
-    let cursor = cluster.client.events(None).await.unwrap().cursor;
-    cluster.create("db", "ash").await;
-    cluster.agents["ash"].script(|it| (it.capacity_bytes, it.free_bytes) = (1 << 30, 1 << 30));
-    let events = format!("/v1/events?after={cursor}");
-    for (path, kind, words) in [
-        (&*events, r#""kind":"order""#, "was created"),
-        ("/v1/alerts", r#""kind":"host_overcommitted""#, "add up to"),
-    ] {
-        let ask = async |version: u32| {
-            let request = cluster.request(reqwest::Method::GET, path);
-            let answer = request.header(wire::VERSION_HEADER, version).send().await;
-            Some(answer.ok()?.text().await.ok()?).filter(|it| it.contains(words))
-        };
-        until(async || ask(PREVIOUS.0 + 1).await.filter(|it| it.contains(kind))).await;
-        let old = until(async || ask(PREVIOUS.0).await).await;
-        assert!(!old.contains(kind), "{old}");
-    }
 }

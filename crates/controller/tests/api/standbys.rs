@@ -19,6 +19,7 @@ on_both_registries! {
     a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby,
     a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down,
     no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
+    a_new_leader_knows_no_lag_of_a_standby_that_nobody_hears,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
@@ -225,6 +226,28 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
         cluster.kill_controllers().await;
         cluster.start_controllers().await;
     }
+}
+
+async fn a_new_leader_knows_no_lag_of_a_standby_that_nobody_hears(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agent("birch").stop().await;
+    cluster.agents["ash"].script(|report| {
+        (
+            report.standbys[0].caught_up,
+            report.standbys[0].bytes_remaining,
+        ) = (false, 1)
+    });
+    cluster
+        .standby_until("db", |it| it.bytes_remaining == 1)
+        .await;
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    let standby = cluster.standby_until("db", |_| true).await;
+    assert!(!standby.lag_is_known, "{standby:?}");
+
+    cluster.agent("birch").start();
+    cluster.standby_until("db", |it| it.lag_is_known).await;
 }
 
 async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cluster) {

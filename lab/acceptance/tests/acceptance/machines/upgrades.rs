@@ -23,6 +23,7 @@ fn upgrade_in_order(order: [&str; 4]) -> Result<()> {
             cluster.operate("vm move web --to birch --wait")?;
             libvirt.write("web", "birch", 2)?;
             libvirt.boot("idle", "cedar", &["idle"], "cedar")?;
+            libvirt.await_stamp("idle", "cedar")?;
             libvirt.save("idle", "cedar")?;
             libvirt.await_vm("idle", "cedar", "shut_off")?;
 

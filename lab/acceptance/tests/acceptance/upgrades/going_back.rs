@@ -1,4 +1,4 @@
-//! When an agent can go back to the previous version, whose file format is older, and when it is refused.
+//! When an agent can go back to an earlier version, and when it is refused.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Pattern;
-use tidewater_rig::{Node, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for};
+use tidewater_rig::{Node, StandbyState, TIMEOUT, binary_of, built_binary, wait_for};
 
-use super::{NEW, OLD, leader, old_cluster, run_as};
+use super::{NEW, OLD, VERSION_9, cluster_of, leader, old_cluster, run_as};
 use crate::harness::{ClusterExt, run_scenario};
 
-/// Starts a node with the previous version, which must fail. Returns the last line that it logged.
-pub(super) fn refusal_of_old(node: &Node) -> Result<String> {
-    node.install(&previous_binary()?);
+/// Starts a node with an earlier `binary`, which must fail. Returns the last line that it logged.
+pub(super) fn refusal_of_old(node: &Node, binary: &Path) -> Result<String> {
+    node.install(binary);
     node.start()?;
     let status = wait_for("the old version to give up", TIMEOUT, || {
         node.exit_status().context("it is still running")
@@ -40,7 +40,7 @@ pub(super) fn describe_files(directory: &Path) -> Result<BTreeMap<PathBuf, Strin
 
 #[test]
 fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<()> {
-    run_scenario(old_cluster()?, |cluster| {
+    run_scenario(cluster_of(binary_of(VERSION_9)?), |cluster| {
         let (ash, controller) = (cluster.node("ash"), leader(cluster)?);
         let guest = cluster.small_disk("db", "ash")?;
         controller.kill();
@@ -59,13 +59,15 @@ fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<(
 
         ensure!(ash.stop()?.success());
         controller.start()?;
-        run_as(cluster, ash, OLD)?;
+        ash.install(&binary_of(VERSION_9)?);
+        ash.start()?;
+        cluster.wait_until_up()?;
         cluster.ensure_owner("db", "ash", &guest)
     })
 }
 
 #[test]
-fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Result<()> {
+fn only_the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
     run_scenario(old_cluster()?, |cluster| {
         let ash = cluster.node("ash");
         let guest = cluster.small_disk("db", "ash")?;
@@ -81,29 +83,11 @@ fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Resu
         writing.stop()?;
 
         let before = describe_files(&ash.data_dir())?;
-        let refusal = refusal_of_old(ash)?;
+        let refusal = refusal_of_old(ash, &binary_of(VERSION_9)?)?;
         ensure!(refusal.contains("run that version again"), "{refusal}");
         ensure!(describe_files(&ash.data_dir())? == before);
 
-        // Without the file that marks the whole directory, each copy is still refused by itself.
-        let copies = ash.data_dir().join("copies");
-        let before = describe_files(&copies)?;
-        fs::remove_file(ash.data_dir().join("host"))?;
         run_as(cluster, ash, OLD)?;
-        wait_for("both copies to be refused", TIMEOUT, || {
-            let alerts = cluster.cli().alerts()?;
-            let is_refused = |disk: &str| {
-                let mut of_disk = alerts.iter().filter(|it| it.disk.as_deref() == Some(disk));
-                of_disk.any(|alert| alert.message.contains("run that version again"))
-            };
-            ensure!(is_refused("db") && is_refused("other"), "{alerts:?}");
-            Ok(())
-        })?;
-        ash.stop()?;
-        let after = describe_files(&copies)?;
-        ensure!(after == before, "{before:#?} became {after:#?}");
-
-        run_as(cluster, ash, NEW)?;
         (cluster.cli()).wait_for_standby("other", StandbyState::Current)?;
         cluster.cli().disk_verify("other")?;
         cluster.ensure_owner("db", "ash", &guest)

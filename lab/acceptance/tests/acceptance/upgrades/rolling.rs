@@ -8,7 +8,7 @@ use tidewater_rig::{
 
 use super::going_back::refusal_of_old;
 use super::guests::Guests;
-use super::{NEW, OLD, finish_upgrade, followers, leader, old_cluster, run_as};
+use super::{NEW, OLD, binary, finish_upgrade, followers, leader, old_cluster, run_as};
 use crate::harness::{ClusterExt, run_scenario, words};
 
 /// Lets a held move hand over.
@@ -124,7 +124,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         }
 
         undone.stop()?;
-        let refusal = refusal_of_old(undone)?;
+        let refusal = refusal_of_old(undone, &binary(OLD)?)?;
         ensure!(refusal.contains("It has missed an upgrade"), "{refusal}");
         Ok(())
     })
