@@ -114,9 +114,7 @@ impl Fingerprint {
 /// only once. A later question could fail, such as for lack of descriptors.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caches {
-    /// The identity of the cache that holds the files other than the image, or 0 if it has none.
-    pub of_directory: u64,
-    /// That combined with the image's, which differs for an image that is in place on another file system.
+    /// The identities of the image's cache and of the other files', which differ for an image that is in place on another file system.
     pub of_all: Cache,
     /// What a [`Witness`] knows the files by. A `chown` leaves that as it is.
     pub for_witness: Option<u64>,
@@ -132,7 +130,6 @@ impl Caches {
         let written =
             written.map(|(seconds, nanos)| (seconds.cast_unsigned() << 32) ^ u64::from(nanos));
         Self {
-            of_directory: others.unwrap_or(0),
             of_all: both.map_or(Cache::Lost, Cache::Held),
             for_witness: both.zip(written).map(|(both, written)| both ^ written),
         }

@@ -237,7 +237,7 @@ pub(crate) fn recover(
             Some(remains) => remains,
             // The buffer's writes may be later than these files, and would hide that they were put back.
             None if files == FileEvidence::Replaced => Remains::LOST,
-            None => write_buffer::recover(directory, state, staging_salt, sequence)?,
+            None => write_buffer::recover(directory, staging_salt, sequence)?,
         };
         if remains.is_damaged && matches!(state.get().cache, Cache::Held(_)) {
             tracing::error!(

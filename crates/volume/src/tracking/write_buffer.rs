@@ -13,6 +13,7 @@
 //! ```
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, BufMut};
@@ -22,7 +23,7 @@ use tidewater_ownership::Sequence;
 
 use super::batch::{HELD_BYTES, PIECE_BYTES_MAX};
 use crate::log::checksums;
-use crate::state::StateFile;
+use crate::state::IDENTITY_FILE;
 use crate::storage::{Directory, Mapping, Piece, checked_word};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
@@ -78,8 +79,10 @@ impl Remains {
 
 /// Ties a buffer to the page cache of its copy's files. A device that was rolled back is mounted anew, and
 /// the buffer's later writes would otherwise hide that.
-fn key_for(state: &StateFile, salt: u64) -> u64 {
-    salt ^ state.caches.of_directory
+fn key_for(directory: &dyn Directory, salt: u64) -> u64 {
+    salt ^ directory
+        .cache_identity(Path::new(IDENTITY_FILE))
+        .unwrap_or(0)
 }
 
 fn word_offset(sequence: Sequence) -> u64 {
@@ -92,7 +95,9 @@ fn combined(checksums: &[u32]) -> u32 {
 
 impl WriteBuffer {
     /// Makes an empty buffer, in place of any that the copy has.
-    pub(super) fn create(directory: &dyn Directory, state: &StateFile, salt: u64) -> Self {
+    pub(super) fn create(directory: &dyn Directory, salt: u64) -> Self {
+        // This takes a descriptor for a moment, and the buffer may take the last one.
+        let key = key_for(directory, salt);
         let batch_bytes = directory.limits().batch_bytes;
         let slot_bytes = (batch_bytes + 2 * PIECE_BYTES_MAX).next_multiple_of(STEP_BYTES);
         let empty = [checked_word(0).to_le_bytes(); 3];
@@ -105,7 +110,7 @@ impl WriteBuffer {
         }
         Self {
             mapping: mapping.ok(),
-            key: key_for(state, salt),
+            key,
             slot_bytes,
             allocated: Default::default(),
         }
@@ -210,14 +215,13 @@ impl Drop for WriteBuffer {
 /// Reads what the buffer that had this `salt` still has of batch `sequence`.
 pub(super) fn recover(
     directory: &dyn Directory,
-    state: &StateFile,
     salt: u64,
     sequence: Sequence,
 ) -> io::Result<Remains> {
     let Some(mapping) = directory.memory().open(Piece::Writes)? else {
         return Ok(Remains::LOST);
     };
-    let key = key_for(state, salt);
+    let key = key_for(directory, salt);
     let mut word = [0; 8];
     mapping.read(&mut word, word_offset(sequence))?;
     let mut entry = u64::from((&word[..]).get_u32_le());

@@ -123,7 +123,7 @@ impl Tracker {
             .map(|backlog| PeerTracker::new(backlog, image))
             .collect();
         let staging_salt = directory.salt()?;
-        let buffer = WriteBuffer::create(&**directory, state, staging_salt);
+        let buffer = WriteBuffer::create(&**directory, staging_salt);
         old_logs::remove(&**directory)?;
         let bytes = first_log_bytes(&**directory, image)?;
         let (salt, log) = directory.reserve().spend(bytes, || {
