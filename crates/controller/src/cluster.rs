@@ -290,9 +290,13 @@ impl Cluster<'_> {
             .is_some_and(|copy| copy.state == CopyState::Missing)
     }
 
-    /// Like [`Cluster::is_missing`], but false for a copy that may be on a missing drive.
+    /// Like [`Cluster::is_missing`], but false for a copy that cannot be opened, or may be on a missing drive.
     pub(crate) fn is_gone(&self, location: &CopyLocation) -> bool {
-        self.is_missing(location) && !crate::hosts::may_be_on_missing_drive(self, location)
+        self.is_missing(location)
+            && self
+                .copy_report(location)
+                .is_some_and(|copy| !copy.cannot_open)
+            && !crate::hosts::may_be_on_missing_drive(self, location)
     }
 
     /// How far the owner's host has got with the first contents of a new disk, if it is copying them.

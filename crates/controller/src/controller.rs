@@ -6,6 +6,7 @@
 //! - To change the registry, they give [`Controller::decide`] a function that builds the update.
 //! - To wait for a condition, they call [`Controller::until`].
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -335,6 +336,17 @@ impl Controller {
             self.catch_up().await?;
         }
         Err(ApiError::unavailable("too many moves ended meanwhile"))
+    }
+
+    /// Has `hosts` report at once, and not within a second.
+    pub(crate) fn ask_for_reports(&self, hosts: &BTreeSet<HostName>) {
+        if !hosts.is_empty() {
+            let mut state = self.state.write();
+            let now = state.fleet.now();
+            (state.fleet.report_asked_at).extend(hosts.iter().map(|host| (host.clone(), now)));
+            drop(state);
+            self.notify(hosts);
+        }
     }
 
     /// Commits the update that `decision` builds from the current state, and decides again after a

@@ -853,3 +853,24 @@ fn a_lost_async_standby_is_no_obstacle_to_an_owner_whose_claim_was_not_answered(
     let gone = Wait::Operator(Obstacle::SuccessorGone(host(BIRCH)));
     assert_eq!(wait(&claimant), Some(gone));
 }
+
+#[test]
+fn a_forced_start_keeps_a_retired_copy_that_cannot_be_opened() {
+    let record = record_after(&[
+        add_standby(BIRCH, Mode::Async),
+        start_move(FIRST, CEDAR),
+        Change::Abort(FIRST),
+    ]);
+    let answers = [replica(BIRCH, at(1, 5))];
+    let forced = hold(WARM, &answers, Answered, |call| {
+        let unreadable = &[location(CEDAR)];
+        record.force_start(
+            &answers[0],
+            &RollCall {
+                unreadable,
+                ..*call
+            },
+        )
+    });
+    assert_eq!(forced.keep_reason(CEDAR), Some(KeepReason::AheadOfOwner));
+}

@@ -305,16 +305,16 @@ impl Disk {
         self.unopened.lock().retain(|found| found.copy != id);
     }
 
-    /// Returns whether a missing copy is worth another try. A retired copy is not, because it may
-    /// never have been made and nothing waits for it.
+    /// Returns whether a missing copy is worth another try. Nothing waits for a retired one, which may
+    /// never have been made, unless it is kept and only failed to open.
     fn lacks_a_needed_copy(&self) -> bool {
         let Some(record) = self.record_cache.record() else {
             return !self.unopened.lock().is_empty();
         };
-        self.missing
-            .lock()
-            .keys()
-            .any(|id| record.role(*id) != Some(Role::Retired))
+        self.missing.lock().iter().any(|(id, error)| {
+            record.role(*id) != Some(Role::Retired)
+                || (record.keep_reason(*id).is_some() && matches!(error, StoreError::Io(_)))
+        })
     }
 
     /// Opens or makes each copy that `record` wants here, and deletes each that it discards.

@@ -137,6 +137,9 @@ pub struct ForceStart {
     #[serde(rename = "use")]
     #[schema(value_type = Option<String>)]
     pub host: Option<HostName>,
+    /// Whether a protected VM's standby may start from its own point, which gives up the VM's common point.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own_point: bool,
 }
 
 /// One copy of a disk.
@@ -148,7 +151,7 @@ pub struct DiskCopy {
     pub host: HostName,
     /// What the copy is for.
     pub role: CopyRole,
-    /// For a stale copy, the last epoch that it owned.
+    /// For a stale copy, the last epoch that it owned. For the standby of a lost owner, that of its recovery point.
     #[schema(value_type = u64)]
     pub epoch: Epoch,
     /// The NBD URI of this one copy.
@@ -368,7 +371,7 @@ pub struct RecoverDisk {
     /// The name of the new disk.
     #[schema(value_type = String)]
     pub new_name: DiskName,
-    /// The host whose stale copy to use, instead of the standby's recovery point.
+    /// The host whose copy to use, instead of the standby's recovery point.
     #[schema(value_type = Option<String>)]
     pub from: Option<HostName>,
 }

@@ -10,27 +10,8 @@ use tidewater_ownership::{
 
 use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::hosts;
 use crate::roll_call::{is_genuine, reported_copies, spare_name};
 use crate::store::Versioned;
-
-/// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
-/// for lost, and may want it if that host returns. So the newest copies on hosts that are down, or
-/// on missing drives, are kept.
-pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
-    let standbys = record
-        .standby_locations()
-        .filter(|_| super::owner_flaw(cluster, record).is_some());
-    let newest = std::iter::once(&record.owner).chain(standbys);
-    let away = newest.filter(|location| {
-        record.epoch > Epoch::UNINITIALIZED
-            && !(record.is_written_off() && **location == record.owner)
-            && cluster.catalog.hosts.contains_key(&location.host)
-            && (!cluster.is_up(&location.host) || hosts::may_be_on_missing_drive(cluster, location))
-    });
-    let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
-    std::iter::once(Change::Delete).chain(keeps).collect()
-}
 
 /// The change that keeps a deleted disk's last copy, if its host turns out to have been down.
 /// A host that has just died still counts as up when the disk is deleted.
@@ -98,27 +79,6 @@ pub(crate) fn kept_copy<'a>(
                 retired.owned,
             )
         })
-}
-
-/// Whether a recovery should use `other` and not `kept`, because the disk's owner does not serve and `other`
-/// is a stale copy from a later epoch. While the owner serves, a recovery is a way to look at what was kept.
-///
-/// A standby never counts. An operator who had been shown that could go on to discard the kept copy unseen,
-/// whereas a stale copy is discarded first.
-pub(crate) fn is_superseded(
-    cluster: &Cluster,
-    record: &DiskRecord,
-    kept: &Retired,
-    other: &CopyLocation,
-) -> bool {
-    let epoch = |at: &CopyLocation| {
-        let owned = record.retired_copy(at.copy).and_then(|old| old.owned);
-        owned.max(cluster.copy_report(at).map(|copy| copy.durable.epoch))
-    };
-    !record.deleted
-        && !cluster.is_serving(record)
-        && (record.retired_copy(other.copy)).is_some_and(Retired::is_expendable)
-        && epoch(&kept.location).is_some_and(|kept| epoch(other) > Some(kept))
 }
 
 /// Whether the copy has never owned the disk and has no recovery point, so that its image may be

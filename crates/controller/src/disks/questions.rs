@@ -121,12 +121,7 @@ pub(crate) async fn keep_asking(controller: &Controller) {
         let patience = Duration::from_secs_f64(FORGOTTEN_SECONDS);
         timeout(patience, questions.added.notified()).await.ok();
         let hosts = std::mem::take(&mut questions.lists.lock().unasked);
-        if !hosts.is_empty() {
-            let mut state = controller.state.write();
-            let now = state.fleet.now();
-            (state.fleet.report_asked_at).extend(hosts.iter().map(|host| (host.clone(), now)));
-        }
-        controller.notify(&hosts);
+        controller.ask_for_reports(&hosts);
         controller.read_briefly(|cluster| questions.forget_closed(cluster));
         sleep(INTERVAL_MIN).await;
     }

@@ -119,6 +119,14 @@ fn copy(
     let (role, epoch) = match role {
         Role::Owner => (CopyRole::Owner, record.epoch),
         Role::Incoming => (CopyRole::Incoming, record.epoch),
+        // The standby of a lost owner gets no further, and an operator compares it with the stale copies.
+        Role::Standby if cluster.is_owner_lost(record) => {
+            let seeded = (cluster.copy_report(location)).filter(|it| it.point_taken_at.is_some());
+            (
+                CopyRole::Standby,
+                seeded.map_or(record.epoch, |it| it.durable.epoch),
+            )
+        }
         Role::Standby => (CopyRole::Standby, record.epoch),
         Role::Retired if cluster.is_gone(location) => return None,
         Role::Retired => {
@@ -183,7 +191,7 @@ fn leftover(
 }
 
 /// The path of a copy's image on its host. It is empty if that is not known.
-fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> PathBuf {
+pub(super) fn path(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> PathBuf {
     let mut location = location;
     // Such an owner does not exist. It stands for the newest copy on its host that has owned the disk and has no other role.
     if *location == record.owner && record.is_written_off() {

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use tidewater_api::{Candidate, Waiting};
 use tidewater_ownership::{
-    Attendance, CopyLocation, DiskRecord, HostName, Obstacle, RollCall, Settlement, Wait,
+    Answer, Attendance, CopyLocation, DiskRecord, Epoch, HostName, Obstacle, RollCall, Settlement,
+    Wait,
 };
 
+use super::advice::{start_command, way_to_newer_copy, why_start_tears};
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::hosts;
@@ -96,6 +98,16 @@ pub(crate) fn waiting(
             " (the files on {host} were copied or changed from outside, so that image may be incomplete)"
         );
     }
+    // An owner whose files were copied vouches for less than its image may hold.
+    let may_be_newer = |it: &&&Answer| {
+        it.epochs.won > Epoch::UNINITIALIZED && it.furthest > candidates[0].position
+    };
+    for answer in candidates.iter().skip(1).filter(may_be_newer) {
+        let host = &answer.location.host;
+        reason += &format!(
+            " (the copy on {host} may be the newest, but its files cannot show that it is complete)"
+        );
+    }
     // Any host can say that it has a standby which the registry has forgotten.
     let (genuine, doubtful): (Vec<_>, Vec<_>) = (candidates.iter())
         .map(|answer| &answer.location)
@@ -109,10 +121,20 @@ pub(crate) fn waiting(
     let command = match wait {
         Wait::Operator(_) if candidates.is_empty() => return None,
         Wait::Operator(_) => {
-            let host = genuine
-                .first()
-                .map_or("HOST", |newest| newest.host.as_str());
-            format!("tidewater disk force-start {} --use {host}", record.name)
+            if let Some(way) = way_to_newer_copy(cluster, record, &candidates) {
+                reason += &format!(
+                    " (a copy that cannot serve may be newer, so consider a new disk {way})"
+                );
+            }
+            match genuine.first() {
+                Some(CopyLocation { host, .. }) => {
+                    reason.extend(
+                        why_start_tears(cluster, record, host).map(|why| format!(" ({why})")),
+                    );
+                    start_command(cluster, record, host)
+                }
+                None => format!("tidewater disk force-start {} --use HOST", record.name),
+            }
         }
         _ if hosts.is_empty() => return None,
         _ if hosts.len() > HOSTS_NAMED_MAX => "tidewater host waive --silent".to_owned(),
@@ -136,11 +158,18 @@ pub(crate) fn explain_wait(subject: &str, waiting: &Waiting) -> String {
     let Waiting {
         reason, command, ..
     } = waiting;
-    let risk = "Any copy that may hold writes which the disk then lacks is kept";
+    let recovers_vm = command.starts_with("tidewater vm recover");
+    let risk = match recovers_vm {
+        true => "The old disks stay as they are, and wait until you delete them",
+        false => "Any copy that may hold writes which the disk then lacks is kept",
+    };
     if waiting.hosts.is_empty() {
+        let effect = match recovers_vm {
+            true => "makes new disks from that point instead",
+            false => "starts the newest copy that can serve",
+        };
         return format!(
-            "{subject} waits for an operator, because {reason}. `{command}` serves the newest \
-             copy that is known. {risk}"
+            "{subject} waits for an operator, because {reason}. `{command}` {effect}. {risk}"
         );
     }
     let hosts = names(&waiting.hosts, ", ");

@@ -4,7 +4,7 @@ use tidewater_api::{Failover, FailoverState, RefusedDisk, RestartedVm};
 use tidewater_ownership::{DiskRecord, HostName, Refusal};
 
 use crate::cluster::Cluster;
-use crate::disks::explain_wait;
+use crate::disks::{explain_wait, recovery_advice, start_command};
 use crate::failover::{self, DISKS_PER_STEP_MAX, Group, Obstacle};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::Silence;
@@ -135,8 +135,13 @@ fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<Refu
             _ if record.owner.host != *host => return None,
             (None, Some(culprit)) => format!(
                 "{}, which belongs to the same VM, cannot be failed over. Deal with that disk first. \
-                 To promote this one alone, run `tidewater standby promote {disk}`",
-                culprit.name
+                 To promote this one alone, run `tidewater standby promote {disk}`{}",
+                culprit.name,
+                if record.needs_common_point() {
+                    ", which gives up the VM's common point"
+                } else {
+                    ""
+                }
             ),
             (None, None) => format!("it can be promoted now. {again}"),
         };
@@ -180,7 +185,6 @@ fn explain_obstacle(
             );
         }
     };
-    let recover = format!("`tidewater disk recover {disk} --as NEW");
     let seen_at = cluster.fleet.failovers.seen_at(host);
     let is_alive = cluster.is_serving(record) && cluster.has_reported_since(host, seen_at);
     let next_step = match obstacle {
@@ -190,21 +194,10 @@ fn explain_obstacle(
             format!("{host} still serves it, so run `tidewater move start {disk}`")
         }
         PromotionObstacle::InDoubt(standby) => format!(
-            "Bring {host} back, or accept that with `tidewater disk force-start {disk} --use {standby}`"
+            "Bring {host} back, or accept that with `{}`",
+            start_command(cluster, record, standby)
         ),
-        PromotionObstacle::Refused(Refusal::NoStandby) | PromotionObstacle::DataLost => format!(
-            "Bring {host} back, restore a backup, or make an older disk from a stale copy with \
-             {recover} --from HOST`"
-        ),
-        _ => match record.vm.as_ref().filter(|_| record.needs_common_point()) {
-            Some(vm) => format!(
-                "Bring {host} back, or make new disks from the standbys' common point with `tidewater \
-                 vm recover {vm} --as NEW`"
-            ),
-            None => format!(
-                "Bring {host} back, or make a new disk from the standby's point with {recover}`"
-            ),
-        },
+        _ => format!("Bring {host} back, or {}", recovery_advice(cluster, record)),
     };
     match obstacle {
         PromotionObstacle::Refused(Refusal::NoStandby) => format!("it has no standby. {next_step}"),

@@ -189,24 +189,29 @@ fn promotion(
     is_owner_alive: bool,
 ) -> ApiResult<(RegistryUpdate, MoveId)> {
     checks::expect_settled(cluster, record)?;
-    let standby = standbys::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
-        let disk = &record.name;
-        let advice = match &obstacle {
-            PromotionObstacle::Refused(_) | PromotionObstacle::Patching(_) => String::new(),
-            PromotionObstacle::StandbyDown(_) => {
-                ". Start its agent, and check that it can reach a controller".to_owned()
-            }
-            PromotionObstacle::InDoubt(host) => format!(
-                ". Bring its owner back, or accept that with `tidewater disk force-start {disk} \
-                 --use {host}`"
-            ),
-            _ => {
-                let owner = &record.owner.host;
-                return refusal(disk, &format!("{owner} does not serve it, and {obstacle}"));
-            }
-        };
-        ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
-    })?;
+    let standby =
+        standbys::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
+            let disk = &record.name;
+            let advice = match &obstacle {
+                PromotionObstacle::Refused(_) | PromotionObstacle::Patching(_) => String::new(),
+                PromotionObstacle::StandbyDown(_) => {
+                    ". Start its agent, and check that it can reach a controller".to_owned()
+                }
+                PromotionObstacle::InDoubt(host) => format!(
+                    ". Bring its owner back, or accept that with `{}`",
+                    disks::start_command(cluster, record, host)
+                ),
+                _ => {
+                    let owner = &record.owner.host;
+                    return refusal(
+                        cluster,
+                        disk,
+                        &format!("{owner} does not serve it, and {obstacle}"),
+                    );
+                }
+            };
+            ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
+        })?;
     let (changes, id) = standbys::start_promotion(record, standby, false, Change::Abort);
     if changes.is_empty() {
         return Ok((cluster.new_update(), id));
@@ -237,14 +242,16 @@ fn failure(cluster: &Cluster, disk: &DiskName, why: &str) -> ApiError {
              {disk}` lists its standby as current",
             record.owner.host
         )),
-        None => refusal(disk, why),
+        None => refusal(cluster, disk, why),
     }
 }
 
 /// The refusal of a promotion, with advice on what else the operator can do.
-fn refusal(disk: &DiskName, why: &str) -> ApiError {
+fn refusal(cluster: &Cluster, disk: &DiskName, why: &str) -> ApiError {
+    let advice = (cluster.catalog.named(disk))
+        .map(|it| format!(", or {}", disks::recovery_advice(cluster, it)));
+    let advice = advice.unwrap_or_default();
     ApiError::conflict(format!(
-        "cannot promote {disk}: {why}. Bring its hosts back, or make a new disk from the standby's \
-         point with `tidewater disk recover {disk} --as NEW`"
+        "cannot promote {disk}: {why}. Bring its hosts back{advice}"
     ))
 }

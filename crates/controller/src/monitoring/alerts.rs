@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::{AlertKind, Revocation, Waiting};
-use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
+use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Move, Role};
 
 use super::guest_alerts::{check_guests, check_machines};
 use crate::cluster::Cluster;
@@ -30,12 +30,6 @@ const NAME_CHARACTERS_MAX: usize = 64;
 const DISKS_NAMED_MAX: usize = 10;
 /// If more disks than this wait for the same command, they share one alert. It is a judgement.
 const WAITING_DISKS_LISTED_MAX: usize = 100;
-
-/// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
-const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
-    it was at any one moment, so check the file system of a disk that is made from it. If \
-    its host has a whole copy too, `disk recover` uses that one. To read this one then, copy the image \
-    file that `disk show` lists, and import it";
 
 /// The alerts whose conditions hold, each with its message.
 #[derive(Debug, Default)]
@@ -88,11 +82,9 @@ impl Firing {
     }
 }
 
-/// Tells the operator how to get the disk back when its owner's copy, which is in `state`, cannot
-/// serve. It names the newest copies that are known.
-fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
+/// Tells the operator how to get the disk back when its owner's copy cannot serve.
+fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord) -> String {
     let disk = &record.name;
-    let host = &record.owner.host;
     if let Some(standby) = record.in_sync().filter(|_| record.rebuilding.is_some()) {
         return format!(
             "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
@@ -107,54 +99,22 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
              disk delete {disk}`"
         );
     }
-    let recover = format!("`tidewater disk recover {disk} --as NEW");
-    let mut ways = Vec::new();
-    if record.standby.is_some() || disks::forgotten_standby(cluster, record, None).is_some() {
-        ways.push(format!("from the standby's point with {recover}`"));
+    let mut advice = format!(
+        "Unless its data can be put back, {}",
+        disks::recovery_advice(cluster, record)
+    );
+    if let Some(job) = copying_move(record) {
+        advice += &format!(
+            ". `tidewater move abort {}` ends its move, and keeps what that has copied",
+            job.id
+        );
     }
-    let kept = record
-        .kept_copies()
-        .max_by_key(|(retired, _)| retired.owned);
-    let stale = (record.retired.iter())
-        .filter(|it| it.is_expendable() && it.owned.is_some() && !cluster.is_missing(&it.location));
-    if let Some(((kept, _), stale)) = kept.zip(stale.max_by_key(|it| it.owned))
-        && disks::is_superseded(cluster, record, kept, &stale.location)
-    {
-        let host = &stale.location.host;
-        ways.push(format!(
-            "from the stale copy on {host}, which is newer than any that is kept, with {recover} --from {host}`"
-        ));
-    }
-    ways.push(match (kept, state) {
-        (Some((kept, _)), _) => {
-            let host = &kept.location.host;
-            format!("from the copy that is kept on {host} with {recover} --from {host}`")
-        }
-        (None, CopyState::Quarantined | CopyState::Stale) => {
-            format!("from this copy with {recover} --from {host}`")
-        }
-        _ => format!("from any stale copy with {recover} --from HOST`"),
-    });
-    format!(
-        "Unless its data can be put back, make a new, older disk {}{}",
-        ways.join(", or "),
-        advice_for_destination(record)
-    )
+    advice
 }
 
-/// Names a move's destination that may be newer than the lost owner, in sentences to append to a
-/// message. It is empty if there is none.
-fn advice_for_destination(record: &DiskRecord) -> String {
-    let job = record.moving.as_ref();
-    let Some(job) = job.filter(|job| job.admitted && !record.is_promotion(job)) else {
-        return String::new();
-    };
-    let (disk, host, id) = (&record.name, &job.to.host, job.id);
-    format!(
-        ". The unfinished copy on {host} may hold flushed writes that no other copy has. It is \
-         kept after `tidewater move abort {id}`, and `tidewater disk recover {disk} --as NEW \
-         --from {host}` then makes a disk of it. {UNFINISHED_IMAGE_WARNING}"
-    )
+/// The disk's move, if that has a destination of its own.
+fn copying_move(record: &DiskRecord) -> Option<&Move> {
+    (record.moving.as_ref()).filter(|job| job.admitted && !record.is_promotion(job))
 }
 
 /// Alerts on each waiting disk. Many disks that one command would start share one alert.
@@ -376,15 +336,20 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         }
         let disk = disks::kept_name(cluster, record);
         let host = &retired.location.host;
+        let remains = disks::remains(cluster, record);
+        let Some(remnant) = remains.iter().find(|it| *it.location == retired.location) else {
+            continue;
+        };
         let mut message = format!(
             "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
-             because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
-             --from {host}`. It is kept until you run `tidewater disk discard-copy {disk} \
-             --host {host}`",
-            explain(reason)
+             because {}. Make a new disk {}. It is kept until you run `tidewater disk discard-copy \
+             {disk} --host {host}`",
+            explain(reason),
+            disks::way(cluster, record, remnant)
         );
-        if disks::is_unfinished(cluster, &retired.location) {
-            message = format!("{message}. {UNFINISHED_IMAGE_WARNING}");
+        let unopened = (cluster.copy_report(&retired.location)).filter(|it| it.cannot_open);
+        if let Some(error) = unopened.and_then(|it| it.error.as_ref()) {
+            message += &format!(". It cannot be opened: {error}");
         }
         (firing.messages).insert(
             (AlertKind::CopyKept, Some(disk), Some(host.clone())),
@@ -398,10 +363,10 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
 fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
     let keeping = cluster.catalog.records(&cluster.catalog.index.keeping);
     for record in keeping.filter(|record| record.is_written_off()) {
-        let advice = advice_for_destination(record);
-        if !advice.is_empty() {
+        if copying_move(record).is_some() {
+            let advice = advice_for_lost_owner(cluster, record);
             let host = &record.owner.host;
-            let message = format!("{} was written off with {host}{advice}", record.name);
+            let message = format!("{} was written off with {host}. {advice}", record.name);
             firing.about_disk(AlertKind::CopyMissing, record, host, message);
         }
     }
@@ -413,7 +378,7 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
     let (promotable, others): (Vec<_>, Vec<_>) = (cluster.catalog.on_host(host))
         .filter(|record| record.owner.host == *host && !record.deleted)
         .partition(|record| standbys::check_failover(cluster, record).is_ok());
-    let (recoverable, others): (Vec<_>, Vec<_>) = (others.into_iter())
+    let (forgotten, others): (Vec<_>, Vec<_>) = (others.into_iter())
         .partition(|record| disks::forgotten_standby(cluster, record, None).is_some());
     let groups = [
         (
@@ -424,13 +389,16 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
             ),
         ),
         (
-            recoverable,
+            forgotten,
             "These of its disks have a standby that the registry has forgotten, from which \
              `tidewater disk recover DISK --as NEW` makes a new disk",
         ),
         (
             others,
-            "These of its disks have no standby that can be promoted",
+            &*format!(
+                "`tidewater failover --host {host} --wait` says what is left of these of its disks, which have no \
+                 standby that can be promoted"
+            ),
         ),
     ];
     let mut advice = String::new();
@@ -522,7 +490,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         firing.about_disk(AlertKind::ImageInPlace, record, host, message);
     }
     let advice = match record.role(copy.copy) {
-        Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
+        Some(Role::Owner) => advice_for_lost_owner(cluster, record),
         Some(Role::Standby) => {
             "If it does not catch up, remove the standby and add it again".to_owned()
         }

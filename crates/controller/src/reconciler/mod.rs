@@ -20,7 +20,7 @@ pub(crate) mod stepping;
 mod sweep;
 pub(crate) mod wakeups;
 
-pub(crate) use agenda::{Agenda, Subject};
+pub(crate) use agenda::Agenda;
 pub(crate) use planner_input::{bare_sites, planner_disk, sites};
 pub(crate) use planning::{act_now, forecast};
 pub(crate) use round::{PlannerInput, order};

@@ -26,5 +26,6 @@ pub(crate) use state::{
 pub(crate) use units::{
     has_no_point_to_lose, is_unit_apart, is_unit_seeding, lacks_common_point,
     may_hold_last_common_point, may_replace_standby, standbys_host, standbys_on, unit,
+    vm_recovery_command,
 };
 pub(crate) use view::{lag_seconds, protection, standby, standbys};

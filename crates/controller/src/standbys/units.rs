@@ -3,7 +3,7 @@
 //! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
 
 use tidewater_api::agent::CopyState;
-use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired, Role};
 
 use super::state::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
@@ -104,6 +104,22 @@ fn reports_common_point(cluster: &Cluster, standby: &CopyLocation) -> Option<boo
     let copy = cluster.copy_report(standby)?;
     let is_unopened = copy.state == CopyState::Closed && copy.is_unreadable;
     (!is_unopened).then_some(copy.common_point_taken_at.is_some())
+}
+
+/// The command that recovers the record's VM from its common point, unless the disk is known to have no part in one.
+pub(crate) fn vm_recovery_command(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    let vm = record.vm.as_ref().filter(|_| record.needs_common_point())?;
+    let may_have_part = |(at, role): &(&CopyLocation, Role)| {
+        reports_common_point(cluster, at).unwrap_or(*role == Role::Standby)
+            && *role != Role::Discarded
+    };
+    let host = &record.copies().find(may_have_part)?.0.host;
+    let is_whole = cluster.catalog.of_vm(vm).all(|member| {
+        member.needs_common_point()
+            && (member.copies().filter(may_have_part)).any(|(at, _)| at.host == *host)
+    });
+    let partial = if is_whole { "" } else { " --partial" };
+    Some(format!("tidewater vm recover {vm} --as NEW{partial}"))
 }
 
 /// Whether some standby of the unit is still being seeded, so that no common point can be expected yet.

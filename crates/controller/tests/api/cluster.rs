@@ -353,6 +353,7 @@ impl Cluster {
     ) -> Result<Disk, ClientError> {
         let request = ForceStart {
             host: host.map(name),
+            own_point: false,
         };
         self.client.force_start_disk(&name(disk), &request).await
     }

@@ -1,13 +1,16 @@
-//! Tests of the epoch and the owner that are shown for a disk whose owner is lost.
+//! Tests of what is shown and kept of a disk whose owner is lost.
 
-use tidewater_api::{CopyRole, DiskCopy};
-use tidewater_ownership::Epoch;
+use tidewater_api::{AlertKind, CopyRole, DiskCopy};
+use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
 use crate::cluster::{Cluster, name, until};
 
 on_both_registries! {
     the_epoch_of_a_written_off_disk_stays_when_its_owners_copy_is_discarded,
     the_epoch_of_a_rebuilt_record_stays_when_no_host_reports_it_any_more,
+    a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other,
+    a_deletion_keeps_an_owner_that_was_down_for_a_moment,
+    a_deletion_keeps_nothing_of_an_owner_that_answers,
 }
 
 async fn shown(cluster: &Cluster) -> (Epoch, String) {
@@ -46,4 +49,48 @@ async fn the_epoch_of_a_rebuilt_record_stays_when_no_host_reports_it_any_more(
     cluster.agent("birch").stop().await;
     cluster.replace_leader().await;
     assert_eq!(shown(&cluster).await, (Epoch(2), "birch".into()));
+}
+
+/// The hosts on which copies of a disk are kept, once it has been deleted.
+async fn keepers(cluster: &Cluster, disk: DiskId) -> Vec<String> {
+    until(async || {
+        let Some(stored) = cluster.registry.get(&format!("disk/{disk}")).await.unwrap() else {
+            return Some(Vec::new());
+        };
+        let record: DiskRecord = serde_json::from_slice(&stored.value).unwrap();
+        let hosts = record
+            .kept_copies()
+            .map(|(kept, _)| kept.location.host.to_string());
+        record.deleted.then(|| hosts.collect())
+    })
+    .await
+}
+
+async fn a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.hand_over("db", "beech").await;
+    cluster.agent("beech").revert(Default::default()).await;
+    until(async || cluster.alert(AlertKind::CopyMissing).await).await;
+    cluster.client.delete_disk(&disk.name).await.unwrap();
+    assert_eq!(keepers(&cluster, disk.id).await, ["birch"]);
+}
+
+/// The deletion itself must keep the copy, because the host may be back before it counts as down.
+async fn a_deletion_keeps_an_owner_that_was_down_for_a_moment(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.agent("ash").reboot().await;
+    let request = cluster.request(reqwest::Method::DELETE, "/v1/disks/db?force=true");
+    let request = tokio::spawn(request.send());
+    assert_eq!(keepers(&cluster, disk.id).await, ["ash"]);
+    cluster.agent("ash").start();
+    request.await.unwrap().unwrap().error_for_status().unwrap();
+    assert_eq!(keepers(&cluster, disk.id).await, ["ash"]);
+}
+
+async fn a_deletion_keeps_nothing_of_an_owner_that_answers(cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.client.delete_disk(&disk.name).await.unwrap();
+    assert_eq!(keepers(&cluster, disk.id).await, [""; 0]);
 }

@@ -431,7 +431,7 @@ async fn an_owner_that_goes_back_to_an_unfinished_copy_raises_an_alert(mut clust
     cluster.agent("birch").revert(unfinished).await;
     let alert = until(async || cluster.alert(AlertKind::CopyQuarantined).await).await;
     assert_eq!(alert.disk, Some(name("db")));
-    assert!(alert.message.contains("from any stale copy"), "{alert:?}");
+    assert!(alert.message.contains("--as NEW --from ash"), "{alert:?}");
     assert!(!cluster.client.disk(&name("db")).await.unwrap().serving);
 
     cluster.agent("birch").revert(current).await;

@@ -43,6 +43,21 @@ impl DiskRecord {
         }
     }
 
+    /// Keeps the retired copies that cannot be opened, unless they are from before `chosen`, which an operator has
+    /// started. Their hosts cannot tell what they hold, and so would not spare them once they expire.
+    pub(super) fn keep_unreadable_copies(&mut self, chosen: &Answer, call: &RollCall) {
+        let epoch = chosen.position.epoch;
+        for location in call.unreadable {
+            let retired = (self.retired_copy(location.copy))
+                .filter(|old| old.location == *location && old.is_expendable());
+            if let Some(owned) = retired.map(|old| old.owned.unwrap_or(epoch))
+                && owned >= epoch
+            {
+                self.keep_copy(location, owned, KeepReason::AheadOfOwner, call);
+            }
+        }
+    }
+
     fn list_copy(
         &mut self,
         answer: &Answer,
@@ -67,7 +82,7 @@ impl DiskRecord {
             // The record has forgotten that this promotion made its new standby. That id is now taken.
             job.successor = (call.new_copy_id)();
         }
-        if let Some(reason) = self.why_keep(answer, left) {
+        if let Some(reason) = self.why_keep(answer, call, left) {
             self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
         } else if role.is_none() {
             self.retire(location.clone(), None, call.now).discard = self.deleted;
@@ -93,7 +108,12 @@ impl DiskRecord {
     }
 
     /// Returns why the copy must be kept, if it must.
-    fn why_keep(&self, answer: &Answer, left: Option<Position>) -> Option<KeepReason> {
+    fn why_keep(
+        &self,
+        answer: &Answer,
+        call: &RollCall,
+        left: Option<Position>,
+    ) -> Option<KeepReason> {
         let (won, furthest) = (answer.epochs.won, answer.furthest);
         // A stale copy from before the owner's time has handed its writes on.
         let has_diverged = won > self.last_epoch_of(answer.location.copy)
@@ -106,7 +126,12 @@ impl DiskRecord {
         let may_be_newest = left.is_some_and(|left| {
             // A move's destination holds data before it has stored any position.
             let is_all_that_is_left = left.max(furthest) == Position::default();
-            is_all_that_is_left || (furthest.epoch >= self.epoch && furthest > left)
+            // The operator is about to be offered an older copy.
+            let is_passed_over =
+                (self.candidates(call).first()).is_some_and(|it| furthest > it.position);
+            is_all_that_is_left
+                || is_passed_over
+                || (furthest.epoch >= self.epoch && furthest > left)
         });
         let may_be_ahead = is_ahead || (would_expire && may_be_newest);
         answer

@@ -56,6 +56,7 @@ impl DiskRecord {
                 next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
             }
         }
+        next.keep_unreadable_copies(chosen, call);
         let has_every_write = chosen.location == self.owner
             && chosen.has_owned()
             && chosen.doubt.is_none()

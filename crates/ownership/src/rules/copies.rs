@@ -91,13 +91,14 @@ impl DiskRecord {
             .any(|(named, _)| named.copy == location.copy && named.host != location.host);
         require(!is_elsewhere, Refusal::Copy(location.copy))?;
         self.replace_copy(location, replacement)?;
-        let was_found = self
-            .retired_copy(location.copy)
-            .is_some_and(|old| old.was_found);
+        let (was_found, stopped_first) = (self.retired_copy(location.copy))
+            .map_or((false, false), |old| {
+                (old.was_found, old.stopped_first && old.owned == Some(owned))
+            });
         self.retired.retain(|retired| retired.location != *location);
         let retired = self.retire(location.clone(), Some(owned), now);
         retired.kept = Some(reason);
-        retired.was_found = was_found;
+        (retired.was_found, retired.stopped_first) = (was_found, stopped_first);
         Ok(())
     }
 

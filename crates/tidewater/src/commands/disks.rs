@@ -146,6 +146,11 @@ pub(crate) enum DiskCommand {
         /// Serve this host's copy instead of the owner's. `disk show` lists the candidates
         #[arg(long = "use", value_name = "HOST")]
         host: Option<HostName>,
+        // It is off because the disk may then not fit its VM's others. It keeps the disk's name and needs no space, so
+        // turn it on if the guest does not mind that. See journal/remains.md.
+        /// Start a protected VM's standby from its own point, and give up the VM's common point
+        #[arg(long)]
+        own_point: bool,
     },
     /// Give a disk that is listed as NAME.ID its name back, after another disk has claimed that too
     RestoreName {
@@ -159,7 +164,7 @@ pub(crate) enum DiskCommand {
         /// The new disk's name
         #[arg(long = "as", value_name = "NEW")]
         new_name: DiskName,
-        /// Use this host's stale, quarantined or kept copy
+        /// Use this host's standby, or its stale, unfinished, quarantined or kept copy
         #[arg(long, value_name = "HOST")]
         from: Option<HostName>,
     },
@@ -307,9 +312,15 @@ impl DiskCommand {
                 ensure!(verification.equal, "the copies of {disk} differ. {advice}");
                 Ok(())
             }
-            Self::ForceStart { disk, host } => {
-                output.show(&client.force_start_disk(&disk, &ForceStart { host }).await?)
-            }
+            Self::ForceStart {
+                disk,
+                host,
+                own_point,
+            } => output.show(
+                &client
+                    .force_start_disk(&disk, &ForceStart { host, own_point })
+                    .await?,
+            ),
             Self::RestoreName { disk } => output.show(&client.restore_disk_name(&disk).await?),
             Self::DiscardCopy { disk, host } => {
                 client.discard_copy(&disk, &host).await?;

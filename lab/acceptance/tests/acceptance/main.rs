@@ -19,6 +19,7 @@ macro_rules! on_both_registries {
     )+};
 }
 
+mod advice;
 mod attachments;
 mod backups;
 mod bad_input;

@@ -9,11 +9,11 @@ use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::disks;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::roll_call::{self, Absentees};
 use crate::store::{RegistryUpdate, Versioned};
+use crate::{disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(force_start_disk))
@@ -21,6 +21,7 @@ pub(in crate::http) fn routes() -> Routes {
 
 /// Has a waiting disk served from its owner's copy, or from another of its candidates. The disk may
 /// then lack flushed writes. Every copy that may hold those is kept, also if it turns up later.
+/// Refused, without `own_point`, if the disk might then not fit the others of its protected VM.
 #[utoipa::path(post, path = "/v1/disks/{disk}/force-start", tag = "disks", params(("disk" = String, Path)),
     request_body = ForceStart, responses((status = OK, body = Disk)))]
 async fn force_start_disk(
@@ -38,12 +39,27 @@ async fn force_start_disk(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         let host = request.host.as_ref().unwrap_or(&record.owner.host);
-        Ok((forced_start(cluster, record, host)?, ()))
+        let update = forced_start(cluster, record, host)?;
+        match disks::why_start_tears(cluster, record, host).filter(|_| !request.own_point) {
+            Some(why) => {
+                let recovery = standbys::vm_recovery_command(cluster, record);
+                let recovery = recovery.map(|it| format!("`{it}` makes new disks from one instant. "));
+                Err(ApiError::conflict(format!(
+                    "cannot force {disk} to start: {why}. {}To start it all the same, add --own-point",
+                    recovery.unwrap_or_default()
+                )))
+            }
+            None => Ok((update, ())),
+        }
     });
     decision.await?;
     let is_serving = |cluster: &Cluster| {
         let record = cluster.record(&disk);
-        record.is_ok_and(|record| cluster.is_serving(record) && record.approved.is_none())
+        record.is_ok_and(|record| {
+            cluster.is_serving(record)
+                && record.approved.is_none()
+                && cluster.waiting(record).is_none()
+        })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_serving).await;
     controller

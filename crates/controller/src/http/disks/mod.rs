@@ -1,8 +1,9 @@
-//! The calls on disks. This module shows and deletes them, and its submodules do the rest.
+//! The calls on disks. This module shows them, and its submodules do the rest.
 
 pub(super) mod attachments;
 pub(super) mod backups;
 pub(super) mod creation;
+mod deletion;
 pub(super) mod force_start;
 mod in_use;
 pub(super) mod io;
@@ -11,25 +12,19 @@ pub(super) mod recovery;
 pub(super) mod resizing;
 mod verification;
 
+use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::{Extension, Json};
-use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging};
+use tidewater_api::{Disk, DiskFilter, Page, Paging};
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use utoipa_axum::routes;
 
-use self::in_use::{await_guest_counts, expect_unused};
-use crate::cluster::Cluster;
-use crate::controller::Caller;
-use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::reconciler::Subject;
-use crate::reconciler::stepping::take_steps;
-use crate::store::Group;
-use crate::{checks, disks, vms};
+use crate::http::reply::{Reply, Routes, Shared, after, page};
+use crate::{checks, disks};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_disks))
-        .routes(routes!(show_disk, delete_disk))
+        .routes(routes!(show_disk, deletion::delete_disk))
         .routes(routes!(verification::verify_disk))
 }
 
@@ -98,63 +93,4 @@ async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Rep
     controller.await_figures_of(&disk).await;
     controller.catch_up_with_disk(&disk).await?;
     controller.disk_after_role_change(&disk).await.map(Json)
-}
-
-/// Deletes a disk and its copies. A file that an earlier version imported in place stays, and so does a kept copy, such as the
-/// owner's if its host is down. Answers with the disk as it was.
-/// Refused, without `force`, while the disk is attached or a guest is connected to it.
-#[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks",
-    params(("disk" = String, Path), DeleteOptions),
-    responses((status = OK, body = Disk)))]
-async fn delete_disk(
-    State(controller): Shared,
-    Extension(caller): Extension<Caller>,
-    Path(disk): Path<DiskName>,
-    Query(DeleteOptions { force }): Query<DeleteOptions>,
-) -> Reply<Disk> {
-    controller.await_hosts().await;
-    // Any refusal is left to the decision, which knows what to do about a repeated request.
-    let counted = match force {
-        true => Ok(()),
-        false => await_guest_counts(&controller, &disk).await,
-    };
-    let decision = controller.decide(&caller, |cluster| {
-        counted.clone()?;
-        let record = cluster.record(&disk)?;
-        vms::expect_not_being_adopted(cluster, record)?;
-        if !force {
-            expect_unused(cluster, record)?;
-        }
-        Ok((
-            disks::revise(cluster, record, &disks::deletion(cluster, record))?,
-            disks::disk(cluster, record),
-        ))
-    });
-    let deleted = decision.await?;
-    // Wait briefly for the hosts that are up, so that the exports are gone when the response comes.
-    let is_released = |cluster: &Cluster| {
-        let mut left = cluster
-            .catalog
-            .disks
-            .get(&deleted.id)
-            .into_iter()
-            .flat_map(|record| record.copies());
-        left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
-    };
-    controller.wait_at_most(REPORT_TIMEOUT, is_released).await;
-    // If the owner's host has turned out to be down, reconcile at once. That marks its copy as kept
-    // before the host can return and delete it.
-    let is_unreached = controller.read(|cluster| {
-        let record = cluster.catalog.disks.get(&deleted.id);
-        record.is_some_and(|record| disks::keep_unreached_copy(cluster, record).is_some())
-    });
-    if is_unreached {
-        controller
-            .agenda
-            .wake(vec![Subject::Group(Group::Disk(deleted.id))]);
-        if let Err(error) = take_steps(&controller).await {
-            tracing::warn!(%disk, %error, "cannot reconcile after deleting a disk");
-        }
-    }
-    Ok(Json(deleted))
 }

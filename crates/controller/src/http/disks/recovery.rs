@@ -5,17 +5,20 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
 use tidewater_api::{CopyRole, Disk, MoveState, RecoverDisk, RecoveredFrom};
-use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, Origin, Retired};
+use tidewater_ownership::{
+    Change, CopyLocation, DiskName, DiskRecord, HostName, KeepReason, Origin, Retired,
+};
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion};
-use crate::changes::new_copy_on;
+use crate::changes::{keep, new_copy_on};
 use crate::cluster::Cluster;
-use crate::controller::Caller;
+use crate::controller::{Caller, Controller};
+use crate::disks::{Condition, Remnant};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::store::Versioned;
-use crate::{checks, clock, disks, roll_call, standbys};
+use crate::store::{RegistryUpdate, Versioned};
+use crate::{checks, clock, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -23,7 +26,8 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(discard_copy))
 }
 
-/// Makes a new disk from the standby's recovery point, or from a stale, quarantined or kept copy.
+/// Makes a new disk from the standby's recovery point, or from a stale, unfinished, quarantined or kept copy.
+/// While the owner is lost, a whole copy that is newer than the standby is used in its place.
 #[utoipa::path(post, path = "/v1/disks/{disk}/recover", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn recover_disk(
@@ -33,28 +37,35 @@ async fn recover_disk(
     Json(request): Json<RecoverDisk>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
-    // A host that has just returned may not have heard yet that its copy is retired.
-    let is_retired = |cluster: &Cluster| {
-        let kept = request
-            .from
-            .as_ref()
-            .and_then(|host| disks::kept_copy(cluster, &disk, host));
-        let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
-        report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
+    let from = request.from.as_ref();
+    // `copy_kept` names a host that has just returned before that has reported.
+    let is_back = |cluster: &Cluster| {
+        from.is_none_or(|host| {
+            cluster.is_up(host) || disks::kept_copy(cluster, &disk, host).is_none()
+        })
     };
-    controller.wait_at_most(REPORT_TIMEOUT, is_retired).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_back).await;
+    await_owner_if_it_matters(&controller, &disk, from).await;
+    let is_filling = |cluster: &Cluster| {
+        choose_copy(cluster, &disk, from).is_ok_and(|(_, source)| is_being_filled(&source))
+    };
+    if controller.read(is_filling) {
+        let stop = |cluster: &Cluster| Ok((stop_filling(cluster, &disk, &request)?, ()));
+        controller.decide(&caller.without_request(), stop).await?;
+    }
+    // Its host may not have heard yet that the copy is retired.
+    let is_at_rest = |cluster: &Cluster| {
+        let source = choose_copy(cluster, &disk, from)
+            .ok()
+            .map(|(_, source)| source);
+        let retired = source.filter(|it| it.role == CopyRole::Stale);
+        let report = retired.and_then(|it| cluster.copy_report(it.location));
+        report.is_none_or(|copy| copy.state == CopyState::Stale)
+    };
+    controller.wait_at_most(REPORT_TIMEOUT, is_at_rest).await;
     let decision = controller.decide(&caller, |cluster| {
-        if let Some(host) = &request.from {
-            checks::expect_host(cluster, host)?;
-        }
-        let (old, (source, mut from)) = choose_copy(cluster, &disk, request.from.as_ref())?;
-        checks::expect_up(cluster, &source.host)?;
-        if from.role != CopyRole::Standby {
-            expect_not_overtaken(cluster, old, source)?;
-            from.is_unfinished = disks::is_unfinished(cluster, source);
-            from.may_be_overtaken = may_be_overtaken(cluster, old, source);
-        }
-        from.is_unfinished |= disks::has_unproven_point(cluster, source);
+        let (old, remnant) = choose_copy(cluster, &disk, from)?;
+        let (source, from) = (remnant.location, describe(cluster, old, &remnant));
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
@@ -159,30 +170,139 @@ fn choose_discard<'a>(
     ))
 }
 
-/// A copy to recover from, and its description for the operator.
-type Source<'a> = (&'a CopyLocation, RecoveredFrom);
+/// Waits until the owner has been heard or counts as down, if the choice of a copy depends on which.
+async fn await_owner_if_it_matters(
+    controller: &Controller,
+    disk: &DiskName,
+    from: Option<&HostName>,
+) {
+    let asked_at = controller.read(|cluster| cluster.fleet.now());
+    let is_known = |cluster: &Cluster| {
+        cluster.catalog.named(disk).is_none_or(|record| {
+            let is_moot = match from {
+                Some(host) => disks::source_on(cluster, record, host)
+                    .is_none_or(|it| it.is_kept || it.condition != Condition::Unfinished),
+                None => {
+                    disks::default_source(cluster, record, true)
+                        == disks::default_source(cluster, record, false)
+                }
+            };
+            is_moot
+                || !cluster.is_serving(record)
+                || cluster.has_reported_since(&record.owner.host, asked_at)
+        })
+    };
+    controller.wait_at_most(2 * REPORT_TIMEOUT, is_known).await;
+}
 
-/// Chooses the copy to recover from, and the record that it belongs to. A copy that is kept on
-/// `from` comes first, unless that host has a whole copy too, and the kept one is unfinished or superseded.
+/// Whether the copy is a replica without a recovery point, whose image its owner may still write to.
+fn is_being_filled(source: &Remnant) -> bool {
+    source.condition == Condition::Unfinished
+        && matches!(source.role, CopyRole::Incoming | CopyRole::Standby)
+}
+
+/// The update that retires and keeps the replica which `request` is to read, if that is being filled. A new
+/// copy takes its role, in case the owner returns.
+fn stop_filling(
+    cluster: &Cluster,
+    disk: &DiskName,
+    request: &RecoverDisk,
+) -> ApiResult<RegistryUpdate> {
+    let (old, source) = choose_copy(cluster, disk, request.from.as_ref())?;
+    // A repeated request finds its disk made, and any other use of that name is about to be refused.
+    if !is_being_filled(&source) || cluster.catalog.named(&request.new_name).is_some() {
+        return Ok(cluster.new_update());
+    }
+    disks::revise(
+        cluster,
+        old,
+        &[keep(source.location, old.epoch, KeepReason::AheadOfOwner)],
+    )
+}
+
+/// Chooses the copy to recover from, and the record that it belongs to. That may be a deleted disk's.
 fn choose_copy<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
     from: Option<&HostName>,
-) -> ApiResult<(&'a Versioned<DiskRecord>, Source<'a>)> {
+) -> ApiResult<(&'a Versioned<DiskRecord>, Remnant<'a>)> {
+    if let Some(host) = from {
+        checks::expect_host(cluster, host)?;
+    }
     let kept = from.and_then(|host| disks::kept_copy(cluster, disk, host));
-    let Some((record, kept)) = kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) else {
-        let record = cluster.record(disk)?;
-        return Ok((record, choose_unkept(cluster, record, from)?));
+    let record = match kept.filter(|(_, kept)| !cluster.is_gone(&kept.location)) {
+        Some((record, _)) => record,
+        None => cluster.record(disk)?,
     };
-    let whole = choose_unkept(cluster, record, from)
-        .ok()
-        .filter(|(other, _)| {
-            (disks::is_unfinished(cluster, &kept.location)
-                || disks::is_superseded(cluster, record, kept, other))
-                && expect_not_overtaken(cluster, record, other).is_ok()
-        });
-    let kept = described(&kept.location, CopyRole::Stale, None);
-    Ok((record, whole.unwrap_or(kept)))
+    let source = match from {
+        Some(host) => disks::source_on(cluster, record, host),
+        None => disks::default_source(cluster, record, !cluster.is_serving(record)),
+    };
+    let why = match (source, from) {
+        (Some(source), _) => match obstacle(cluster, record, &source) {
+            Some(why) => why,
+            None => return Ok((record, source)),
+        },
+        (None, Some(host)) => format!("{host} holds no copy of it"),
+        (None, None) => match &record.standby {
+            Some(standby) if cluster.is_missing(&standby.location) => {
+                "its standby is missing, or cannot be opened"
+            }
+            Some(_) => "its standby is still seeding, so it has no point",
+            None => "it has no standby",
+        }
+        .to_owned(),
+    };
+    Err(ApiError::conflict(format!(
+        "cannot recover {disk}: {why}. If its owner is lost, {}",
+        disks::recovery_advice(cluster, record)
+    )))
+}
+
+/// Why no disk can be made from `source` now, if that is so.
+fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<String> {
+    let host = &source.location.host;
+    let is_needless = match is_being_filled(source) {
+        true => !cluster.is_owner_lost(record) && !record.is_written_off(),
+        false => !source.is_kept && disks::owner_flaw(cluster, record).is_none(),
+    };
+    let why = match source.condition {
+        _ if !source.is_reachable => return Some(format!("{host} is down")),
+        Condition::Unopened => "cannot be opened",
+        Condition::Overtaken if !source.is_recoverable() => {
+            "may have taken writes after its standby was promoted, so it may match no point of the disk"
+        }
+        Condition::Unfinished if is_needless && source.role == CopyRole::Standby => {
+            "is still seeding, so it has no point"
+        }
+        Condition::Unfinished if is_needless => {
+            "is unfinished, and the owner has all that it holds"
+        }
+        _ => return None,
+    };
+    Some(format!("the copy on {host} {why}"))
+}
+
+/// Tells the operator what a disk that is made from `source` holds.
+fn describe(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> RecoveredFrom {
+    let location = source.location;
+    let (point_taken_at, age_seconds) = match record.retired_copy(location.copy) {
+        Some(old) if !source.is_kept => (stale_copy_date(cluster, record, old), None),
+        None if source.role == CopyRole::Standby => (
+            standbys::point_taken_at(cluster, location),
+            standbys::measured_lag(cluster, record, location),
+        ),
+        _ => (None, None),
+    };
+    RecoveredFrom {
+        host: location.host.clone(),
+        role: source.role,
+        point_taken_at,
+        age_seconds,
+        is_unfinished: source.condition == Condition::Unfinished
+            || disks::has_unproven_point(cluster, location),
+        may_be_overtaken: source.condition == Condition::Overtaken,
+    }
 }
 
 /// When the disk had the contents of its stale copy `old`, if that is known.
@@ -207,150 +327,4 @@ fn handed_over_at(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> Opti
             && ending.at.duration_since(retired_at).abs().as_secs() < 2
     });
     is_its_move.then_some(retired_at)
-}
-
-/// Whether a former owner may have put writes in its image after its sync standby had taken the disk.
-fn may_be_overtaken(cluster: &Cluster, record: &DiskRecord, source: &CopyLocation) -> bool {
-    let retired = record.retired_copy(source.copy);
-    let is_sound = cluster.copy_report(source).is_some_and(|copy| {
-        let could_fail_over = copy
-            .notes
-            .in_sync
-            .is_some_and(|(_, epoch)| epoch == copy.epochs.won);
-        !could_fail_over || copy.state == CopyState::Quarantined
-    });
-    !is_sound && !retired.is_some_and(|old| old.stopped_first)
-}
-
-/// Refuses a former owner that may have been overtaken. A kept copy is exempt, because it may hold
-/// flushed writes that no other copy has. The answer then warns the operator.
-fn expect_not_overtaken(
-    cluster: &Cluster,
-    record: &DiskRecord,
-    source: &CopyLocation,
-) -> ApiResult<()> {
-    let retired = record.retired_copy(source.copy);
-    if retired.is_some_and(|old| old.kept.is_some()) || !may_be_overtaken(cluster, record, source) {
-        return Ok(());
-    }
-    let (disk, host) = (&record.name, &source.host);
-    Err(ApiError::conflict(format!(
-        "cannot recover {disk}: the copy on {host} may have taken writes after its standby was \
-         promoted, so it may match no point of the disk. If nothing better is left, copy the image \
-         file that `tidewater disk show {disk}` lists, import it, and check its file system"
-    )))
-}
-
-/// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless its
-/// replacement or one that the registry has forgotten has a newer one. Any
-/// other copy is used only if `from` names its host.
-fn choose_unkept<'a>(
-    cluster: &'a Cluster,
-    record: &'a DiskRecord,
-    from: Option<&HostName>,
-) -> ApiResult<Source<'a>> {
-    let standby = match from {
-        Some(host) => record.standby_locations().find(|at| at.host == *host),
-        None => newest_standby(cluster, record),
-    };
-    let seeded = standby.filter(|location| standbys::is_seeded(cluster, record, location));
-    let forgotten = disks::forgotten_standby(cluster, record, from);
-    let durable = |at: &CopyLocation| cluster.copy_report(at).map(|copy| copy.durable);
-    let newer = forgotten.filter(|at| {
-        durable(at) > seeded.and_then(durable) && roll_call::is_genuine(cluster, record, at)
-    });
-    if let Some(standby) = newer.or(seeded).or(forgotten) {
-        let (_, from) = described(
-            standby,
-            CopyRole::Standby,
-            standbys::point_taken_at(cluster, standby),
-        );
-        let age_seconds = standbys::measured_lag(cluster, record, standby);
-        return Ok((
-            standby,
-            RecoveredFrom {
-                age_seconds,
-                ..from
-            },
-        ));
-    }
-    let owner_state = cluster.copy_report(&record.owner).map(|copy| copy.state);
-    let cannot_serve = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
-    if cannot_serve && from == Some(&record.owner.host) {
-        return Ok(described(&record.owner, CopyRole::Owner, None));
-    }
-    // A restored registry retires a standby that it does not know, and that copy still has a point.
-    let is_stale = |retired: &&Retired| {
-        !retired.discard
-            && (retired.owned.is_some()
-                || standbys::point_taken_at(cluster, &retired.location).is_some())
-    };
-    let stale = record
-        .retired
-        .iter()
-        .filter(is_stale)
-        .filter(|retired| !cluster.is_missing(&retired.location));
-    let named = stale
-        .clone()
-        .filter(|retired| retired.kept.is_none() && Some(&retired.location.host) == from);
-    if let Some(newest) = named.max_by_key(|retired| retired.owned) {
-        let taken_at = stale_copy_date(cluster, record, newest);
-        return Ok(described(&newest.location, CopyRole::Stale, taken_at));
-    }
-
-    let why = match (standby, from) {
-        (Some(_), _) => "its standby is still seeding, so it has no point".to_owned(),
-        (None, Some(host)) => format!("{host} holds no stale copy of it"),
-        (None, None) => "it has no standby".to_owned(),
-    };
-    let hosts: Vec<_> = stale
-        .map(|retired| retired.location.host.as_str())
-        .collect();
-    let advice = match hosts[..] {
-        [] => "No host has a stale copy for --from".to_owned(),
-        _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),
-    };
-    Err(ApiError::conflict(format!(
-        "cannot recover {}: {why}. {advice}",
-        record.name
-    )))
-}
-
-/// The record's standby, or its replacement if the owner is lost and that is known to have a newer point.
-fn newest_standby<'a>(cluster: &Cluster, record: &'a DiskRecord) -> Option<&'a CopyLocation> {
-    let mut standbys = record.standby_locations();
-    let standby = standbys.next()?;
-    // The last report of a host that is down may be out of date.
-    let durable = |at: &CopyLocation| {
-        let report = cluster.copy_report(at).filter(|_| cluster.is_up(&at.host));
-        report
-            .filter(|copy| !copy.is_unreadable)
-            .map(|copy| copy.durable)
-    };
-    let is_newer = |replacement: &&CopyLocation| {
-        cluster.is_owner_lost(record)
-            && record.in_sync().is_none()
-            && !record.differs(replacement.copy)
-            && standbys::is_seeded(cluster, record, replacement)
-            && durable(standby).is_some_and(|old| durable(replacement) > Some(old))
-    };
-    standbys.find(is_newer).or(Some(standby))
-}
-
-fn described(
-    source: &CopyLocation,
-    role: CopyRole,
-    point_taken_at: Option<Timestamp>,
-) -> Source<'_> {
-    (
-        source,
-        RecoveredFrom {
-            host: source.host.clone(),
-            role,
-            point_taken_at,
-            age_seconds: None,
-            is_unfinished: false,
-            may_be_overtaken: false,
-        },
-    )
 }
