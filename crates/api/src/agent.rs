@@ -913,9 +913,21 @@ pub struct Verified {
     /// The cut that [`HostTask::HoldCommonPoint`] holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held: Option<Cut>,
+    /// How much of the disk was left out because the owner cannot read it, if any was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes_unreadable: Option<u64>,
 }
 
 impl Verified {
+    /// The error of a verification that has found no difference, and has had to leave out `bytes`.
+    pub fn only_unreadable(bytes: u64) -> String {
+        format!(
+            "the owner's drive cannot read {bytes} bytes of it, which were not compared; {}. \
+             `tidewater alerts` says what to do",
+            Self::ONLY_UNREADABLE
+        )
+    }
+
     /// A [`HostTask::Verify`] fails with these words if the owner has bad sectors, and all else is equal.
     /// Agents of every version say that.
     pub const ONLY_UNREADABLE: &str = "no other block differs";

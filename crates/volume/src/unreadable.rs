@@ -11,7 +11,6 @@ use crate::image::Image;
 use crate::storage::{Directory, LazySlot, Slot, is_corrupt};
 use crate::units::{BlockRange, BlockSet, Runs};
 
-const FILE: &str = "unreadable";
 /// This many runs fit in the file. A later verification finds the others again.
 const RUNS_MAX: usize = 256;
 /// The pause between two tries at the blocks doubles within these bounds, because a drive may spend many
@@ -33,8 +32,11 @@ pub struct UnreadableBlocks {
 }
 
 impl UnreadableBlocks {
+    /// The list's file in a copy's directory. It must go wherever the image goes.
+    pub const FILE: &str = "unreadable";
+
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let (slot, runs) = match Slot::open(&**directory, Path::new(FILE)) {
+        let (slot, runs) = match Slot::open(&**directory, Path::new(Self::FILE)) {
             Err(error) if is_corrupt(&error) => (None, None),
             stored => stored?.unzip(),
         };
@@ -64,7 +66,7 @@ impl UnreadableBlocks {
             return;
         }
         self.runs.lock().clone_from(&runs);
-        if let Err(error) = slot.store(&*self.directory, Path::new(FILE), &runs) {
+        if let Err(error) = slot.store(&*self.directory, Path::new(Self::FILE), &runs) {
             tracing::warn!(%error, "a restart would forget which blocks cannot be read");
         }
     }

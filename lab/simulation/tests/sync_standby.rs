@@ -473,3 +473,22 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
     };
     assert_eq!(comparison.bytes_different, 0);
 }
+
+#[test]
+fn a_failed_read_counts_until_its_block_is_written_again() {
+    let pair = Pair::with_damaged_standby();
+    let (image, unreadable) = (pair.owner.image(), pair.owner.unreadable());
+    let bad_block = BlockRange::single(3 * MIB / BLOCK_BYTES + 5);
+    (pair.owner_disk).make_unreadable([bad_block.start * 8].into_iter());
+
+    image.read(3 * MIB..3 * MIB + 16 * BLOCK_BYTES).unwrap_err();
+    assert!(unreadable.take_recheck(image));
+    unreadable.recheck(image);
+    assert_eq!(unreadable.get(), [bad_block]);
+
+    let (offset, data) = (bad_block.start * BLOCK_BYTES, vec![3; 4096].into());
+    (pair.owner.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+    pair.owner.apply_staged().unwrap();
+    unreadable.recheck(image);
+    assert!(unreadable.get().is_empty());
+}

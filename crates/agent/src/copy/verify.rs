@@ -31,11 +31,7 @@ pub(crate) enum VerifyError {
          sent. Try again when it has caught up"
     )]
     Unsettled(HostName),
-    #[error(
-        "the owner's drive cannot read {0} bytes of it, which were not compared; {rest}. \
-         `tidewater alerts` says what to do",
-        rest = Verified::ONLY_UNREADABLE
-    )]
+    #[error("{}", Verified::only_unreadable(*.0))]
     Unreadable(u64),
     #[error("it has no standby, or it is being moved")]
     NotScrubbable,
@@ -65,8 +61,11 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
             let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
             let comparison = compare(copy, replica, mode).await?;
             bytes_unreadable = bytes_unreadable.max(comparison.bytes_unreadable);
-            let is_equal = comparison.bytes_different == 0 && comparison.bytes_unreadable == 0;
-            // A replica is called equal only if all of it was compared.
+            // A replica is called equal only if all of it was compared, or all that a repair could have sent.
+            let is_repaired = (record.differences.iter())
+                .any(|it| it.replica == *replica && it.repaired_in.is_some());
+            let is_equal = comparison.bytes_different == 0
+                && (comparison.bytes_unreadable == 0 || is_repaired);
             if comparison.bytes_different == 0 && !is_equal {
                 continue;
             }
@@ -78,12 +77,13 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
             compared.push(report(replica, comparison));
         }
     }
-    // A difference must be stored, so it comes before the bad sector, which has its own alert.
-    if bytes_unreadable > 0 && compared.iter().all(|it| it.bytes_different == 0) {
+    // A difference and its repair must be stored, so it comes before the bad sector, which has its own alert.
+    if bytes_unreadable > 0 && compared.is_empty() {
         return Err(VerifyError::Unreadable(bytes_unreadable));
     }
     Ok(Verified {
         compared,
+        bytes_unreadable: Some(bytes_unreadable).filter(|bytes| *bytes > 0),
         ..Verified::default()
     })
 }

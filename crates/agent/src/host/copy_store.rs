@@ -163,6 +163,10 @@ impl CopyStore {
             if !image.try_exists()? && old_image.try_exists()? {
                 fs::rename(old_image, &image)?;
             }
+            let unreadable = tidewater_volume::UnreadableBlocks::FILE;
+            if old.0.join(unreadable).try_exists()? {
+                fs::rename(old.0.join(unreadable), directory.0.join(unreadable))?;
+            }
             // A successor without a recovery point discards these, because it cannot trust the image.
             for name in tidewater_volume::pin_files() {
                 if old.0.join(name).try_exists()? {

@@ -438,8 +438,9 @@ impl Disk {
             .roles(&record)
             .into_iter()
             .filter(|(_, role)| *role == Role::Discarded);
-        // A file that is in place goes back to its operator.
+        // A file that is in place goes back to its operator. A bad sector would stay, unless its block has changed.
         let seed = (seeds.filter_map(|(seed, _)| self.copy(seed)))
+            .filter(|seed| seed.volume.unreadable().get().is_empty())
             .rfind(|seed| !seed.volume.identity().is_in_place());
         let drives = &self.context.drives;
         let image =

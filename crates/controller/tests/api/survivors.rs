@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tidewater_api::agent::{DifferingReplica, FaultKind, Report};
+use tidewater_api::agent::{CopyState, DifferingReplica, FaultKind, Report};
 use tidewater_api::drives::DriveReport;
 use tidewater_api::*;
 use tidewater_ownership::{CopyId, DiskRecord, DriveId};
@@ -92,6 +92,40 @@ rows! {
     none_goes_for_a_copy_on_a_hung_drive: Some(Fault::HungDrive),
     none_goes_for_a_copy_on_a_failed_drive: Some(Fault::FailedDrive),
     none_goes_for_a_copy_that_differs: Some(Fault::Difference),
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_with_a_bad_sector_is_evacuated_to_its_standby() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), false).await;
+        let fail = |kind| {
+            cluster.agents["ash"].script(move |report| {
+                for copy in (report.copies.iter_mut()).filter(|it| it.state == CopyState::Serving) {
+                    (copy.fault_kind, copy.error) = (Some(kind), Some("it is damaged".into()));
+                }
+            });
+        };
+        // Any other fault has the disk copied, and that copy never ends.
+        fail(FaultKind::FailedWork);
+        until(async || cluster.alert(AlertKind::CopyError).await).await;
+        for host in ["aspen", "beech"] {
+            cluster.agents[host].state.lock().declines = true;
+        }
+        let request = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..StartEvacuation::default()
+        };
+        cluster.client.evacuate(&request).await.unwrap();
+        let job = until(async || cluster.record("db").await.moving.filter(|it| it.admitted)).await;
+        assert_ne!(job.to.host.as_str(), "birch");
+
+        fail(FaultKind::BadSector);
+
+        cluster.until_served_by("db", "birch").await;
+    })
+    .await;
 }
 
 async fn decide_everything(fault: Option<Fault>) {

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use tidewater_device::{Error, Request};
 use tidewater_ownership::{AttachMode, Change, DiskId, IoLimits, Requester, Timing};
-use tidewater_volume::WriteOp;
+use tidewater_volume::{BlockRange, BlockSet, WriteOp};
 
 use self::cluster::{Cluster, MOVE, Node, until};
 use crate::copy;
@@ -81,6 +81,26 @@ async fn a_replica_with_a_fence_that_the_registry_has_forgotten_is_not_handed_th
     let gate = birch.copy.volume.gate();
     gate.learn_attachments(&forgotten.attachments);
     gate.await_enforced(|it| *it == forgotten.attachments).await;
+
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+
+    until("an attempt has ended", || {
+        let status = ash.copy.status.borrow();
+        birch.is_serving() || (status.outgoing_move.iter()).any(|it| it.last_abort.is_some())
+    })
+    .await;
+    assert!(!birch.is_serving());
+    ash.write(8).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replica_with_a_damaged_image_is_not_handed_the_disk() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.hold_move(birch).await;
+    let (block, mut bad) = (BlockRange::single(0), BlockSet::default());
+    bad.insert(block);
+    birch.copy.volume.unreadable().note(block, &bad);
 
     cluster.registry.order(&Change::ReleaseHold(MOVE));
 

@@ -2,7 +2,7 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::HostTask;
+use tidewater_api::agent::{HostTask, Verified};
 use tidewater_api::{Verification, VerifyOptions};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 
@@ -98,7 +98,11 @@ async fn verify(
             ))),
         }
     });
-    let compared = outcome.await?.compared;
+    let Verified {
+        compared,
+        bytes_unreadable,
+        ..
+    } = outcome.await?;
     let differing = compared
         .iter()
         .filter(|replica| replica.bytes_different > 0);
@@ -131,6 +135,9 @@ async fn verify(
             Ok((disks::revise(cluster, record, &change)?, ()))
         });
         decision.await?;
+    }
+    if let Some(bytes) = bytes_unreadable.filter(|_| equal) {
+        return Err(refuse(&Verified::only_unreadable(bytes)));
     }
     Ok(Verification {
         disk,
