@@ -26,6 +26,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [survivor](survivor.md) | a copy goes only while a sound one survives, whatever decides that |
 | [handoff-pause](handoff-pause.md) | the steps of the pause, and the two that were shortened |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |

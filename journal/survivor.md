@@ -24,7 +24,7 @@ the store drops it like one that has conflicted, and whoever made it decides aga
 | a standby that is removed, and any copy on a host that is removed | the owner | the change is made, and the copy is kept |
 | a standby that is replaced | its replacement | refused, and a damaged replacement is seeded anew |
 | a standby that is excused, or whose host is handed out | the owner | refused |
-| an owner without a flaw, whose standby is promoted | the standby | refused |
+| a sound owner whose standby is promoted | the standby | refused |
 | the source of a handoff | the destination, which looks at its own image in the cutover | refused, and a move to a deleted image fails |
 
 Retiring a drive and handing a host out change no disk record, so those two call `rely_on` themselves. Deleting a disk and discarding a kept copy pass, because an operator has ordered just that loss.
@@ -42,6 +42,8 @@ Calling a host safe, or done, gives nothing up: its stale copies stay on its dri
 A no was first taken from any report. But a replica is in doubt until it has heard its owner, so an owner's report from just before its handoff would have kept a needless copy. A no now waits for a new report too, unless the host is down.
 
 Holding an update back was thought to be invisible. But the response to `evacuation cancel` shows its effect, so such a request now waits for the answers and acts once more.
+
+A promotion to a standby with a flaw was first refused unless the owner was known to have one too. That refused the failover of a host which had died a moment ago. The owner is now asked as well.
 
 ## The cost
 

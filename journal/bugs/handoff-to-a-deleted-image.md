@@ -17,6 +17,8 @@ A destination of version 10 does neither.
 
 [survivor](../survivor.md) has the rule and its cost.
 
+The first story waited for `disk show` to name the deletion, which it now does only until the move fails. It also goes on once that copy has been given up, and its verdict is unchanged.
+
 ## Tests
 
 - `a_replica_with_a_damaged_image_is_not_handed_the_disk` in crates/agent

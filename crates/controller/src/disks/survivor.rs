@@ -33,9 +33,8 @@ pub(super) fn expect_survivors(
         } else if new.is_excused && !old.is_excused {
             update = rely_on(cluster, update, before, &before.owner, &new.location)?;
         }
-        // The standby of an owner that has a flaw may be the better copy, whatever its own state.
-        if begins_failover && owner_flaw(cluster, before).is_none() {
-            update = rely_on(cluster, update, before, &new.location, &before.owner)?;
+        if begins_failover {
+            update = expect_fit_heir(cluster, update, before, &new.location)?;
         }
     }
     let mut savings = Vec::new();
@@ -76,6 +75,27 @@ pub(crate) fn rely_on(
             given_up.host, record.name, survivor.host
         ))),
     }
+}
+
+/// Refuses to promote a standby that is not sound over an owner that is. A failover from any other owner goes ahead,
+/// and it waits to learn that only if the standby has a flaw.
+fn expect_fit_heir(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> ApiResult<RegistryUpdate> {
+    let owner = &record.owner;
+    if owner_flaw(cluster, record).is_some() {
+        return Ok(update);
+    }
+    rely_on(cluster, update.clone(), record, standby, owner).or_else(|refusal| {
+        match soundness(cluster, record, owner, standby.copy) {
+            Soundness::Sound => Err(refusal),
+            Soundness::Unknown => Ok(await_answer(update, record, owner)),
+            Soundness::Unsound(_) => Ok(update),
+        }
+    })
 }
 
 fn await_answer(update: RegistryUpdate, record: &DiskRecord, of: &CopyLocation) -> RegistryUpdate {

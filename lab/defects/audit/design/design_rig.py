@@ -37,8 +37,10 @@ def say(line, seconds=30):
     done = run(line, seconds); print(f'$ tidewater {line}  # exits {done.returncode}\n{(done.stdout + done.stderr).replace(ROOT, "").rstrip()}'); return done
 def path_on(disk, host): return await_(f'the path of {disk} on {host}', lambda: next((it['path'] for it in show(disk)['copies'] if it['host'] == host), None))
 def delete_image(disk, host):
-    "Deletes a copy's image behind its agent's back, and waits until the controller knows."
-    sh(f'rm {path_on(disk, host)}'); await_('the report', lambda: 'has been deleted' in run(f'disk show {disk}').said, 30); say('alerts')
+    "Deletes a copy's image behind its agent's back, and waits until the controller says so, or has given that copy up."
+    path = path_on(disk, host); sh(f'rm {path}')
+    is_in_use = lambda: any(it['path'] == path and it['role'] in ('owner', 'standby', 'incoming') for it in show(disk)['copies'])
+    await_('the report', lambda: 'has been deleted' in run(f'disk show {disk}').said or not is_in_use(), 30); say('alerts')
 def images(host): return sh(f'find {host} -name image.raw', False).stdout.split()
 def restart(name): power_off(name, True); power_on(name)
 def read(disk, length=4096):
