@@ -305,8 +305,25 @@ impl Client {
 
     /// Deletes the stale copy of `disk` on `host`, or else the kept one, with any writes that only it has.
     pub async fn discard_copy(&self, disk: &DiskName, host: &HostName) -> ClientResult<()> {
-        self.send_without_body(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}"))
+        self.discard_copy_with(disk, host, DiscardOptions::default())
             .await
+    }
+
+    /// Like [`Client::discard_copy`], with `options`.
+    pub async fn discard_copy_with(
+        &self,
+        disk: &DiskName,
+        host: &HostName,
+        options: DiscardOptions,
+    ) -> ClientResult<()> {
+        let path = format!("/v1/disks/{disk}/copies/{host}");
+        self.call(
+            RetryPolicy::WaitForLeader,
+            Method::DELETE,
+            &path,
+            |request| request.query(&options),
+        )
+        .await
     }
 
     /// Grows a disk. A disk cannot shrink.

@@ -297,6 +297,16 @@ pub struct DeleteOptions {
     pub force: bool,
 }
 
+/// The query of a request to discard a copy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct DiscardOptions {
+    /// Discard a stale copy even if the disk's owner is lost or damaged. A kept copy is then never chosen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
+}
+
 /// The query that narrows a list of disks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

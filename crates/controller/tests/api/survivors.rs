@@ -16,7 +16,7 @@ use tidewater_api::*;
 use tidewater_ownership::{CopyId, DiskRecord, DriveId};
 
 use crate::agent::{ALLOCATED_BYTES, Agent};
-use crate::cluster::{Cluster, Kind, move_to, name, patiently, until};
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
 
 const SURVIVORS_HOSTS: [&str; 2] = ["ash", "aspen"];
 const DRIVE: DriveId = DriveId(7);
@@ -124,6 +124,54 @@ async fn a_disk_with_a_bad_sector_is_evacuated_to_its_standby() {
         fail(FaultKind::BadSector);
 
         cluster.until_served_by("db", "birch").await;
+    })
+    .await;
+}
+
+/// Has `host` report a bad sector in each of its copies.
+fn damage(cluster: &Cluster, host: &str) {
+    cluster.agents[host].script(|report| {
+        for copy in &mut report.copies {
+            (copy.fault_kind, copy.error) =
+                (Some(FaultKind::BadSector), Some("it is damaged".into()));
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_who_has_been_told_can_discard_the_last_sound_copy() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, db, ash) = (&cluster.client, name("db"), name("ash"));
+        cluster.create("db", "ash").await;
+        cluster.hand_over("db", "birch").await;
+        damage(&cluster, "birch");
+        assert_refused(client.discard_copy(&db, &ash).await, "--force");
+
+        let options = DiscardOptions { force: true };
+        client.discard_copy_with(&db, &ash, options).await.unwrap();
+
+        until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_standby_takes_over_only_from_an_owner_that_has_died() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), true).await;
+        damage(&cluster, "birch");
+        assert_refused(
+            cluster.client.promote_standby(&name("db")).await,
+            "it is damaged",
+        );
+
+        cluster.agent("ash").stop().await;
+
+        let disk = cluster.client.promote_standby(&name("db")).await.unwrap();
+        assert_eq!(disk.owner.as_str(), "birch");
     })
     .await;
 }

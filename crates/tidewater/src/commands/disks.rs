@@ -175,6 +175,9 @@ pub(crate) enum DiskCommand {
         /// The host that has the copy
         #[arg(long)]
         host: HostName,
+        /// Discard a stale copy even if the disk's owner is lost or damaged, which may lose data
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -322,8 +325,9 @@ impl DiskCommand {
                     .await?,
             ),
             Self::RestoreName { disk } => output.show(&client.restore_disk_name(&disk).await?),
-            Self::DiscardCopy { disk, host } => {
-                client.discard_copy(&disk, &host).await?;
+            Self::DiscardCopy { disk, host, force } => {
+                let options = tidewater_api::DiscardOptions { force };
+                client.discard_copy_with(&disk, &host, options).await?;
                 let text = format!("Discarded the copy of {disk} on {host}.");
                 output.answer(
                     &serde_json::json!({ "disk": disk, "discarded_on": host }),

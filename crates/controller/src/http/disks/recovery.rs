@@ -1,10 +1,10 @@
 //! Makes a new disk from what is left of another, and discards old copies that were kept for that.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
-use tidewater_api::{CopyRole, Disk, MoveState, RecoverDisk, RecoveredFrom};
+use tidewater_api::{CopyRole, DiscardOptions, Disk, MoveState, RecoverDisk, RecoveredFrom};
 use tidewater_ownership::{
     Change, CopyLocation, DiskName, DiskRecord, HostName, KeepReason, Origin, Retired,
 };
@@ -122,15 +122,35 @@ pub(in crate::http) fn recovered_size_bytes(
 /// or else one that was kept because it may hold flushed writes that no other copy has. The disk of
 /// a kept copy may have been deleted already.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/copies/{host}", tag = "disks",
-    params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK)))]
+    params(("disk" = String, Path), ("host" = String, Path), DiscardOptions), responses((status = OK)))]
 async fn discard_copy(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((disk, host)): Path<(DiskName, HostName)>,
+    Query(DiscardOptions { force }): Query<DiscardOptions>,
 ) -> Reply<()> {
     let decision = controller.decide(&caller, |cluster| {
         let (record, change) = choose_discard(cluster, &disk, &host)?;
-        Ok((disks::revise(cluster, record, &[change])?, ()))
+        let update = match change {
+            Change::Discard { copy } if force => {
+                // Only the discard of a kept copy shows that an operator has accepted a loss.
+                let at = CopyLocation { host: host.clone(), copy };
+                let owned = record.retired_copy(copy).and_then(|old| old.owned);
+                let keep = keep(&at, owned.unwrap_or(record.epoch), KeepReason::AheadOfOwner);
+                disks::revise(cluster, record, &[keep, Change::DiscardKept { copy }])
+            }
+            _ if force => Err(ApiError::not_found(format!(
+                "{host} has no stale copy of {disk}. Leave out --force to discard the one that is kept"
+            ))),
+            Change::Discard { .. } if disks::owner_flaw(cluster, record).is_some() => {
+                disks::revise(cluster, record, &[change]).map_err(|mut refusal| {
+                    refusal.0.message += ", or pass --force to give up what only that copy has";
+                    refusal
+                })
+            }
+            _ => disks::revise(cluster, record, &[change]),
+        };
+        Ok((update?, ()))
     });
     decision.await.map(Json)
 }
