@@ -13,6 +13,7 @@ use tokio_rustls::TlsStream;
 use crate::cert_proof::ClientCertProof;
 use crate::gauge::Gauge;
 use crate::identity::Identity;
+use crate::plain::Plain;
 use crate::read_ahead::ReadAhead;
 use crate::revocation::Revocations;
 use crate::socket::{Socket, forward_io};
@@ -43,7 +44,7 @@ pub struct Connection {
 
 #[derive(Debug)]
 enum Stream {
-    Plain(Socket),
+    Plain(Plain),
     Tls(Box<TlsStream<ReadAhead>>),
 }
 
@@ -85,6 +86,14 @@ impl Connection {
             return None;
         };
         stream.peer_cred().ok()?.pid()?.try_into().ok()
+    }
+
+    /// Has every further byte checked for damage on its way, as TLS does anyway. The other end must do the same, at
+    /// the same place in the stream.
+    pub fn add_checksums(&mut self) {
+        if let Stream::Plain(plain) = &mut self.stream {
+            plain.add_checksums();
+        }
     }
 
     /// Wraps a stream whose TLS handshake has succeeded.
@@ -140,7 +149,7 @@ impl Connection {
     /// Returns the socket, on which a TLS handshake can start.
     pub(crate) fn into_socket(self) -> io::Result<ReadAhead> {
         match self.stream {
-            Stream::Plain(socket) => Ok(ReadAhead::new(socket)),
+            Stream::Plain(plain) => Ok(ReadAhead::new(plain.socket)),
             Stream::Tls(_) => Err(io::Error::other("the connection already uses TLS")),
         }
     }
@@ -157,14 +166,14 @@ impl Connection {
 
     fn socket_mut(&mut self) -> &mut Socket {
         match &mut self.stream {
-            Stream::Plain(socket) => socket,
+            Stream::Plain(plain) => &mut plain.socket,
             Stream::Tls(tls) => &mut tls.get_mut().0.socket,
         }
     }
 
     fn socket(&self) -> &Socket {
         match &self.stream {
-            Stream::Plain(socket) => socket,
+            Stream::Plain(plain) => &plain.socket,
             Stream::Tls(tls) => &tls.get_ref().0.socket,
         }
     }
@@ -180,7 +189,7 @@ forward_io!(
 impl From<TcpStream> for Connection {
     fn from(stream: TcpStream) -> Self {
         Self {
-            stream: Stream::Plain(Socket::tcp(stream)),
+            stream: Stream::Plain(Plain::new(Socket::tcp(stream))),
             peer: None,
             cert_proof: None,
             revocations: None,
@@ -192,7 +201,7 @@ impl From<TcpStream> for Connection {
 impl From<UnixStream> for Connection {
     fn from(stream: UnixStream) -> Self {
         Self {
-            stream: Stream::Plain(Socket::Unix(stream)),
+            stream: Stream::Plain(Plain::new(Socket::Unix(stream))),
             peer: None,
             cert_proof: None,
             revocations: None,

@@ -25,6 +25,7 @@ mod identity;
 mod liveness;
 mod low_water;
 mod packet_size;
+mod plain;
 mod read_ahead;
 mod revocation;
 mod security;

@@ -80,6 +80,9 @@ impl Version {
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(10);
 
+    /// The first version in which NBD between agents has checksums, also without TLS.
+    pub const CHECKED_NBD: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

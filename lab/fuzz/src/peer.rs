@@ -8,6 +8,8 @@ use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, Reply};
 use tidewater_transport::{Role, Security, authority};
 use tidewater_version::Version;
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
 
 use crate::block_on;
 use crate::stored::Raw;
@@ -56,7 +58,9 @@ pub fn greeting(input: &[u8]) {
             bare,
             [b"TIDE", &Version::CURRENT.0.to_le_bytes()[..], &framed].concat(),
         ] {
-            let heard = read_hello(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
+            let (mut caller, called) = UnixStream::pair().expect("two sockets");
+            let call = async { caller.write_all(&stream).await.and(caller.shutdown().await) };
+            let (_, heard) = tokio::join!(call, async { read_hello(&mut called.into()).await });
             if let Ok(PeerHello {
                 request:
                     PeerRequest::Forward {

@@ -21,7 +21,6 @@ use tidewater_ownership::{
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
 use tidewater_volume::RecoveryPoint;
-use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::context::Context;
 
@@ -399,7 +398,7 @@ async fn connect(
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
     let version = exchange_versions(&mut connection).await?;
-    match ask(&mut connection, hello).await? {
+    match ask(&mut connection, hello, version).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
         response => {
@@ -418,29 +417,55 @@ pub(crate) async fn knock(context: &Context, host: &HostName) -> io::Result<()> 
 
 /// Runs the caller's side of the handshake, and returns the peer's response.
 pub async fn send_hello(
-    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    connection: &mut Connection,
     hello: &PeerHello,
 ) -> io::Result<PeerResponse> {
-    exchange_versions(connection).await?;
-    ask(connection, hello).await
+    let version = exchange_versions(connection).await?;
+    ask(connection, hello, version).await
 }
 
 /// Sends the hello on a connection whose version has been agreed, and returns the response.
 async fn ask(
-    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    connection: &mut Connection,
     hello: &PeerHello,
+    version: Version,
 ) -> io::Result<PeerResponse> {
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
+    protect(connection, hello, version);
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
 /// Runs the first half of the accepting side of the handshake, and returns the caller's hello.
-pub async fn read_hello(
-    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<PeerHello> {
-    exchange_versions(connection).await?;
-    let (hello, _) = FrameReader::new(connection, BYTES_MAX).read().await?;
+pub async fn read_hello(connection: &mut Connection) -> io::Result<PeerHello> {
+    let version = exchange_versions(connection).await?;
+    let (hello, _) = FrameReader::new(&mut *connection, BYTES_MAX).read().await?;
+    protect(connection, &hello, version);
     Ok(hello)
+}
+
+/// Gives all that follows `hello` checksums, unless it is made of frames, which have their own.
+fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
+    use PeerRequest::*;
+    let carries_nbd = match hello.request {
+        Forward { .. } | Relay { .. } | Fetch { .. } | Point { .. } | Tail { .. } | Template(_) => {
+            true
+        }
+        Mirror { .. }
+        | Lane { .. }
+        | Backup { .. }
+        | ChangeRecord { .. }
+        | Attachments { .. }
+        | Reach(_)
+        | Probe(_)
+        | TryDrive { .. }
+        | Verdict { .. }
+        | RetiredIsGuestRunning
+        | RetiredBoot
+        | RetiredHasHypervisor => false,
+    };
+    if carries_nbd && version >= Version::CHECKED_NBD {
+        connection.add_checksums();
+    }
 }
 
 /// Completes the accepting side of the handshake.
