@@ -85,12 +85,13 @@ class Driver(driver.VolumeDriver):
 
     def _configure(self, disk: Json, settings: volume_type.Settings) -> None:
         path = f"disks/{disk['name']}"
-        self._client.call("POST", f"{path}/limits", settings.limits)
         standby = (disk.get("standby") or {}).get("mode")
-        if standby not in (None, settings.standby):
-            self._client.call("DELETE", f"{path}/standby")
+        # Only the standby can be refused, so it comes first, and in one request.
         if settings.standby not in (None, standby):
-            self._client.call("POST", f"{path}/standby", {"sync": settings.standby == "sync"})
+            self._client.call("PUT" if standby else "POST", f"{path}/standby", {"sync": settings.standby == "sync"})
+        elif settings.standby != standby:
+            self._client.call("DELETE", f"{path}/standby")
+        self._client.call("POST", f"{path}/limits", settings.limits)
 
     def retype(self, context: Context, volume: objects.Volume, new_type: Json, diff: Json, host: Json) -> bool:
         self._configure(self._client.disk(volume.id), _settings(new_type["id"]))

@@ -12,7 +12,7 @@ pub fn http(address: SocketAddr, request: &str, body: &str, timeout: Duration) -
     let mut stream = TcpStream::connect(address)?;
     stream.set_read_timeout(Some(timeout))?;
     let head = format!(
-        "{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}",
+        "{request} HTTP/1.0\r\nHost: {address}\r\nContent-Type: application/json\r\nContent-Length: {}",
         body.len()
     );
     stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;

@@ -33,6 +33,7 @@ mod reply;
 mod revocations;
 mod rollouts;
 mod server;
+mod standby_mode;
 mod standbys;
 mod top;
 mod upgrades;
@@ -99,6 +100,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::io::routes())
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
+        .merge(standby_mode::routes())
         .merge(top::routes())
         .merge(vms::routes())
         .merge(placement::routes())

@@ -22,7 +22,7 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> 
                 ("GET", []) | ("DELETE", ["attachments", _]) => true,
                 ("PUT", ["attachments", host]) => is_cinder || *host == name,
                 ("DELETE", [] | ["standby"])
-                | ("PUT", ["size" | "vm"])
+                | ("PUT", ["size" | "vm" | "standby"])
                 | ("POST", ["limits" | "standby"] | ["standby", "promote"]) => is_cinder,
                 _ => false,
             }

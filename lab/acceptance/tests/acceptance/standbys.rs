@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Cluster, DeviceFault, FileSystem, Operation, StandbyState, TIMEOUT, have_root, wait_for,
+    Cluster, DeviceFault, FileSystem, Operation, StandbyState, TIMEOUT, have_root, http, wait_for,
     wait_until,
 };
 
@@ -247,5 +247,24 @@ fn an_asynchronous_standby_is_never_promoted_blind_but_can_be_recovered() -> Res
         cluster.cli().disk_recover("db", "rescued", &[])?;
         assert_eq!(cluster.cli().disk("db")?.owner, "ash");
         cluster.ensure_owner("rescued", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_standby_gives_way_to_one_of_the_other_mode_only_if_that_has_a_host() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
+        let controller = cluster.node("controller-0").listen_address();
+        let body = r#"{"sync": false}"#;
+        let make_async = || http(controller, "PUT /v1/disks/db/standby", body, TIMEOUT);
+        let mode = || anyhow::Ok(cluster.operate("disk show db")?["standby"]["mode"].take());
+        cluster.operate("host cordon birch")?;
+        cluster.operate("host cordon cedar")?;
+        ensure!(make_async().is_err_and(|why| why.to_string().contains("no host can take")));
+        ensure!(mode()? == "sync");
+        cluster.operate("host uncordon birch")?;
+        wait_for("the exchange", TIMEOUT, make_async)?;
+        ensure!(mode()? == "async");
+        catches_up(cluster, "birch", &guest)
     })
 }
