@@ -34,6 +34,9 @@ pub struct Guest {
     unclosed: u32,
     /// Whether it has no connection, and the last one has ended with a goodbye.
     has_closed: bool,
+    /// Whether a guest in it has used the disk over vhost-user. Any memory that comes later is from the past.
+    #[serde(default)]
+    has_begun: bool,
 }
 
 impl Guest {
@@ -139,6 +142,18 @@ impl Guests {
         };
     }
 
+    /// Notes that a guest in `process` has booted, or has arrived with its memory.
+    pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+        if let Some(place) = self.place(record, run, process) {
+            self.0[place].has_begun = true;
+        }
+    }
+
+    /// Whether [`Guests::begin`] has been called for this run.
+    pub fn has_begun(&self, record: &DiskRecord, run: RunId, process: Process) -> bool {
+        (self.place(record, run, process)).is_some_and(|place| self.0[place].has_begun)
+    }
+
     /// Notes that a connection has said goodbye. `is_last` says that its process has no other.
     pub fn close(&mut self, record: &DiskRecord, run: RunId, process: Process, is_last: bool) {
         let Some(place) = self.place(record, run, process) else {
@@ -184,6 +199,7 @@ impl Guests {
                 vms: BTreeSet::new(),
                 unclosed,
                 has_closed: false,
+                has_begun: false,
             });
             self.0.len() - 1
         });

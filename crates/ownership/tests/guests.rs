@@ -136,3 +136,14 @@ fn a_client_on_tcp_begins_a_new_run_only_after_a_goodbye() {
     assert_eq!(host.visit(Process::Remote), first);
     assert!(host.visit(Process::Remote) > first);
 }
+
+#[test]
+fn a_hypervisor_whose_guest_has_begun_is_known_for_that_when_it_connects_again() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    assert!(!host.guests.has_begun(&host.record, run, QEMU));
+    host.guests.begin(&host.record, run, QEMU);
+    host.guests.learn(&host.record, &ash());
+    host.connect(QEMU).unwrap();
+    assert!(host.guests.has_begun(&host.record, run, QEMU));
+}

@@ -213,6 +213,10 @@ impl<'a, D: Disk> Session<'a, D> {
     fn set_guest_state(&mut self, state: GuestState) {
         if std::mem::replace(&mut self.guest_state, state) != state {
             self.disk.guest_changed(state);
+            // Only an open device follows its disk, and a guest that has reconnected may stay idle.
+            if let GuestState::Running(Some(id)) = state {
+                self.requests.device(SessionState::Bound(id));
+            }
         }
     }
 

@@ -238,7 +238,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn expects_arrival(&self) -> bool {
-        self.oldest_memory().is_some()
+        (self.presence.lock().as_ref()).is_some_and(Presence::expects_memory)
     }
 
     fn trusts_arrival(&self) -> bool {
@@ -288,6 +288,9 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn guest_changed(&self, state: GuestState) {
+        if let (GuestState::Running(Some(_)), Some(presence)) = (state, &*self.presence.lock()) {
+            presence.note_running();
+        }
         *self.guest.lock() = match state {
             GuestState::Stopped | GuestState::Running(_) => GuestActivity::Served,
             GuestState::Failing => GuestActivity::Failing,

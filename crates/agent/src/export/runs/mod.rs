@@ -296,6 +296,19 @@ impl Presence {
         self.user.oldest_memory
     }
 
+    /// Whether memory may still arrive. A run takes it only once, and only before any guest has booted.
+    pub(super) fn expects_memory(&self) -> bool {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        user.oldest_memory.is_some()
+            && !(self.host.guest_list.borrow()).has_begun(&record, user.run, user.process)
+    }
+
+    /// Notes that the guest in this process has a write session.
+    pub(super) fn note_running(&self) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|guests| guests.begin(&record, user.run, user.process));
+    }
+
     /// Notes that a guest in this process has begun to use the disk, and relies on nothing from before.
     pub(super) fn note_new_guest(&self) {
         self.user.is_follower.store(false, Ordering::SeqCst);
