@@ -85,6 +85,7 @@ QEMU 7.2 does not set a vhost-user device up again if it has reconnected while p
 
 ## Review 961
 
+This is [fixed](bugs/review-961-fenced-guest-migrates-without-from.md), by refusing the twin too.
 The harmless twin is the holder's own migration while a fenced process lives on, which scripts are allowed. The commands are the same in both, and on NBD so is everything that reaches an agent, since a migration's stream goes from one hypervisor to the other.
 On vhost-user the agent sees the memory, and [refuses it](bugs/review-960-fenced-memory-passes-for-the-holders.md) unless an agent of version 9 has stopped it during the upgrade, and so has left no mark. Even there the handover cannot be refused, because a paused guest shows its memory only afterwards.
 

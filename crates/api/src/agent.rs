@@ -250,6 +250,10 @@ pub struct Report {
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub absent_guests: BTreeSet<DiskName>,
+    /// The disks that have a guest on this host which has lost its attachment, and may still be there. An agent of
+    /// version 10 does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fenced_guests: Option<BTreeSet<DiskName>>,
     /// The disks whose sockets an earlier agent has left since the host booted, and that no orders have attached since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub found_sockets: BTreeSet<DiskName>,

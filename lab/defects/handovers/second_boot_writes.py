@@ -113,7 +113,7 @@ def on_the_old_host(*twists: str, seconds: int = 2) -> None:
         waiting.append(boot_again(source.attachment))
     assert hand_over(source.run, vm), "a second boot has kept the VM from its disk"
     if "later" in twists:
-        boot_again(attach("cedar", "--successor"))
+        boot_again(attach("cedar", "--successor --from birch"))
     for second in waiting:
         expect_barred(second, f"a second boot on {second.host} that has waited")
     boot_again(source.attachment)

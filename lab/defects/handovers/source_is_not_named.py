@@ -1,5 +1,5 @@
 """A script migrates with neither `--from` nor any check of its own, while one VM holds the disk and a fenced one lives on.
-The holder must be able to migrate, and the fenced VM's memory must not write (P58). Each case's function tells its story."""
+The holder must keep its disk, and be able to migrate if it is named, and the fenced VM's memory must not write (P58). Each case's function tells its story."""
 
 from functools import partial
 
@@ -24,9 +24,9 @@ from hypervisors import (
 from loopback import tw
 
 
-def migrate(source: Hypervisor, host: str) -> Hypervisor | None:
+def migrate(source: Hypervisor, host: str, flags: str = "") -> Hypervisor | None:
     """Returns the VM as it has arrived, which is paused, or None if a step is refused. The source lives on."""
-    arrived = receive("db", host, "--successor")
+    arrived = receive("db", host, f"--successor {flags}")
     if arrived:
         switch(source, arrived)
     return arrived if arrived and hand_over(None, arrived) else None
@@ -55,9 +55,13 @@ def fenced(twist: str) -> None:
         create("birch")
     new = boot("birch", 2, "--force")
     if twist == "moved-on":
-        new = migrate(new, "cedar")
+        new = migrate(new, "cedar", "--from birch")
         assert new and new.writes(3), "the holder cannot migrate"
     expect_barred(migrate(old, "dogwood"), "a fenced guest that has migrated")
+    expect_served(new, "the holder, after a fenced guest's migration,")
+    if hypervisors.PROTOCOL == "vhost":
+        arrived = migrate(old, "dogwood", f"--from {new.host}")
+        expect_barred(arrived, "a fenced guest that is said to be the holder")
 
 
 def sound() -> None:
@@ -67,7 +71,7 @@ def sound() -> None:
     boot("birch", 2, "--force").shut_down()
     left.append(boot("birch", 3))
     for host in "cedar", "dogwood", "ash":
-        left.append(migrate(left[-1], host))
+        left.append(migrate(left[-1], host, f"--from {left[-1].host}"))
         assert left[-1], "the holder's migration is refused"
     expect_served(left[-1], "the holder, beside a fenced process,")
 

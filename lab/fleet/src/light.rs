@@ -298,6 +298,7 @@ impl Agent {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             absent_guests: Default::default(),
+            fenced_guests: Some(Default::default()),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
             orders_generation: Some(state.seen.generation),

@@ -153,7 +153,7 @@ def restore_during_an_attachment(disk):
     writer = show(disk)['writer']; attachment = eventually(lambda: tw(f'disk attach {disk} --host {writer}'))
     guest = Guest(disk, Nbd(attachment['nbd_uri']), (1, 3, 82), plain.ledger)
     if judge(60, guest.goes_on(), lambda: f'after a restore the guest on {writer} has {guest.error or "no answer"}'):
-        command(f'disk attach {disk} --host {standby.name} --successor'); command(f'standby promote {disk}'); time.sleep(1)
+        command(f'disk attach {disk} --host {standby.name} --successor --from {writer}'); command(f'standby promote {disk}'); time.sleep(1)
         judge(82, guest.goes_on(), lambda: f'after a restore and a promotion the guest has {guest.error or "no answer"}')
         judge(56, (reader := eventually(lambda: follow(disk))) and not can_write(reader), lambda: 'after a restore and a promotion a plain export ' + ('writes' if reader else 'cannot be opened'))
     guest.end()

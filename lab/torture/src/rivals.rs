@@ -139,6 +139,12 @@ impl RivalOperator<'_> {
             AttachMode::Successor => Some("--successor"),
             AttachMode::Force => Some("--force"),
         });
+        let view = self.harness.last_view(&self.subject.name);
+        let source =
+            (view.as_ref()).and_then(|view| listed_hosts(view, "attached").first().copied());
+        if let Some(source) = source.filter(|_| mode == AttachMode::Successor) {
+            arguments.extend(["--from", source]);
+        }
         self.give(AttachmentOrder::Attach(host.into(), mode), |cli| {
             let Printed { nbd_uri } = cli.json(&arguments)?;
             let export = nbd_uri.splitn(4, '/').nth(3).map(str::to_owned);

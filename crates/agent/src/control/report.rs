@@ -325,6 +325,8 @@ impl Reporter {
         // A guest that returns meanwhile is then in both lists, and never in neither.
         let absent_guests = host.old_list.absent(host);
         let (guests, foreign_disks) = host.guests(&known);
+        // A fence that comes meanwhile then shows in `fenced_guests`.
+        let attachments = host.attachment_numbers();
         let mut report = Report {
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
@@ -354,12 +356,13 @@ impl Reporter {
             foreign_disks,
             failing_guests: context.guests.failing(&known),
             absent_guests,
+            fenced_guests: Some(host.guest_list.fenced(host)),
             found_sockets: host.found_sockets.lock().clone(),
             mute_guests: context.guests.mute(&known),
             forwarders: context.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             longest_socket_name: Some(longest_socket_name(host)),
-            attachments: host.attachment_numbers(),
+            attachments,
             fillings: BTreeMap::new(),
             filled_drives: BTreeMap::new(),
             forwarded_bytes_per_second: self

@@ -22,6 +22,7 @@ pub struct AttachOptions {
     #[param(value_type = Option<String>)]
     pub resume: Option<RunName>,
     /// The host or the run that a `successor` migrates from. The request is refused unless that is the holder's.
+    /// It is required while a fenced guest may still run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
 }

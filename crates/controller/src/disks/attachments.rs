@@ -4,7 +4,7 @@
 use tidewater_api::{AttachOptions, Handover};
 use tidewater_ownership::{AttachMode, Attachment, Change, DiskRecord, HostName, Refusal};
 
-use super::guests::has_guest;
+use super::guests::{has_guest, host_of_fenced_guest};
 use super::revise::revise_within;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -48,6 +48,10 @@ pub(crate) fn expect_source(
         (_, None) if holder.run().count > 0 && holder.process().is_none() => format!(
             "the guest of {disk} on {host} has stopped, so none can migrate from there. For saved memory \
              pass --resume. For a boot, detach {host} and attach the disk without a flag"
+        ),
+        (None, None) if let Some(other) = host_of_fenced_guest(cluster, record) => format!(
+            "a guest that has lost {disk} may still run on {other}, and must not be migrated. Pass --from \
+             with the migration's source, which is its run if that is on {other} too"
         ),
         (_, Some(_)) if is_seen(cluster, record, host) => {
             format!("a guest on {host} is using {disk}, so no saved memory matches it")

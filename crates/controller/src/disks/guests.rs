@@ -19,3 +19,27 @@ pub(crate) fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     here.any(|it| it.has_local_process() || is_in_domain(it))
         || status.is_some_and(|it| it.guests.contains_key(&record.name))
 }
+
+/// A host on which a guest may live on that has lost the disk, or an earlier disk of its name.
+pub(super) fn host_of_fenced_guest<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+) -> Option<&'a HostName> {
+    let (disk, list) = (&record.name, &record.attachments);
+    let has_fenced_any = usize::try_from(list.issued().0) != Ok(list.live().len());
+    cluster.catalog.hosts.keys().find(|host| {
+        let Some(status) = cluster.host_status(host) else {
+            return has_fenced_any;
+        };
+        let is_from_before_fence = (status.attachments.get(disk))
+            .is_some_and(|number| list.get(*number).is_none_or(|it| it.host != **host));
+        let is_reported = match &status.fenced_guests {
+            Some(fenced) => fenced.contains(disk),
+            None if list.on(host).is_some() => status.failing_guests.contains(disk),
+            None => record.attached.contains(host) || status.failing_guests.contains(disk),
+        };
+        let is_unheard =
+            !cluster.is_up(host) && record.attached.contains(host) && list.on(host).is_none();
+        is_from_before_fence || is_reported || is_unheard
+    })
+}

@@ -67,6 +67,7 @@ pub(crate) struct HostStatus {
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
     pub absent_guests: BTreeSet<DiskName>,
+    pub fenced_guests: Option<BTreeSet<DiskName>>,
     pub found_sockets: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
@@ -178,6 +179,7 @@ impl HostStatus {
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
             absent_guests: report.absent_guests,
+            fenced_guests: report.fenced_guests,
             found_sockets: report.found_sockets,
             foreign_disks: report.foreign_disks,
             awaiting_since,

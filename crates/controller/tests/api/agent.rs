@@ -503,6 +503,7 @@ impl State {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             absent_guests: Default::default(),
+            fenced_guests: Some(Default::default()),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
             orders_generation: None,

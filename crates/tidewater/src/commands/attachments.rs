@@ -21,7 +21,8 @@ pub(crate) struct Attach {
     /// For a live migration's destination. Its requests wait until `disk handover`
     #[arg(long, conflicts_with_all = ["force", "new", "resume"])]
     successor: bool,
-    /// The migration's source. The successor is refused unless that holds the disk
+    /// The migration's source. The successor is refused unless that holds the disk. It is required while a
+    /// fenced guest may still run
     #[arg(long, value_name = "HOST|RUN", requires = "successor")]
     from: Option<String>,
     /// For memory that was saved from this run, which `disk show` printed. It makes a successor, and is

@@ -135,7 +135,8 @@ fn only_a_handover_fences_the_old_one() -> Result<()> {
         ensure!(old.execute(Request::Flush).is_err());
 
         // The guest migrates back, and the one that was left behind must not return with it.
-        let returned = Connection::open(&attach(cluster, "--host birch --successor")?)?;
+        let returned =
+            Connection::open(&attach(cluster, "--host birch --successor --from cedar")?)?;
         ensure_cannot_write(&old)?;
         ensure!(
             Connection::open(&old_uri).is_err(),

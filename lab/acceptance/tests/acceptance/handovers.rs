@@ -13,14 +13,15 @@ use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
-use crate::hypervisor::{Attached, Vm, ensure_held, first_vm};
+use crate::hypervisor::{Attached, Vm, ensure_held, first_vm, holders_run};
 use crate::relay::relay;
 
 /// What a hypervisor is told if the disk awaits a handover.
 const AWAITS_HANDOVER: &str = "successor";
 
 fn successor(cluster: &Cluster, host: &str) -> Result<Attached> {
-    Attached::new(cluster, &format!("--host {host} --successor"))
+    let run = holders_run(cluster)?;
+    Attached::new(cluster, &format!("--host {host} --successor --from {run}"))
 }
 
 fn hand_over(cluster: &Cluster, host: &str) -> Result<()> {
@@ -321,5 +322,24 @@ fn a_late_write_of_the_sources_dead_agent_does_not_land_after_the_handover() -> 
         delayed.await_server()?;
         ensure_holds(cluster, &NEW)?;
         arrived.disk.write(0, &NEW)
+    })
+}
+
+#[test]
+fn a_migration_must_name_its_source_while_a_fenced_guest_may_be_alive() -> Result<()> {
+    with_cluster(|cluster| {
+        let unnamed = "disk attach db --host ash --successor";
+        let (_, fenced) = first_vm(cluster, "birch")?;
+        cluster.node("birch").kill();
+        cluster.operate("disk detach db --host birch --force")?;
+        let _holder = Attached::new(cluster, "--host cedar")?.start(cluster)?;
+        ensure!(cluster.refusal(unnamed)?.contains("--from"));
+        cluster.node("birch").start()?;
+        cluster.wait_until_up()?;
+        ensure!(cluster.refusal(unnamed)?.contains("--from"));
+        cluster.operate(&format!("{unnamed} --from cedar"))?;
+
+        drop(fenced);
+        wait_for("its exit to be known", TIMEOUT, || cluster.operate(unnamed)).map(drop)
     })
 }

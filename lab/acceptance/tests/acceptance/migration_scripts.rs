@@ -58,7 +58,7 @@ fn a_guest_that_was_fenced_cannot_be_named_as_a_source() -> Result<()> {
         first_guest(cluster, "ash")?;
         let fenced = holder(cluster, "db")?["run"].take();
         let running = Connection::open(&attach(cluster, "--host birch --force")?)?;
-        attach(cluster, "--host cedar --successor")?;
+        attach(cluster, "--host cedar --successor --from birch")?;
         for source in ["ash", fenced.as_str().unwrap_or_default()] {
             for command in ["attach db --successor --host", "handover db --to"] {
                 let refusal = cluster.refusal(&format!("disk {command} cedar --from {source}"))?;

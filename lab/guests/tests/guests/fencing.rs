@@ -33,10 +33,11 @@ fn a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment(
         force("birch")?;
         ensure!(!guest.attempt(WRITE)?.0, "a fenced guest has written");
 
-        match protocol {
-            Protocol::Vhost => guest.reboot()?,
-            Protocol::Nbd => guest.boot(cluster.client(), &attach(cluster, "birch", protocol)?)?,
+        if matches!(protocol, Protocol::Vhost) {
+            guest.reboot()?;
+            ensure!(!guest.attempt(WRITE)?.0, "a reboot has lifted the fence");
         }
+        guest.boot(cluster.client(), &attach(cluster, "birch", protocol)?)?;
         guest.run("open_disk")?;
         expect_no_harm(cluster, &guest)
     })

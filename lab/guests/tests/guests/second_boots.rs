@@ -12,6 +12,8 @@ use crate::harness::{
 };
 use crate::power::WRITE;
 
+const READ: &str = "dd if=/dev/vda of=/dev/null bs=4K skip=1 count=1 iflag=direct";
+
 /// What the VM that really runs is doing while the second one boots.
 #[derive(Clone, Copy, PartialEq)]
 enum Load {
@@ -38,7 +40,7 @@ macro_rules! under_both_loads {
 under_both_loads!(
     a_vm_that_its_returning_host_starts_is_fenced,
     a_start_that_was_abandoned_while_it_waited_for_its_socket_is_fenced,
-    a_fenced_vm_that_reboots_is_fenced_again,
+    a_fenced_vm_that_reboots_stays_fenced,
 );
 on_both_protocols!(
     a_second_boot_on_a_leftover_attachment_is_fenced,
@@ -65,13 +67,18 @@ fn detach(cluster: &Cluster, host: &str) -> Result<()> {
 /// The second VM, which has booted, can neither read nor write, and fails once its attachment has ended. The real
 /// one has suffered no harm.
 fn expect_fenced(cluster: &Cluster, second: &Machine, running: &Machine) -> Result<()> {
-    let read = "dd if=/dev/vda of=/dev/null bs=4K skip=1 count=1 iflag=direct";
     second.run(&format!(
-        "for request in '{read}' '{WRITE}'; do ($request && touch /tmp/served) & done; \
+        "for request in '{READ}' '{WRITE}'; do ($request && touch /tmp/served) & done; \
          until awk '{{ exit !($1 && $2) }}' /sys/block/vda/inflight; do :; done; sleep 1"
     ))?;
     attach_with(cluster, &running.host, &["--force"], Protocol::Vhost)?;
     second.run("wait; [ ! -e /tmp/served ]")?;
+    expect_errors(cluster, second, running)
+}
+
+/// The second VM gets only errors, and the real one has suffered no harm.
+fn expect_errors(cluster: &Cluster, second: &Machine, running: &Machine) -> Result<()> {
+    ensure!(!second.attempt(READ)?.0, "the second boot has read");
     ensure!(!second.attempt(WRITE)?.0, "the second boot has written");
     await_failing_guest(cluster, &second.host)?;
     running.run("mount -o remount,rw /mnt && touch /mnt/later && sync")?;
@@ -82,7 +89,12 @@ fn expect_fenced(cluster: &Cluster, second: &Machine, running: &Machine) -> Resu
 fn start_and_wake<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a>> {
     let mut second = Machine::new(cluster.sandbox(), "second", host)?;
     second.start(cluster.client(), disks)?;
-    attach_with(cluster, host, &["--successor"], Protocol::Vhost)?;
+    attach_with(
+        cluster,
+        host,
+        &["--successor", "--from", "cedar"],
+        Protocol::Vhost,
+    )?;
     second.await_boot()?;
     Ok(second)
 }
@@ -116,7 +128,7 @@ fn a_start_that_was_abandoned_while_it_waited_for_its_socket_is_fenced(load: Loa
     })
 }
 
-fn a_fenced_vm_that_reboots_is_fenced_again(load: Load) -> Result<()> {
+fn a_fenced_vm_that_reboots_stays_fenced(load: Load) -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let mut second = Machine::new(cluster.sandbox(), "second", "birch")?;
         second.boot(
@@ -124,9 +136,14 @@ fn a_fenced_vm_that_reboots_is_fenced_again(load: Load) -> Result<()> {
             &attach(cluster, "birch", Protocol::Vhost)?,
         )?;
         let running = run_on(cluster, "cedar", load)?;
-        attach_with(cluster, "birch", &["--successor"], Protocol::Vhost)?;
+        attach_with(
+            cluster,
+            "birch",
+            &["--successor", "--from", "cedar"],
+            Protocol::Vhost,
+        )?;
         second.reboot()?;
-        expect_fenced(cluster, &second, &running)
+        expect_errors(cluster, &second, &running)
     })
 }
 

@@ -3,11 +3,12 @@
 //! The file is not synced. No local process outlasts a power cut, and a client on TCP that is missing from the file is
 //! taken to be still there.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_ownership::{DiskId, Guest, Guests, Process};
+use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process};
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -71,6 +72,12 @@ impl GuestList {
             (!is_attached).then_some((guest, record.is_some()))
         });
         unattached.collect()
+    }
+
+    /// The disks whose guests have lost their attachments, and have not left.
+    pub(crate) fn fenced(&self, host: &Host) -> BTreeSet<DiskName> {
+        let guests = self.unattached(host).into_iter().map(|(guest, _)| guest);
+        (guests.filter(|it| !it.has_left()).map(|it| it.name)).collect()
     }
 
     /// Forgets the guests that have lost their attachments, and have gone.

@@ -55,7 +55,7 @@ async fn attach_disk(
     let is_settled = |cluster: &Cluster| {
         cluster.record(&disk).ok().is_none_or(|record| {
             !matches!(attached(record), Err(Refusal::Running(..)))
-                && (options.resume.is_none()
+                && (options.from.is_some()
                     || attachments::expect_source(cluster, record, &options).is_ok())
         })
     };

@@ -57,6 +57,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         system: None,
         longest_socket_name: None,
         absent_guests: Default::default(),
+        fenced_guests: Some(Default::default()),
         found_sockets: Default::default(),
         foreign_disks: Default::default(),
         orders_generation: None,
