@@ -42,6 +42,9 @@ pub enum DeviceFault {
     /// On ext4 there is an exception. Blocks of a sparse file whose first write failed may give
     /// read errors once they have left the cache, until they are rewritten or the node reboots.
     FailingIn(Operation, Vec<PathBuf>),
+    /// The next flush fails, and every unflushed write is lost. The file system carries on unless that flush was its
+    /// journal's own.
+    DroppingCache,
 }
 
 /// Mounts a view of `backing` on the new file `served`, each of whose flushes takes `delay`.
@@ -66,7 +69,16 @@ pub(crate) struct State {
     slow: Option<(Operation, Duration)>,
     /// The operation that fails, and the ranges of the device's bytes in which it does.
     failing: Option<(Operation, Vec<Range<u64>>)>,
+    drops_cache: bool,
     operations_hit: u64,
+}
+
+impl State {
+    /// Whether the flush that is being made must drop the cache and fail.
+    pub(crate) fn take_cache_drop(&mut self) -> bool {
+        self.operations_hit += u64::from(self.drops_cache);
+        std::mem::take(&mut self.drops_cache)
+    }
 }
 
 impl Device {
@@ -75,6 +87,7 @@ impl Device {
         let mut next = State::default();
         match fault {
             None => {}
+            Some(DeviceFault::DroppingCache) => next.drops_cache = true,
             Some(DeviceFault::Slow(operation, delay)) => next.slow = Some((operation, delay)),
             Some(DeviceFault::Failing(operation)) => {
                 let everywhere = 0..u64::MAX;

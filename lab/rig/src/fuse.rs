@@ -196,7 +196,11 @@ impl Server {
             }
             // The backing file is not synced, since it only has to outlive simulated power cuts.
             FSYNC => {
-                let _turn = self.device.admit(Operation::Flush, 0..u64::MAX)?;
+                let mut turn = self.device.admit(Operation::Flush, 0..u64::MAX)?;
+                if turn.take_cache_drop() {
+                    self.device.cache.drop_writes(&self.backing)?;
+                    return Err(io::Error::from_raw_os_error(libc::EIO));
+                }
                 self.device.cache.flush();
                 Ok(Vec::new())
             }

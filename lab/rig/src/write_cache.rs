@@ -53,6 +53,12 @@ impl WriteCache {
         }
     }
 
+    /// Undoes every change since the last flush.
+    pub(crate) fn drop_writes(&self, backing: &File) -> io::Result<()> {
+        let lost = std::mem::take(&mut self.0.lock().since_flush);
+        (lost.iter()).try_for_each(|(offset, block)| backing.write_all_at(block, *offset))
+    }
+
     /// Marks the instant of a power cut. Later writes and flushes succeed, but `settle` undoes them.
     /// This must come before the file system is shut down, because ext4 then flushes its device.
     pub(crate) fn cut_power(&self) {

@@ -172,9 +172,11 @@ pub struct Fault {
 impl Fault {
     /// Whether reads may have failed on `host`. They do so too once failed writes have shut its file system down.
     pub(crate) fn may_fail_reads_on(&self, host: &str) -> bool {
-        use FaultKind::{FailingDevice, FailingReads, FailingSyncs};
-        matches!(self.kind, FailingReads | FailingSyncs | FailingDevice)
-            && self.node.as_deref() == Some(host)
+        use FaultKind::{DroppedCache, FailingDevice, FailingReads, FailingSyncs};
+        matches!(
+            self.kind,
+            FailingReads | FailingSyncs | FailingDevice | DroppedCache
+        ) && self.node.as_deref() == Some(host)
     }
 }
 
@@ -214,6 +216,8 @@ pub enum FaultKind {
     FailingSyncs,
     /// Every write or flush of an agent's device fails, until its power is cut.
     FailingDevice,
+    /// An agent's device, which has held other data, fails one flush and loses its unflushed writes.
+    DroppedCache,
     /// An agent's file system has no free space.
     FullFileSystem,
     /// The wall clock of an agent or a controller jumps by minutes.
@@ -264,6 +268,7 @@ impl FaultKind {
                 | Self::DeviceRolledBack
                 | Self::FailingSyncs
                 | Self::FailingDevice
+                | Self::DroppedCache
                 | Self::MachineRolledBack
                 | Self::MachineEmptied
                 | Self::HostGone
@@ -299,6 +304,7 @@ impl FaultKind {
                 | Self::FailingReads
                 | Self::FailingSyncs
                 | Self::FailingDevice
+                | Self::DroppedCache
                 | Self::DeviceRolledBack
                 | Self::MachineRolledBack
         )

@@ -17,6 +17,8 @@ pub enum Mix {
     Vms,
     /// One rollout follows another, and reboots the hosts. No storage fails, or is destroyed or rolled back.
     Rollouts,
+    /// Drives fail single flushes and drop their caches, and nodes are killed.
+    Caches,
 }
 
 /// A scrub would rightly find differences after the first three. The others keep hosts silent for long
@@ -48,6 +50,7 @@ impl Mix {
     /// Every kind of fault that this mix makes.
     pub fn kinds(self) -> BTreeSet<FaultKind> {
         let left_out: &[FaultKind] = match self {
+            Self::Caches => return [DroppedCache, Kill].into(),
             Self::Usual => &ONLY_ROLLBACKS,
             Self::Rollbacks => &ONLY_USUAL,
             Self::Failovers => &[&ONLY_ROLLBACKS[..], &NOT_WITH_FAILOVERS].concat(),
@@ -66,7 +69,7 @@ impl Mix {
             .concat(),
         };
         let mut kinds = FaultKind::all();
-        kinds.retain(|kind| !left_out.contains(kind));
+        kinds.retain(|kind| *kind != DroppedCache && !left_out.contains(kind));
         kinds
     }
 }

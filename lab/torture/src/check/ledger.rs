@@ -184,7 +184,10 @@ impl<'a> Ledger<'a> {
             zeroes: vec![Vec::new(); SECTORS as usize],
             flushes: Vec::new(),
             possible_losses: possible_losses.chain(cuts.iter().copied()).collect(),
-            failing_syncs: spans(|kind| kind == FaultKind::FailingSyncs).collect(),
+            failing_syncs: spans(|kind| {
+                matches!(kind, FaultKind::FailingSyncs | FaultKind::DroppedCache)
+            })
+            .collect(),
         };
         let mut writes = Vec::new();
         for connection in &disk.connections {

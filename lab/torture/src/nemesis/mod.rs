@@ -293,9 +293,11 @@ impl<'a> Nemesis<'a> {
         let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
             Mix::Usual | Mix::Failovers => (round, usual),
             Mix::Rollbacks => (round, rollbacks),
-            Mix::Vms | Mix::Rollouts if matches!(round, Round::Storm) => (round, usual),
+            Mix::Vms | Mix::Rollouts | Mix::Caches if matches!(round, Round::Storm) => {
+                (round, usual)
+            }
             Mix::Vms if matches!(round, Round::CutAllPower) => (round, rollbacks),
-            Mix::Vms | Mix::Rollouts => (round, 0),
+            Mix::Vms | Mix::Rollouts | Mix::Caches => (round, 0),
         });
         weighted(weights, random).unwrap_or(Round::Storm)
     }

@@ -1,6 +1,6 @@
 //! Faults of one agent's storage: a device that is slow or fails, and a full file system.
 
-use std::{thread, time::Duration};
+use std::{fs, io::Write, thread, time::Duration};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -80,6 +80,43 @@ impl<'a> Nemesis<'a> {
             // ext4 goes on failing reads of some of those blocks until it is mounted anew.
             sleep_ms(random.u64(..2000));
             self.end_outage(self.begin_outage(node, FaultKind::PowerCut, random)?)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves other data in free blocks, and has the next flush fail. The agent gets time to notice that before the
+    /// machine is rebooted, which a file system that has shut itself down needs.
+    pub(super) fn drop_cache(
+        &self,
+        node: &'a Node,
+        hold_ms: u64,
+        note: &str,
+        random: &mut Rng,
+    ) -> Result<()> {
+        let path = node.data_dir().join("deleted");
+        let mut deleted = fs::File::create(&path)?;
+        deleted.write_all(&vec![0xdd; 16 << 20])?;
+        deleted.sync_all()?;
+        drop(deleted);
+        fs::remove_file(path)?;
+        fs::File::open(node.data_dir())?.sync_all()?;
+        sleep_ms(hold_ms);
+
+        let start = self.harness.now();
+        node.break_device(DeviceFault::DroppingCache)?;
+        sleep_ms(500);
+        if node.repair_device()? > 0 {
+            sleep_ms(random.u64(1500..2500));
+            node.cut_power(any_power_loss(random))?;
+            let off_since = self.harness.now();
+            self.cluster.start_machine(node.name())?;
+            self.record(
+                FaultKind::DroppedCache,
+                node,
+                start,
+                Some(off_since),
+                note.into(),
+            );
         }
         Ok(())
     }

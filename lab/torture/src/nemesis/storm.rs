@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The faults of a storm, with their weights on an agent and on a controller or an etcd member.
-const WEIGHTS: [(FaultKind, usize, usize); 13] = [
+const WEIGHTS: [(FaultKind, usize, usize); 14] = [
     (FaultKind::Partition, 8, 5),
     (FaultKind::Pause, 4, 3),
     (FaultKind::Kill, 7, 4),
@@ -27,6 +27,7 @@ const WEIGHTS: [(FaultKind, usize, usize); 13] = [
     (FaultKind::FailingDevice, 2, 0),
     (FaultKind::FullFileSystem, 3, 0),
     (FaultKind::Reboot, 5, 0),
+    (FaultKind::DroppedCache, 14, 0),
 ];
 
 /// The loss of one agent's data directory in the middle of a storm.
@@ -143,6 +144,7 @@ impl<'a> Nemesis<'a> {
                 Ok(())
             }
             Some(FaultKind::FullFileSystem) => self.fill_file_system(node, hold_ms, note, random),
+            Some(FaultKind::DroppedCache) => self.drop_cache(node, hold_ms, note, random),
             Some(kind) if kind.needs_faulty_device() => {
                 self.break_device(node, kind, hold_ms, note, random)
             }
