@@ -386,6 +386,26 @@ fn a_snapshot_is_given_up_once_its_imported_file_has_been_given_back() {
 }
 
 #[test]
+fn the_failed_migration_of_a_deleted_file_can_be_repeated() {
+    let (files, volume) = Files::create(true);
+    let name = common::identity().image;
+    let begin = || Migration::begin(&volume, &name, &Arc::default(), 0).unwrap();
+    write_and_flush(&volume, 1);
+    fs::remove_file(&files.image).unwrap();
+    let migration = begin();
+    fs::create_dir(files.directory.join(&name)).unwrap();
+    volume.close().unwrap();
+    migration.finish(&name).unwrap_err();
+    assert!(Migration::must_be_repeated(&volume));
+
+    fs::remove_dir(files.directory.join(&name)).unwrap();
+    begin().finish(&name).unwrap();
+
+    assert!(!Migration::must_be_repeated(&volume));
+    assert_eq!(files.open().image().read(0..512).unwrap(), [1; 512]);
+}
+
+#[test]
 fn a_migration_keeps_the_backlog_and_leaves_the_file_as_it_was() {
     let (files, volume) = Files::create(true);
     let name = common::identity().image;

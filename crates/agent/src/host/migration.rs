@@ -245,6 +245,44 @@ impl Disk {
         !copy.holds_instant() && located.await.is_ok()
     }
 
+    /// Repeats the migration of the closed `copy` for as long as the only image of it is a deleted file.
+    async fn save_deleted_file(
+        &self,
+        copy: &LocalCopy,
+        mut finished: io::Result<()>,
+    ) -> io::Result<()> {
+        while let Err(error) = &finished {
+            let role = self.record_cache.record().map(|it| it.role(copy.id()));
+            let volume = Arc::clone(&copy.volume);
+            if self.deleted.is_cancelled()
+                || role == Some(Some(Role::Discarded))
+                || !unblock(move || Migration::must_be_repeated(&volume)).await
+            {
+                break;
+            }
+            let why = format!(
+                "{error}. The file has been deleted, so the disk waits for its new image. Do not stop this agent, \
+                 which has the only copy of that file"
+            );
+            if copy
+                .migrating
+                .in_place_problem
+                .lock()
+                .replace(why.clone())
+                .as_ref()
+                != Some(&why)
+            {
+                tracing::error!(disk = %copy.disk_name(), why, "cannot end a migration");
+            }
+            sleep(RETRY_INTERVAL).await;
+            let share = (self.context.drives).share_of(copy.drive.device, &self.context.config);
+            let (volume, name) = (Arc::clone(&copy.volume), Path::new(IMAGE_FILE));
+            let repeat = move || Migration::begin(&volume, name, &share.queue, 0)?.finish(name);
+            finished = unblock(repeat).await.map(drop);
+        }
+        finished
+    }
+
     /// Closes `old`, ends its migration, and opens it anew. Guests' requests wait meanwhile.
     async fn finish_migration(
         &self,
@@ -261,7 +299,10 @@ impl Disk {
                 false => relocation::commit(&copy, &store, migration),
             })
         };
-        let finished = unblock(finish).await;
+        let mut finished = unblock(finish).await;
+        if is_closed {
+            finished = self.save_deleted_file(old, finished).await;
+        }
         if !is_closed {
             self.close(old.id()).await;
         }

@@ -163,6 +163,16 @@ impl Migration {
         Ok(identity)
     }
 
+    /// Whether the closed `volume` still needs its imported file, although that has been deleted. Its data then lasts
+    /// only as long as `volume`, so a migration that has failed must be begun and finished again.
+    pub fn must_be_repeated(volume: &Volume) -> bool {
+        let has_own_image = || {
+            Volume::identify(&*volume.directory)
+                .is_ok_and(|it| it.is_none_or(|it| !it.is_in_place()))
+        };
+        volume.identity.is_in_place() && volume.is_image_deleted() && !has_own_image()
+    }
+
     /// Makes the blocks that have been written since the last round began the next one's work.
     fn begin_round(&mut self) -> io::Result<()> {
         let image = &self.volume.image;

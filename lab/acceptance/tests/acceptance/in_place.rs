@@ -282,6 +282,34 @@ fn a_migration_leaves_a_tenth_of_its_drive_to_the_guests() -> Result<()> {
 }
 
 #[test]
+fn a_deleted_file_is_kept_open_until_its_migration_has_succeeded() -> Result<()> {
+    run_scenario(three_old_hosts()?, |cluster| {
+        let (path, _) = import_in_place(cluster)?;
+        upgrade_daemons(cluster)?;
+        write_mark(cluster, "db", "ash", 1)?;
+        fs::remove_file(path)?;
+        let (ash, step) = (cluster.node("ash"), "migration-before-rename");
+        ash.stall_at(step, Duration::from_secs(3600))?;
+        release_images(cluster)?;
+        wait_until("the last step", TIMEOUT, || Ok(!ash.is_stall_pending(step)))?;
+        let draft = (ash.data_files()?.into_iter()).find(|file| file.ends_with("image.new"));
+        let obstacle = draft.context("no draft")?.with_file_name("image.raw");
+        fs::create_dir(&obstacle)?;
+        ash.end_stall(step)?;
+        wait_until("an alert", TIMEOUT, || {
+            let alerts = cluster.operate("alerts")?;
+            Ok(alerts.to_string().contains("Do not stop this agent"))
+        })?;
+
+        fs::remove_dir(obstacle)?;
+
+        await_own_image(cluster)?;
+        assert_eq!(read_mark(cluster, "db", "ash")?, 1);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_migration_waits_for_an_open_backup_and_keeps_its_change_record() -> Result<()> {
     run_scenario(three_old_hosts()?, |cluster| {
         let (path, _) = import_in_place(cluster)?;
