@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_ownership::Validity;
 
+pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
 pub(crate) use self::write_depth::WriteDepth;
 use crate::drive_queue::CopyQueue;

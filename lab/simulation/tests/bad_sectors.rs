@@ -126,13 +126,42 @@ fn an_unreadable_sector_beside_the_image_costs_no_flushed_write() {
 }
 
 #[test]
+fn a_whole_block_is_moved_off_a_bad_sector_while_its_copy_serves() {
+    seeds(0..150, || {
+        let mut world = moving();
+        let volume = Arc::clone(world.volume(None));
+        let old = contents(&volume);
+        (world.disk(None)).spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
+        world.write(0..24);
+        let written = contents(&volume);
+        let fault = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
+        let disk = world.disk(None).clone();
+
+        disk.arm(fault, fastrand::u32(..90));
+        let is_applied = volume.apply_staged().is_ok();
+        assert!(is_applied || disk.is_down());
+
+        disk.crash(fault);
+        drop((volume, world));
+        disk.restart();
+        let volume = open(&disk);
+        let may_lose = fault == Fault::PowerCut || (!is_applied && volume.lost_writes());
+        let found = contents(&volume);
+        let is_right = |at: usize| found[at] == written[at] || (may_lose && found[at] == old[at]);
+        assert!((0..found.len()).all(is_right));
+    });
+}
+
+#[test]
 fn a_write_that_a_bad_sector_keeps_refusing_is_given_up_and_the_rest_is_served() {
     seeds(0..10, || {
         let mut world = moving();
         let volume = Arc::clone(world.volume(None));
         let old = contents(&volume);
         (world.disk(None)).spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
-        world.write(0..24);
+        // A block that is written only in part is not moved.
+        world.write(0..15);
+        world.write(16..24);
         let mut task = volume.tracker().unwrap().task().unwrap();
         let mut now = Instant::now();
         for round in 0..200 {

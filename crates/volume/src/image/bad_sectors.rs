@@ -16,7 +16,7 @@ use crate::write_op::{WriteOp, net_effect};
 /// all later. The value is a judgement.
 const REFUSED_BLOCKS_MAX: usize = 256;
 /// The file in which a block is tried out before the image is given it.
-const TRIAL_FILE: &str = "trial";
+pub(crate) const TRIAL_FILE: &str = "trial";
 
 impl Image {
     /// Like [`Image::read`], with zeroes for bad sectors. It also returns the numbers of their blocks.
@@ -127,8 +127,13 @@ impl Image {
         if matches!(shared, Some(Ok(()))) {
             return Ok(());
         }
-        (self.reserve).spend(0, || self.punch(offset..offset + BLOCK_BYTES))?;
-        self.apply_from_reserve(&WriteOp::Data { offset, data })
+        let write = WriteOp::Data { offset, data };
+        let replace = || {
+            (self.reserve).spend(0, || self.punch(offset..offset + BLOCK_BYTES))?;
+            self.apply_from_reserve(&write)
+        };
+        // ext4 gives the same block out again if its journal commits between the two.
+        replace().or_else(|_| replace())
     }
 
     /// Gives the image a block that the drive has just taken, if the file system can share blocks. XFS

@@ -10,7 +10,7 @@ use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
 use super::change_index::{Entry, RecoveredIndex, file_name};
-use super::refused_writes::{apply_committed, apply_unflushed};
+use super::refused_writes::{apply_committed, apply_unflushed, was_moving_block};
 use super::replayed_bitmap::ReplayedBitmap;
 use super::write_buffer::{self, Remains};
 use super::{LOG_FILE, old_logs};
@@ -111,7 +111,9 @@ fn replay_log(
                 .flatten(),
         );
         check_within(image, &writes)?;
-        if let Some(salt) = state.commits.filter(|_| !writes.is_empty()) {
+        if let Some(salt) = state.commits
+            && (!writes.is_empty() || was_moving_block(directory)?)
+        {
             apply_committed(directory, image, salt, writes)?;
         }
         Ok(records)

@@ -1,7 +1,8 @@
-//! What recovery does with a write that the image refuses because of a bad sector.
+//! What becomes of a write that the image refuses because of a bad sector.
 //!
-//! A write that was never flushed is given up, as after a failed sync. One in the log may have
-//! been flushed, so its block is moved to another place on the drive.
+//! An open copy moves a block to another place on the drive, if the write replaces all of it. Otherwise it leaves the
+//! write to recovery. That gives up one that was never flushed, as after a failed sync. One in the log may have been
+//! flushed, so its block is moved.
 
 use std::io;
 use std::path::Path;
@@ -9,10 +10,10 @@ use std::sync::Arc;
 
 use tidewater_device::SECTOR_BYTES;
 
-use crate::image::Image;
+use crate::image::{Image, TRIAL_FILE};
 use crate::state::{Cache, StateFile};
-use crate::storage::{Directory, Slot, is_media_error};
-use crate::units::{in_memory, pieces, within};
+use crate::storage::{Directory, Operation, Slot, block_on, is_media_error};
+use crate::units::{BLOCK_BYTES, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
 /// Holds the block that is being moved, because the log may have only a part of it.
@@ -81,6 +82,32 @@ pub(super) fn apply_committed(
         directory.remove(name)?;
     }
     Ok(())
+}
+
+/// Whether bad sectors keep `writes` from an open copy's image, and only in blocks that they replace as a whole. A
+/// block is a hole for a moment as it is moved, and a reader must not see that in a part which no write covers.
+pub(super) fn can_move_refused_blocks(
+    directory: &dyn Directory,
+    image: &Image,
+    writes: &[WriteOp],
+) -> bool {
+    let is_whole = |part: &WriteOp| part.payload().len() as u64 == BLOCK_BYTES;
+    (image.apply_around_bad_sectors(writes))
+        .is_ok_and(|lacking| !lacking.is_empty() && lacking.iter().all(is_whole))
+        && takes_new_blocks(directory)
+}
+
+/// Whether the drive takes a write elsewhere. This syncs nothing, because a failed sync would cost the guest its writes.
+fn takes_new_blocks(directory: &dyn Directory) -> bool {
+    let name = Path::new(TRIAL_FILE);
+    let write = Operation::write(0, vec![0; in_memory(BLOCK_BYTES)].into());
+    let written = (directory.create(name)).and_then(|trial| block_on(trial.submit(write)));
+    directory.remove(name).is_ok() && written.is_ok()
+}
+
+/// Whether a crash may have come while a block was being moved.
+pub(super) fn was_moving_block(directory: &dyn Directory) -> io::Result<bool> {
+    Ok(directory.open(Path::new(RELOCATION_FILE))?.is_some())
 }
 
 /// Applies `writes`, and returns the parts that bad sectors have kept from the image.

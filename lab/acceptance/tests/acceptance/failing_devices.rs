@@ -74,7 +74,8 @@ fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_d
         let image = cluster.image("db", "ash")?;
 
         ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
-        guest.write(0, &[2; 4096])?;
+        // A whole block would be moved off its bad sector.
+        guest.write(0, &[2; 2048])?;
         wait_until("the image to refuse the write", TIMEOUT, || {
             Ok(ash
                 .log()?
@@ -164,7 +165,8 @@ fn a_promotion_takes_the_disk_from_an_image_that_refuses_a_write() -> Result<()>
         cli.wait_for_standby("db", StandbyState::Current)?;
         let image = cluster.image("db", "ash")?;
         ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
-        guest.write(0, &[2; 4096])?;
+        // A whole block would be moved off its bad sector.
+        guest.write(0, &[2; 2048])?;
         wait_until("the image to refuse the write", TIMEOUT, || {
             Ok((ash.log()?).contains("cannot apply the guest's staged writes"))
         })?;

@@ -2,17 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::Sequence;
 use tokio::sync::MutexGuard;
 
 use super::Tracker;
+use crate::error::VolumeError;
 use crate::replica::CopyOnWriteImage;
 use crate::storage::{block_on, is_media_error, unblock};
 use crate::tracking::backlog::AppliedBatch;
 use crate::tracking::batch::Batch;
 use crate::tracking::change_index::Change;
+use crate::tracking::refused_writes::{apply_committed, can_move_refused_blocks};
 use crate::units::BLOCK_BYTES;
 use crate::write_op::WriteOp;
 
@@ -107,11 +110,17 @@ impl Tracker {
         };
         let writes: Vec<_> = writes.cloned().collect();
         Self::save_for_instants(&peer_trackers, &writes).await;
-        if let Err(error) = self
-            .image
+        let mut written = (self.image)
             .write_from_reserve(&writes, &self.write_depth, on_landed)
-            .await
-        {
+            .await;
+        if written.as_ref().is_err_and(is_media_error) || self.is_moving_blocks.load(SeqCst) {
+            let (this, writes) = (
+                self.this.upgrade().ok_or(VolumeError::Closed)?,
+                writes.clone(),
+            );
+            written = unblock(move || this.move_refused_blocks(writes).unwrap_or(written)).await;
+        }
+        if let Err(error) = written {
             return Err(self.give_up_if_lasting(writes, error).await);
         }
 
@@ -133,6 +142,22 @@ impl Tracker {
         self.advance(|pipeline| pipeline.note_applied(last, changes, Instant::now()));
         peer_trackers.iter().for_each(|peer| peer.notify());
         Ok(())
+    }
+
+    /// Makes `writes` by moving their blocks off bad sectors, if that is possible. A move that has begun must be
+    /// ended before any later batch is applied, because recovery would put its block over that. It blocks.
+    fn move_refused_blocks(&self, writes: Vec<WriteOp>) -> Option<io::Result<()>> {
+        let (directory, salt) = (&*self.directory, self.state.get().commits?);
+        if !self.is_moving_blocks.load(SeqCst)
+            && !can_move_refused_blocks(directory, &self.image, &writes)
+        {
+            return None;
+        }
+        self.is_moving_blocks.store(true, SeqCst);
+        let moved =
+            apply_committed(directory, &self.image, salt, writes).and_then(|()| directory.sync());
+        self.is_moving_blocks.store(moved.is_err(), SeqCst);
+        Some(moved)
     }
 
     /// Follows the `error` with which the image has refused `writes`. If a few bad sectors have done so for

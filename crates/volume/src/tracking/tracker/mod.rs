@@ -79,6 +79,8 @@ pub struct Tracker {
     applying: tokio::sync::Mutex<CopyOnWriteImage>,
     /// Whether `applying` may have readers. It spares the trims of most disks a wait for that lock.
     may_have_readers: std::sync::atomic::AtomicBool,
+    /// Set from the start of a block's move off a bad sector until that has durably ended.
+    is_moving_blocks: std::sync::atomic::AtomicBool,
     /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
     flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.

@@ -178,6 +178,7 @@ impl Tracker {
             index: Arc::new(Index { file, synced }.into()),
             applying: CopyOnWriteImage::new(image).into(),
             may_have_readers: false.into(),
+            is_moving_blocks: false.into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),
             progress: Notify::new(),
