@@ -30,7 +30,8 @@ and undoing the second would have erased a first that had been flushed. Writes t
 - Each write to an image makes one more system call.
 - An image is synced after 15,360 unsynced writes to holes. While `/dev/shm` is full, each such write waits for a sync.
 - A write to a shared block reads that block first, and the image is synced after 4 MiB of those.
-- A read of an unsynced new block waits for the flushes that are under way on its drive.
+- A read of an unsynced block waits for the flushes that are under way on its drive, if that has a volatile cache. At first only new blocks did. One run of six under load then read old data from a block that had been overwritten,
+  in the moment between the drive's loss and its report.
 
 ## What remains
 

@@ -12,8 +12,8 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,16 @@ use crate::fingerprint::{
     Caches, FileEvidence, Fingerprint, has_latest_writes, was_state_restored_in_place,
     was_state_restored_since_creation,
 };
-use crate::state::Identity;
+use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
 use crate::storage::{
     Directory, FileTime, LazySlot, Slot, Witness, Word, is_corrupt, is_same_time,
 };
+use crate::units::ByteRange;
 
 const DOUBT_FILE: &str = "doubt";
+/// These bytes of an open copy's file are allocated, although it is shorter. A program that copies over the file
+/// truncates it and so frees some of them, which a `chown` does not.
+const SEAL: ByteRange = 0..16 << 10;
 /// This file says that the copy was in no doubt when it became stale.
 const RETIRED_FILE: &str = "retired";
 
@@ -49,8 +53,10 @@ struct Retirement {
 #[derive(Debug)]
 pub(crate) struct DoubtFile {
     directory: Arc<dyn Directory>,
-    /// The fingerprint of the files that are open. It does not change while they are.
-    fingerprint: Fingerprint,
+    /// The fingerprint of the files that are open.
+    fingerprint: Mutex<Fingerprint>,
+    /// The space that the file takes with its [`SEAL`], once it has one.
+    sealed_bytes: OnceLock<u64>,
     /// Held while the file is written.
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
@@ -122,7 +128,8 @@ impl DoubtFile {
         }
         Ok(Self {
             directory: Arc::clone(directory),
-            fingerprint,
+            fingerprint: fingerprint.into(),
+            sealed_bytes: OnceLock::new(),
             slot: Mutex::new(slot),
             evidence,
             has_latest_writes: false,
@@ -186,11 +193,54 @@ impl DoubtFile {
         let mut slot = self.slot.lock();
         if self.is_in_doubt(position) {
             let contents = Contents {
-                fingerprint: self.fingerprint,
+                fingerprint: *self.fingerprint.lock(),
                 ends_at: position,
             };
             slot.store(&*self.directory, Path::new(DOUBT_FILE), &contents)?;
             *self.ends_at.lock() = Some(position);
+        }
+        let has_fingerprint = *self.fingerprint.lock() != Fingerprint::default();
+        if let LazySlot::Open(open) = &*slot
+            && has_fingerprint
+            && self.sealed_bytes.get().is_none()
+            && let Ok(bytes) =
+                (open.file().allocate(SEAL)).and_then(|()| open.file().allocated_bytes())
+            && bytes >= SEAL.end
+        {
+            self.sealed_bytes.get_or_init(|| bytes);
+        }
+        Ok(())
+    }
+
+    /// Renews the fingerprint if it has changed although nothing has been copied over the files, and `confirm` agrees.
+    pub(crate) fn follow_attributes(
+        &self,
+        identity: &Identity,
+        confirm: impl FnOnce() -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let directory = &*self.directory;
+        let then = *self.fingerprint.lock();
+        let now = Fingerprint::take(directory, identity);
+        if then == now || !then.has_same_files(&now) {
+            return Ok(());
+        }
+        let slot = &mut *self.slot.lock();
+        let ends_at = *self.ends_at.lock();
+        if let (LazySlot::Open(open), Some(ends_at)) = (&*slot, ends_at)
+            && self.sealed_bytes.get() == Some(&open.file().allocated_bytes()?)
+            && confirm()?
+        {
+            // A power cut must not bring back the times from before.
+            for name in [IDENTITY_FILE, STATE_FILE] {
+                (directory.open(Path::new(name))?)
+                    .map_or(Ok(()), |it| it.sync_with_attributes())?;
+            }
+            let contents = Contents {
+                fingerprint: now,
+                ends_at,
+            };
+            slot.store(directory, Path::new(DOUBT_FILE), &contents)?;
+            *self.fingerprint.lock() = now;
         }
         Ok(())
     }

@@ -92,6 +92,12 @@ impl Fingerprint {
         self.files.map(identity) == now.files.map(identity)
     }
 
+    /// Whether at most the identity file's time of change is different `now`.
+    pub(crate) fn has_same_files(&self, now: &Self) -> bool {
+        let untimed = |files: Files| (files.identity_inode, files.image_inode, files.image_created);
+        self.mount == now.mount && self.files.map(untimed) == now.files.map(untimed)
+    }
+
     /// Whether the image is known to be another file `now`. A change of its owner or its label leaves it the same.
     pub(crate) fn has_other_image(&self, now: &Self) -> bool {
         let image = |files: Files| (files.image_inode, files.image_created);

@@ -327,3 +327,29 @@ fn without_fallocate_only_the_writes_that_fit_are_acknowledged() {
         assert!(volume.image().read(write.bytes()).unwrap() == write.payload());
     }
 }
+
+#[test]
+fn a_failed_flush_puts_back_the_shared_blocks_that_were_not_synced() {
+    let Some(drive) = Drive::new("mkfs.xfs", 400) else {
+        return;
+    };
+    drive.clone_image();
+    let volume = drive.owner(64 * MIB, false);
+    let overwrite = |offset, bytes| {
+        let data = vec![7; bytes].into();
+        (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+    };
+    // This is more than can be saved without a sync.
+    (0..8).for_each(|piece| overwrite(piece * MIB, 1 << 20));
+    volume.flush().unwrap();
+    overwrite(8 * MIB + 512, 8192);
+
+    let other = drive.directory().create(Path::new("other")).unwrap();
+    let cache = other.unsynced_writes().unwrap().cache();
+    (cache.flush(|| Err(io::Error::other("the drive has failed")))).unwrap_err();
+    drop(volume);
+
+    let volume = Volume::open(drive.directory()).unwrap().unwrap();
+    let expected = [vec![7; 8 << 20], b"y\n".repeat(1 << 19)].concat();
+    assert!(volume.image().read(0..9 * MIB).unwrap() == expected);
+}

@@ -198,6 +198,27 @@ fn a_change_of_permissions_and_a_kill_lose_no_acknowledged_write() {
 }
 
 #[test]
+fn an_open_copy_accepts_new_permissions_but_no_restore() {
+    for (script, is_accepted) in [
+        ("chmod -R g+r host", true),
+        ("cp -aT backup host", false),
+        ("cp -rT backup host", false),
+    ] {
+        let site = Site::new(false, ":", End::Killed);
+        let owner = Arc::new(site.open());
+        win(&owner, 2);
+        site.run(&format!("{COPY_THE_REST}; {script}"));
+        let data = vec![9; 4096].into();
+        (owner.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+
+        owner.accept_new_attributes().unwrap();
+
+        drop(owner);
+        assert_eq!(!site.open().is_in_doubt(), is_accepted, "{script}");
+    }
+}
+
+#[test]
 fn a_restore_is_noticed_although_the_state_has_not_changed_since_the_backup() {
     for is_tracked in [false, true] {
         let site = Site::new(is_tracked, ":", End::Killed);

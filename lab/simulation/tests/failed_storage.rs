@@ -186,3 +186,17 @@ fn a_copy_whose_commits_do_not_reach_its_image_fails_to_close() {
 
     assert!(world.volume(None).close().is_err());
 }
+
+#[test]
+fn an_epoch_needs_no_new_answer_about_the_page_cache() {
+    let world = moving();
+    let disk = world.disk(None).clone();
+    disk.hide_cache_identity();
+    let mut epochs = world.volume(None).epochs();
+    epochs.won.0 += 1;
+    epochs.asked = epochs.won;
+
+    world.volume(None).persist_epochs(epochs).unwrap();
+
+    assert!(!world.volume(None).lost_writes());
+}

@@ -124,6 +124,9 @@ impl LocalCopy {
     fn look_again(&self) {
         let findings = &self.findings;
         (findings.is_deleted).store(self.volume.is_image_deleted(), SeqCst);
+        if let Err(error) = self.volume.accept_new_attributes() {
+            tracing::debug!(%error, "after a power cut, a copy's files may be taken for restored ones");
+        }
         if findings.drive_error.lock().is_some() {
             self.probe_drive();
         }

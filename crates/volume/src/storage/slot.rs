@@ -118,6 +118,10 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(opened)
     }
 
+    pub(crate) fn file(&self) -> &dyn File {
+        &*self.file
+    }
+
     /// Returns a number that rises by one with each attempt to store a value.
     pub(crate) fn revision(&self) -> u64 {
         self.revision

@@ -1,5 +1,6 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
+mod attributes;
 mod backups;
 mod closed_image;
 mod committing;
