@@ -182,6 +182,7 @@ struct Counts {
     begun: u64,
     ended: u64,
     synced: u64,
+    has_failed_sync: bool,
 }
 
 /// A write that is under way, until this is dropped.
@@ -220,6 +221,11 @@ impl UnsyncedWrites {
             let counts = self.counts.lock();
             counts.synced < counts.begun && has_news()
         }
+    }
+
+    /// Like [`UnsyncedWrites::may_be_lost`], but it stays true once a sync has reported that.
+    pub(crate) fn may_ever_have_been_lost(&self) -> bool {
+        self.may_be_lost() || self.counts.lock().has_failed_sync
     }
 
     /// Runs `write`, which replaces every unsynced write that matters. Earlier failures of the drive then
@@ -262,7 +268,10 @@ impl UnsyncedWrites {
         let mut counts = self.counts.lock();
         match result {
             Ok(()) => counts.synced = counts.synced.max(covered.unwrap_or(0)),
-            Err(_) => self.known_failures.store(self.cache.failures(), SeqCst),
+            Err(_) => {
+                counts.has_failed_sync = true;
+                self.known_failures.store(self.cache.failures(), SeqCst);
+            }
         }
         result
     }

@@ -24,6 +24,7 @@ struct FileSystem {
     drives: BTreeSet<PathBuf>,
     /// Whether a durable write is followed by a flush, because some drive has a cache and no FUA.
     flushes_for_writes: bool,
+    has_cache: bool,
 }
 
 /// How the files of one file system reach their drive.
@@ -33,6 +34,8 @@ pub(super) struct Drive {
     pub flusher: Flusher,
     /// Whether durable writes must go through `flusher` too.
     pub records_writes: bool,
+    /// Whether any drive may have a volatile cache.
+    pub has_cache: bool,
 }
 
 /// Counts a failed flush for each of `devices`, or with `None` for every device. No file may be open yet.
@@ -62,6 +65,7 @@ pub(super) fn drive_under(file: &fs::File) -> io::Result<Drive> {
         let system = FileSystem {
             cache: Arc::default(),
             flushes_for_writes: drives.is_empty() || !drives.iter().all(|it| writes_through(it)),
+            has_cache: drives.is_empty() || !drives.iter().all(|it| has_no_cache(it)),
             drives,
         };
         if !is_in_memory && INHERITED.get().is_some_and(|it| it(device, &system.drives)) {
@@ -79,6 +83,7 @@ pub(super) fn drive_under(file: &fs::File) -> io::Result<Drive> {
     Ok(Drive {
         cache: Arc::clone(&system.cache),
         records_writes: system.flushes_for_writes && flusher.is_recording(),
+        has_cache: system.has_cache && !is_in_memory,
         flusher,
     })
 }
@@ -94,9 +99,15 @@ pub(super) fn entry_of(device: u64) -> PathBuf {
 
 /// Whether `drive` makes one write durable without flushing its cache.
 fn writes_through(drive: &Path) -> bool {
-    let says =
-        |name, value| fs::read_to_string(drive.join(name)).is_ok_and(|it| it.trim() == value);
-    says("queue/fua", "1") || says("queue/write_cache", "write through")
+    says(drive, "queue/fua", "1") || has_no_cache(drive)
+}
+
+fn has_no_cache(drive: &Path) -> bool {
+    says(drive, "queue/write_cache", "write through")
+}
+
+fn says(drive: &Path, name: &str, value: &str) -> bool {
+    fs::read_to_string(drive.join(name)).is_ok_and(|it| it.trim() == value)
 }
 
 /// Follows a block device's entry in sysfs through partitions, logical volumes and arrays, down to

@@ -49,6 +49,7 @@ pub(super) struct LocalFile {
     unsynced: Arc<UnsyncedWrites>,
     flusher: Flusher,
     records_writes: bool,
+    has_drive_cache: bool,
     watch: OnceLock<undoing::Watch>,
 }
 
@@ -59,6 +60,7 @@ impl LocalFile {
             unsynced: UnsyncedWrites::new(drive.cache),
             flusher: drive.flusher,
             records_writes: drive.records_writes,
+            has_drive_cache: drive.has_cache,
             plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
@@ -139,6 +141,7 @@ impl LocalFile {
             if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
                 self.has_failed_sync.store(true, Ordering::Release);
             }
+            self.note_unsynced(&blocks);
             if needs_sync {
                 Box::pin(self.sync_new_blocks()).await?;
             }

@@ -11,6 +11,7 @@ mod mounts;
 mod new_blocks;
 mod shared_memory;
 mod spares;
+mod unsynced_blocks;
 mod work;
 
 use std::fs;

@@ -12,6 +12,7 @@ use crate::error::VolumeError;
 use crate::storage::local::direct::Direct;
 use crate::storage::local::extent_map::{self, Lack};
 use crate::storage::local::new_blocks::{Former, ListedWrite, NewBlocks};
+use crate::storage::local::unsynced_blocks::UnsyncedBlocks;
 use crate::storage::queue::{self, block_on, write_all};
 use crate::storage::{Access, File, Witness, is_media_error};
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
@@ -25,6 +26,7 @@ const UNSHARED_BYTES_MAX: u64 = 1 << 20;
 #[derive(Debug)]
 pub(super) struct Watch {
     pub list: Arc<NewBlocks>,
+    unsynced: UnsyncedBlocks,
     /// The size of the file system's blocks, unless it has no map of them. It then keeps them in memory or on a
     /// server, or has checksums for them.
     block_bytes: Option<u64>,
@@ -35,6 +37,7 @@ impl LocalFile {
         let block_bytes = self.plain.metadata()?.blksize().next_power_of_two();
         let watch = Watch {
             list: NewBlocks::open(Arc::clone(self.unsynced.cache()), witness)?.into(),
+            unsynced: UnsyncedBlocks::default(),
             block_bytes: extent_map::exists(&self.plain)?
                 .then(|| block_bytes.clamp(BLOCK_BYTES, SYSTEM_BLOCK_BYTES_MAX)),
         };
@@ -112,10 +115,14 @@ impl LocalFile {
         &self,
         sync: impl Future<Output = io::Result<()>>,
     ) -> io::Result<()> {
-        let begun = (self.watch.get()).map(|watch| (&watch.list, watch.list.begin_sync()));
+        let begun = (self.watch.get())
+            .map(|watch| (watch, watch.list.begin_sync(), watch.unsynced.begin_sync()));
         let result = sync.await;
-        if let Some((list, covered)) = begun {
-            list.end_sync(covered, &result);
+        if let Some((watch, covered, number)) = begun {
+            watch.list.end_sync(covered, &result);
+            if result.is_ok() {
+                watch.unsynced.end_sync(number);
+            }
         }
         result.and_then(|()| self.check_new_blocks())
     }
@@ -139,11 +146,25 @@ impl LocalFile {
         }
     }
 
-    /// Fails unless what has just been read from `bytes` was written there. A drive drops its cache before it says
-    /// so, and so a read of a new block waits for the flushes that are under way.
+    /// Makes later reads of `bytes`, which have just been written, wait as [`LocalFile::confirm_read`] says.
+    pub(super) fn note_unsynced(&self, bytes: &ByteRange) {
+        if let Some(watch) = self.watch.get().filter(|_| self.has_drive_cache) {
+            watch.unsynced.insert(bytes);
+        }
+    }
+
+    /// Fails unless what has just been read from `bytes` is what was last written there. A drive drops its cache before it says
+    /// so, and so a read of an unsynced block waits for the flushes that are under way.
     pub(super) async fn confirm_read(&self, bytes: &ByteRange) -> io::Result<()> {
-        if self.watch.get().is_some_and(|it| it.list.overlaps(bytes)) {
+        let Some(watch) = self.watch.get() else {
+            return Ok(());
+        };
+        if self.has_drive_cache && (watch.unsynced.may_overlap(bytes) || watch.list.overlaps(bytes))
+        {
             self.unsynced.cache().await_flushes().await;
+        }
+        if self.unsynced.may_ever_have_been_lost() {
+            return Err(VolumeError::DriveFailedFlush.into());
         }
         self.check_new_blocks()
     }
@@ -175,5 +196,41 @@ impl LocalFile {
         block_on(self.unsynced.cache().confirm(failures))?;
         list.forget_all();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::storage::{Operation, UnsyncedWrites};
+
+    #[test]
+    fn a_read_of_an_unsynced_block_waits_for_the_result_of_a_flush_beside_it() {
+        let file = Arc::new(LocalFile {
+            unsynced: UnsyncedWrites::new(Arc::default()),
+            has_drive_cache: true,
+            ..LocalFile::new(tempfile::tempfile().unwrap()).unwrap()
+        });
+        file.watch_new_blocks(None).unwrap();
+        let write = |bytes| {
+            let write = Operation::write(0, vec![1; bytes].into());
+            block_on(Arc::clone(&file).submit(write)).unwrap();
+        };
+        write(8192);
+        file.sync().unwrap();
+        write(4096);
+        // Without direct I/O that write has been synced.
+        drop(file.unsynced.begin_write());
+        let flush = file.unsynced.cache().begin_flush();
+
+        assert!(file.confirm_read(&(4096..8192)).now_or_never().is_some());
+        let mut confirmed = pin!(file.confirm_read(&(0..512)));
+        assert!(confirmed.as_mut().now_or_never().is_none());
+        flush.end(&Err(io::Error::other("the drive has failed")));
+        assert!(confirmed.now_or_never().unwrap().is_err());
     }
 }
