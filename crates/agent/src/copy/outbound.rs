@@ -369,9 +369,31 @@ impl Sender {
         }
     }
 
+    /// Fails if a stream would have a former owner's image overwritten, although this owner cannot read all of its own.
+    /// The leader saves that image as soon as it hears of the bad sector, and the stream must not come first.
+    async fn expect_harmless_to_seed(&self) -> std::io::Result<()> {
+        let record = self.copy.record_cache.record();
+        let has_seed = record.is_some_and(|record| record.has_seed_on(&self.to.host));
+        if !has_seed || self.mirror.stats().has_point == Some(true) {
+            return Ok(());
+        }
+        let volume = Arc::clone(&self.copy.volume);
+        unblock(move || volume.unreadable().recheck(volume.image())).await;
+        match self.copy.volume.unreadable().get().is_empty() {
+            true => Ok(()),
+            false => Err(std::io::Error::other(
+                "the owner has a bad sector, so it waits for a controller to save the older copy there",
+            )),
+        }
+    }
+
     /// Connects to the replica, and runs one stream on another thread until that stream ends.
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
+        let checked = self
+            .stop
+            .run_until_cancelled(self.expect_harmless_to_seed());
+        checked.await.transpose()?;
         let epoch = copy.volume.epochs().won;
         let request = PeerRequest::Mirror {
             from: copy.id(),

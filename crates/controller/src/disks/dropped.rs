@@ -65,17 +65,21 @@ pub(super) fn spare_unused_seeds(
 
 /// The change that saves a former owner's image from becoming a seed, because the present owner is lost or damaged.
 ///
-/// The image is an ordinary stale copy again. But one that a failover has left is kept, once the owner's
-/// host has reported less than that image holds.
+/// The image is an ordinary stale copy again. But one that a failover has left is kept if the owner is damaged, or
+/// once the owner's host has reported less than that image holds.
 pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
     if flaws(cluster, record, &record.owner).any(Flaw::is_damage) {
-        // Such an owner opens its stream as soon as the seed's host is back.
         let mut seeds = record.retired.iter().filter(|old| old.is_seed());
         let seed = seeds.find(|old| {
             cluster.is_known_down(&old.location.host) || is_untouched_seed(cluster, record, old)
         });
-        if let Some(copy) = seed.map(|old| old.location.copy) {
-            return Some(Change::Spare { copy });
+        if let Some(old) = seed {
+            return Some(match old.stopped_first {
+                true => Change::Spare {
+                    copy: old.location.copy,
+                },
+                false => keep(&old.location, old.owned?, KeepReason::AheadOfOwner),
+            });
         }
     }
     cluster.is_owner_lost(record).then_some(())?;
