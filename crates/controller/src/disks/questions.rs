@@ -127,12 +127,12 @@ pub(crate) async fn keep_asking(controller: &Controller) {
     }
 }
 
-/// Gives the hosts time to answer the questions that have been asked since `moment`. Returns whether there are any.
-pub(crate) async fn await_answers(controller: &Controller, moment: Seconds) -> bool {
+/// Gives the hosts time to answer the open questions, and returns the copies that those are about.
+pub(crate) async fn await_answers(controller: &Controller) -> Vec<CopyLocation> {
     let mut asked = Vec::new();
     controller.read_briefly(|cluster| {
         for (host, of_host) in &cluster.questions.lists.lock().open {
-            let recent = of_host.iter().filter(|(_, it)| it.repeated_at >= moment);
+            let recent = of_host.iter().filter(|(_, it)| it.is_open(cluster));
             asked.extend(recent.map(|(&(copy, _), it)| {
                 (
                     CopyLocation {
@@ -150,5 +150,5 @@ pub(crate) async fn await_answers(controller: &Controller, moment: Seconds) -> b
     };
     let limit = Duration::from_secs_f64(UP_SECONDS);
     controller.wait_at_most(limit, are_over).await;
-    !asked.is_empty()
+    asked.into_iter().map(|(at, _)| at).collect()
 }

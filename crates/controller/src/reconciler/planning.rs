@@ -78,13 +78,25 @@ pub(crate) async fn run(controller: &Controller) {
 
 /// Acts on what a request has just stored, so that its response shows the effect.
 pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
-    let began = controller.read_briefly(|cluster| cluster.now);
     act(controller).await?;
     // A step that gives a copy up is held back at first.
-    if crate::disks::questions::await_answers(controller, began).await {
-        act(controller).await?;
+    let survivors = crate::disks::questions::await_answers(controller).await;
+    if survivors.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    controller.read(|cluster| {
+        let disks = survivors
+            .iter()
+            .filter_map(|at| Some(&cluster.copy_report(at)?.disk));
+        let groups = cluster
+            .catalog
+            .records(disks)
+            .map(|it| crate::store::Group::of(it));
+        controller
+            .agenda
+            .wake(groups.map(super::agenda::Subject::Group).collect());
+    });
+    act(controller).await
 }
 
 async fn act(controller: &Controller) -> ApiResult<()> {
