@@ -16,11 +16,12 @@ TCP gives the agent no name for the process behind a connection. A proxy that is
 
 ## Review 783
 
-Saved memory is accepted only if it names its run, and libvirt lets the hook add that name to a booted domain only after the boot. Memory without a name could be from any run, so refusing it is the safe choice. Such a guest has done no work yet.
+Saved memory is accepted only if it names its run, and libvirt lets the hook add that name to a booted domain only after the boot. Memory without a name could be from any run, so refusing it is the safe choice. Such a guest has done no work yet. Stamping from the hook [was tried, and failed](bugs/review-783-save-just-after-a-boot.md).
 
 ## Review 411
 
 libvirt resumes both guests by itself in this case, and no hook can veto that. Only one of them has the disks.
+The hook is not shown `--suspend`, so it could only refuse every migration by hand, including the safe ones. The manual promises those, so that was not built.
 
 ## History 9
 
@@ -73,7 +74,7 @@ The drive reports the loss once, and the kernel tells only the program that aske
 
 ## Review 100
 
-A guest that writes to an overlay looks like an idle one from the disk, and Tidewater never confirmed those writes. The only cure is never to restart a VM on NBD after a failover, which costs more than it saves.
+A guest that writes to an overlay looks like an idle one from the disk, and Tidewater never confirmed those writes. The only cure is never to restart a VM on NBD after a failover, which was first thought to cost more than it saves. That is [now the rule](bugs/failover-starts-a-vm-below-its-overlay.md).
 
 ## Review 160
 
@@ -82,6 +83,7 @@ Btrfs frees no block that a snapshot still refers to, so deleting the reserve gi
 ## Review 430
 
 QEMU 7.2 does not set a vhost-user device up again if it has reconnected while paused. A server cannot ask it to.
+The hook could refuse that QEMU. But it is Debian 12's own, which the manual supports, and its VMs would stop booting after an upgrade. So that was not built.
 
 ## Review 961
 

@@ -32,7 +32,7 @@ pub const UNMARKED: &str = "not marked for autostart";
 
 /// The progress of a [`Task::Migrate`] that waits for the registry to learn that the guest runs.
 pub const RUNNING: &str = "the guest runs";
-/// The same for a guest that an operator has paused.
+/// The same for a guest that an operator has paused. It is also the output if that happened during the migration.
 pub const SUSPENDED: &str = "the guest is paused";
 /// The output of a [`Task::Migrate`] that has resumed the guest at the destination.
 pub const RESUMED: &str = "resumed";
@@ -233,7 +233,7 @@ pub struct Orders {
     /// How to recognise the domain of each VM that concerns this host. The service leaves namesakes alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub identities: BTreeMap<String, Identity>,
-    /// For VMs that are to migrate from this host, whether the registry has them as marked for autostart.
+    /// For VMs that are to migrate from this host or to it, whether the registry has them as marked for autostart.
     /// A migration begins only once that is right, because the mark goes away with the domain.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub autostart: BTreeMap<String, bool>,
@@ -402,7 +402,8 @@ pub struct AdoptedDisk {
 /// A domain's stored XML.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definition {
-    /// The XML, as `virsh dumpxml --inactive` prints it.
+    /// The XML, as `virsh dumpxml --inactive` prints it. It is empty if it is too long to be stored, and the registry
+    /// then gives up the one that it has.
     pub xml: String,
     /// The file of the domain's UEFI variables, compressed with zstd and then in Base64. It is empty if libvirt
     /// has yet to make that file. There is none if the domain has no variables, or they cannot be copied.
@@ -411,6 +412,9 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// The longest XML that is stored. One with 24 disks has about 12 KiB.
+    pub const XML_BYTES_MAX: usize = 128 << 10;
+
     /// The most that [`Definition::variables`] may hold. That is more than the keys and revocations of Secure
     /// Boot take, and leaves room for the XML in one request.
     pub const VARIABLES_BYTES_MAX: usize = 256 << 10;
@@ -462,6 +466,9 @@ pub struct Admission {
     /// Whether the domain is one of [`Report::without_overlays`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_without_overlays: bool,
+    /// Whether this migration began before the guest had been resumed after its last one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_held: bool,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<String>,
@@ -485,6 +492,9 @@ pub struct Admitted {
     /// If the guest brings its memory, the holder's run and the one that is to succeed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succession: Option<(RunName, RunName)>,
+    /// Whether the guest arrives paused, and is then to be resumed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_held: bool,
 }
 
 /// A host's word that a guest's memory has left the runs `from` for good.

@@ -51,8 +51,9 @@ pub(crate) async fn keep_current(service: &Service) {
             if !identities.get(vm).is_none_or(is_own) {
                 continue;
             }
+            let fits = xml.text.len() <= Definition::XML_BYTES_MAX;
             let definition = Definition {
-                xml: xml.text.clone(),
+                xml: if fits { &xml.text } else { "" }.to_owned(),
                 variables: match &xml.nvram {
                     Some(nvram) => {
                         variables
@@ -70,7 +71,7 @@ pub(crate) async fn keep_current(service: &Service) {
                 tracing::warn!(vm, error, "cannot update the exports in a definition");
             }
             let host = &service.config.host.name;
-            if resident.definition != Some(definition.digest())
+            if resident.definition != fits.then(|| definition.digest())
                 && let Err(error) = service.client.store_definition(host, vm, &definition).await
             {
                 tracing::debug!(vm, %error, "cannot store a definition");

@@ -5,6 +5,7 @@
 //! | `arrivals/VM` in the run directory | the admission of a migration or a restore | its hypervisor has started |
 //! | `handovers/VM` in the state directory | a guest has migrated away or been restored | a controller has answered |
 //! | `saved/VM` there | a guest has been ended in order to save its memory | the domain next starts |
+//! | `unloaded/VM` there | a restore has been given its disks before it has loaded its memory | the domain next starts |
 //! | `trusted/VM` there | an operator vouches for saved memory | the domain next starts, leaves or arrives |
 
 use std::fs;
@@ -23,6 +24,8 @@ use crate::virsh::Outcome;
 
 /// How long the hook holds libvirt up for a handover, before it leaves that to the service.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long it waits for a controller after a restore has failed. This outlasts an election.
+const FAILURE_PATIENCE: Duration = Duration::from_secs(10);
 /// How often the service looks for such handovers. A guest is waiting for each.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -34,6 +37,9 @@ pub(crate) struct Arrival {
     pub stamp: Stamp,
     /// What a restore has yet to send.
     pub handover: Option<Handover>,
+    /// The stamp that the memory came with.
+    #[serde(default)]
+    pub memory: Stamp,
 }
 
 impl Arrival {
@@ -51,6 +57,53 @@ impl Arrival {
         let path = host.run_dir.join("arrivals").join(vm);
         let noted = read_json::<Self>(&path).ok()?;
         noted.filter(|it| it.stamp == *stamp && fs::remove_file(&path).is_ok())
+    }
+}
+
+/// Saved memory whose restore has been given the disks, and whose guest has not run. QEMU writes nothing until it has
+/// loaded the memory, so that is as good for the runs of this restore as it was for its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Unloaded {
+    /// The stamp in the memory.
+    pub memory: Stamp,
+    /// The runs that the restore was to have.
+    pub successors: Stamp,
+    /// The disks' latest runs when its hypervisor had ended. That may never have connected, and another process would
+    /// then get its run. This is empty if no controller could say, and only an operator's word then restores the memory.
+    pub latest: Stamp,
+}
+
+impl Unloaded {
+    pub(crate) fn read(host: &Host, vm: &str) -> Option<Self> {
+        read_json(&host.state_dir.join("unloaded").join(vm)).ok()?
+    }
+
+    pub(crate) fn note(&self, host: &Host, vm: &str) -> Outcome<()> {
+        write_json(host, &host.state_dir.join("unloaded"), vm, self)
+    }
+
+    /// Forgets the note, because a guest of `vm` is about to run.
+    pub(crate) fn forget(host: &Host, vm: &str) -> Outcome<()> {
+        let mark = Mark(host.state_dir.join("unloaded").join(vm));
+        if mark.is_set()? { mark.clear() } else { Ok(()) }
+    }
+
+    /// Notes the runs that the failed restore has left behind.
+    pub(crate) async fn note_failure(
+        mut self,
+        host: &Host,
+        client: Client,
+        vm: &str,
+    ) -> Outcome<()> {
+        let orders = timeout(FAILURE_PATIENCE, client.libvirt_orders(&host.name, None)).await;
+        let orders = orders.map_err(|_| "no controller has answered")?;
+        self.latest = orders.map_err(|why| why.to_string())?.latest;
+        self.latest.retain(|disk, latest| {
+            let mut first = *latest;
+            first.run.count = latest.run.count.max(1);
+            self.successors.get(disk) == Some(&first)
+        });
+        self.note(host, vm)
     }
 }
 

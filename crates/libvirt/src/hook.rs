@@ -11,10 +11,10 @@ use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{DiskName, HostName};
 use tokio::time::{sleep, timeout};
 
-use crate::adoption::bypass;
+use crate::adoption::{self, bypass};
 use crate::config::HookConfig;
 use crate::deferred::Deferred;
-use crate::handovers::{self, Arrival};
+use crate::handovers::{self, Arrival, Unloaded};
 use crate::metadata::REFUSAL;
 use crate::virsh::Outcome;
 use crate::xml::{DomainXml, Source};
@@ -85,6 +85,7 @@ async fn attach(
     let is_start = operation == "prepare";
     let xml = DomainXml::parse(xml, &host.vhost_dir).map_err(refused)?;
     if is_start {
+        adoption::expect_no_outdated_original(host, vm, &xml.disk_names()).map_err(refused)?;
         bypass::forget_earlier_renaming(host, vm, &xml.text).map_err(refused)?;
     }
     if xml.disks.is_empty() {
@@ -103,6 +104,8 @@ async fn attach(
     // An offline migration of a running domain is taken for a live one, and libvirt stores its stamp for good.
     let arrival =
         Arrival::take(host, vm, &stamp).filter(|_| is_start && stamps::stored(vm) != stamp);
+    let unloaded =
+        Unloaded::read(host, vm).filter(|it| operation == "restore" && it.memory == stamp);
     let request = Admission {
         vm: vm.clone(),
         disks: xml.disk_names(),
@@ -113,7 +116,8 @@ async fn attach(
         is_arrival: arrival.is_some(),
         exported: xml.exported(),
         memory: handovers::saved_memory(host, vm, &stamp),
-        stamp,
+        stamp: unloaded.map_or(stamp, |it| it.latest),
+        is_held: stamps::is_held(&xml.text),
         attempt: Some(fastrand::u64(..)),
         formatted_disk: xml.formatted_disk.clone(),
         is_without_overlays: xml.is_without_overlays(),
@@ -151,6 +155,12 @@ async fn attach(
     // QEMU reads such a disk before it loads the memory, and would wait for ever.
     if let Some(handover) = (arrival.handover).take_if(|_| xml.formatted_disk.is_some()) {
         (handovers::send(host, Ok(client), &handover).await).map_err(refused)?;
+        let unloaded = Unloaded {
+            memory: arrival.memory.clone(),
+            successors: arrival.stamp.clone(),
+            latest: Stamp::new(),
+        };
+        unloaded.note(host, vm).map_err(refused)?;
     }
     arrival.note(host, vm).map(|()| None).map_err(refused)
 }
@@ -170,13 +180,20 @@ fn announce(config: &HookConfig, disks: &[Admitted], xml: &str) -> Outcome {
             false => Ok(xml.to_owned()),
         };
     }
-    let stamped = stamps::put(xml, &stamp).ok_or("its XML is unreadable")?;
+    let is_held = disks.iter().any(|it| it.is_held);
+    let stamped = stamps::put(xml, &stamp, is_held).ok_or("its XML is unreadable")?;
     let handover = is_restore.then(|| Handover {
         vm: config.domain.clone(),
         from,
         to: Some(stamp.clone()),
     });
-    (Arrival { stamp, handover }.note(&config.host, &config.domain)).map(|()| stamped)
+    let memory = stamps::read(xml);
+    let arrival = Arrival {
+        stamp,
+        handover,
+        memory,
+    };
+    (arrival.note(&config.host, &config.domain)).map(|()| stamped)
 }
 
 /// Handles a hypervisor that has started, and has loaded any saved memory. Its guest has yet to run.
@@ -186,7 +203,8 @@ async fn note_started(
     connect: impl FnOnce() -> Outcome<Client>,
 ) -> Outcome<()> {
     let (host, vm) = (&config.host, &config.domain);
-    if DomainXml::parse(xml, &host.vhost_dir)?.disks.is_empty() {
+    let domain = DomainXml::parse(xml, &host.vhost_dir)?;
+    if domain.disks.is_empty() {
         lives::forget(host, vm);
         return Ok(());
     }
@@ -202,6 +220,7 @@ async fn note_started(
     if let Some(handover) = arrival.and_then(|it| it.handover) {
         handovers::send(host, connect(), &handover).await?;
     }
+    Unloaded::forget(host, vm)?;
     // The memory has been used up, so a failure to remove a file must not stop its guest.
     let _kept = handovers::use_up(host, vm);
     lives::note_start(host, vm);
@@ -219,6 +238,9 @@ async fn note_release(
     lives::note_end(host, vm);
     if stamp.is_empty() {
         return Ok(());
+    }
+    if let Some(unloaded) = Unloaded::read(host, vm).filter(|it| it.successors == stamp) {
+        return unloaded.note_failure(host, connect()?, vm).await;
     }
     let given = config.rest.get(1).filter(|reason| *reason != "-").cloned();
     let logged = || ends::logged(&ends::log_directory(host), &host.run_dir, vm);

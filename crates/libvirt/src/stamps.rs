@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_api::libvirt::Stamp;
+use tidewater_api::libvirt::{Stamp, Task};
 use tidewater_ownership::{DiskName, Process, RunName};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ends;
 use crate::metadata::Note;
@@ -21,6 +21,11 @@ const NOTE: Note = Note {
     namespace: "urn:tidewater:runs",
     name: "runs",
 };
+/// A word in the stamp of a guest that has been made to arrive paused. It is removed once the guest has been resumed,
+/// so a migration that has begun before that brings it along.
+const HELD: &str = "held";
+/// How long a change of a stamp may hold up the end of a migration. It is a judgement.
+const PATIENCE: Duration = Duration::from_secs(1);
 /// How often the orders and libvirt's files are looked at.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,8 +48,34 @@ pub(crate) fn stored(vm: &str) -> Stamp {
 }
 
 /// Returns a domain's `xml` with this `stamp`.
-pub(crate) fn put(xml: &str, stamp: &Stamp) -> Option<String> {
-    NOTE.put(xml, &text(stamp))
+pub(crate) fn put(xml: &str, stamp: &Stamp, is_held: bool) -> Option<String> {
+    match is_held {
+        true => NOTE.put(xml, &format!("{} {HELD}", text(stamp))),
+        false => NOTE.put(xml, &text(stamp)),
+    }
+}
+
+/// Whether the guest of a domain with this `xml` has arrived paused, and may have yet to be resumed.
+pub(crate) fn is_held(xml: &str) -> bool {
+    (NOTE.read(xml)).is_some_and(|text| text.split_whitespace().any(|word| word == HELD))
+}
+
+/// Notes that the guest of `vm` has been resumed. If that fails, it is noted once the domain is at rest.
+pub(crate) async fn end_hold(virsh: &Virsh, vm: &str) {
+    if let Ok(xml) = virsh.on(vm, "dumpxml", &[]).await
+        && is_held(&xml)
+    {
+        // libvirt holds this up during a migration onward, whose hook waits for the end of the one before.
+        let _late = timeout(PATIENCE, set(virsh, vm, &read(&xml))).await;
+    }
+}
+
+/// Gives the running domain `vm` this `stamp`.
+async fn set(virsh: &Virsh, vm: &str, stamp: &Stamp) -> Outcome {
+    let Note { namespace, name } = NOTE;
+    let note = format!("<{name}>{}</{name}>", text(stamp));
+    let arguments = [namespace, "--live", "--key", name, "--set", &note];
+    virsh.on(vm, "metadata", &arguments).await
 }
 
 fn text(stamp: &Stamp) -> String {
@@ -95,11 +126,11 @@ async fn refresh(service: &Service, virsh: &Virsh, vm: &str, runs: &Runs) -> Out
     let xml = virsh.on(vm, "dumpxml", &[]).await?;
     let xml = DomainXml::parse(&xml, &service.config.host.vhost_dir)?;
     let stamp = completed(&xml, ends::hypervisor(vm), runs);
-    if stamp != read(&xml.text) && !xml.is_novas {
-        let Note { namespace, name } = NOTE;
-        let note = format!("<{name}>{}</{name}>", text(&stamp));
-        let arguments = [namespace, "--live", "--key", name, "--set", &note];
-        virsh.on(vm, "metadata", &arguments).await?;
+    let is_settling = |task: &Task| matches!(task, Task::Settle { vm: it, .. } if it == vm);
+    let is_released =
+        is_held(&xml.text) && !service.orders.borrow().tasks.values().any(is_settling);
+    if (stamp != read(&xml.text) || is_released) && !xml.is_novas {
+        set(virsh, vm, &stamp).await?;
     }
     Ok(())
 }
@@ -127,7 +158,7 @@ mod tests {
                    <source protocol='nbd' name='follow/web@1-aa/3'/></disk></devices></domain>";
         let web: DiskName = "web".parse().unwrap();
         let old = Stamp::from([(web.clone(), "000000aa-3-1".parse().unwrap())]);
-        let xml = DomainXml::parse(&put(xml, &old).unwrap(), "/vhost".as_ref()).unwrap();
+        let xml = DomainXml::parse(&put(xml, &old, false).unwrap(), "/vhost".as_ref()).unwrap();
         let local = |pid| Process::Local {
             boot: 1,
             pid,

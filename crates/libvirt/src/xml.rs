@@ -82,6 +82,7 @@ impl DomainXml {
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
         let all = || devices().flat_map(|devices| devices.children());
         let foreign = || all().filter(|it| is_writable(*it) && source(*it, vhost_dir).is_none());
+        let has_raw_drive = has_drive_on_command_line(domain);
         // libvirt always prints memory in KiB.
         let kib = children(domain, "memory").find_map(|it| it.text()?.trim().parse::<u64>().ok());
         Ok(Self {
@@ -92,7 +93,7 @@ impl DomainXml {
             vcpus: children(domain, "vcpu")
                 .find_map(|it| it.attribute("current").or(it.text())?.trim().parse().ok()),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
-            has_foreign_storage: foreign().next().is_some(),
+            has_foreign_storage: has_raw_drive || foreign().next().is_some(),
             formatted_disk: (disks().filter(|disk| has_format(*disk)))
                 .find_map(|disk| Some(source(disk, vhost_dir)?.0)),
             has_tpm,
@@ -100,6 +101,7 @@ impl DomainXml {
             local_state: (foreign()
                 .any(|storage| storage.attribute("type") != Some("network"))
                 .then_some("a disk that is not Tidewater's"))
+            .or(has_raw_drive.then_some("a drive on QEMU's command line"))
             .or(has_nvram.then_some("UEFI variables"))
             .or(has_tpm.then_some("a TPM")),
         })
@@ -198,6 +200,31 @@ pub(crate) fn is_writable(device: Node) -> bool {
     };
     let has = |name| children(device, name).next().is_some();
     is_storage && has("source") && !has("readonly")
+}
+
+/// Whether `<qemu:commandline>` may give the guest storage that it can write.
+fn has_drive_on_command_line(domain: Node) -> bool {
+    const OPTIONS: &str =
+        "drive blockdev hda hdb hdc hdd fda fdb sd pflash mtdblock fsdev virtfs readconfig";
+    const DEVICES: [&str; 5] = [
+        "vhost-user-blk",
+        "vhost-user-scsi",
+        "vhost-user-fs",
+        "vhost-scsi",
+        "nvdimm",
+    ];
+    let arguments = children(domain, "commandline").flat_map(|it| children(it, "arg"));
+    let arguments = Vec::from_iter(arguments.filter_map(|it| it.attribute("value")));
+    arguments
+        .windows(2)
+        .any(|pair| match pair[0].trim_start_matches('-') {
+            "device" => DEVICES.iter().any(|it| pair[1].contains(it)),
+            option => {
+                OPTIONS.split(' ').any(|it| it == option)
+                    && !(pair[1].split(','))
+                        .any(|it| ["readonly=on", "read-only=on", "media=cdrom"].contains(&it))
+            }
+        })
 }
 
 /// Whether QEMU reads an image format, decrypts or adds an offset between a `<disk>` element's source and the guest.
@@ -299,6 +326,22 @@ mod tests {
         let file = Nvram::File("/var/lib/libvirt/qemu/nvram/web_VARS.fd".into());
         assert_eq!(parse(""), (Some(file), Some("UEFI variables")));
         assert_eq!(parse("<loader stateless='yes'/>"), (None, None));
+    }
+
+    #[test]
+    fn a_writable_drive_on_qemus_command_line_is_foreign() {
+        for (option, value, is_foreign) in [
+            ("-drive", "file=/lun", true),
+            ("-drive", "file=/lun,readonly=on", false),
+            ("-cpu", "host", false),
+        ] {
+            let xml = format!(
+                "<domain><q:commandline xmlns:q='urn:qemu'><q:arg value='{option}'/><q:arg value='{value}'/>\
+                 </q:commandline></domain>"
+            );
+            let xml = DomainXml::parse(&xml, Path::new("/sockets/")).unwrap();
+            assert_eq!(xml.has_foreign_storage, is_foreign, "{value}");
+        }
     }
 
     #[test]

@@ -24,8 +24,6 @@ use crate::vms;
 
 /// The most disks that a domain may have. All of them are attached in one transaction of the registry.
 const DISKS_MAX: usize = 100;
-/// The longest definition that is stored. One with 24 disks has about 12 KiB.
-const DEFINITION_BYTES_MAX: usize = 128 << 10;
 /// How long a migration waits for its source's list of domains. The hook gives up after ten seconds.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -298,6 +296,7 @@ fn usable_attachment(
     Ok(Admitted {
         attachment: ready_attachment(cluster, disk, host, (record.id, attachment.number))?,
         succession: holder.map(|it| (record.run_name(it.run()), record.run_name(first))),
+        is_held: request.is_migration && migration.is_some_and(|it| it.is_held),
     })
 }
 
@@ -364,9 +363,8 @@ async fn store_definition(
 ) -> Reply<()> {
     controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     let variables_bytes = definition.variables.as_ref().map_or(0, String::len);
-    if definition.xml.len() > DEFINITION_BYTES_MAX
-        || variables_bytes > Definition::VARIABLES_BYTES_MAX
-    {
+    let fits = (1..=Definition::XML_BYTES_MAX).contains(&definition.xml.len());
+    if variables_bytes > Definition::VARIABLES_BYTES_MAX {
         return Err(ApiError::invalid(format!(
             "the definition of {vm} is far too long"
         )));
@@ -378,14 +376,17 @@ async fn store_definition(
             return Err(ApiError::conflict(format!("{vm} is in transit")));
         }
         let mut changed = VmEntry {
-            definition: Some(definition.digest()),
+            definition: fits.then(|| definition.digest()),
             ..entry.value.clone()
         };
         vms::note_switches(cluster, &mut changed, &definition);
         let update = cluster
             .new_update()
             .replace(vm.as_str(), Some(entry), &changed);
-        Ok((update.put(vm.as_str(), &definition), ()))
+        match fits {
+            true => Ok((update.put(vm.as_str(), &definition), ())),
+            false => Ok((update.delete::<Definition>(vm.as_str()), ())),
+        }
     });
     decision.await.map(Json)
 }

@@ -118,17 +118,24 @@ pub(crate) fn admit(
         let state = next.may_be_paused.then_some(DomainState::Paused);
         let state = state.or(cluster.domain_state(source, vm));
         next.host = source.clone();
+        let migration = announced(next.migration.take(), host, &records, state);
         next.migration = Some(Migration {
             agent: cluster.host_status(host).map(|status| status.incarnation),
             is_offline: !is_live,
             attempt: request.attempt,
-            ..announced(next.migration.take(), host, &records, state)
+            // libvirt keeps a guest paused that was so as its migration began. An ordered one looks for itself.
+            is_held: migration.is_held || (request.is_held && migration.stage != Stage::Sending),
+            ..migration
         });
     } else {
         if let Some(ended) = next.migration.take().filter(|it| it.to == *host) {
             arrive(cluster, &mut next, &ended, false);
         }
         boot(cluster, &mut next, vm, host);
+        // The service has yet to store the definition that is booted, and the one before names other disks.
+        if !request.is_restore && entry.is_some_and(|it| !next.disks.is_subset(&it.disks)) {
+            next.definition = None;
+        }
         // libvirt does not tell the hook whether the memory is that of a paused guest.
         next.may_be_paused |= request.is_restore;
         // A guest that is restored is still on the storage that its adoption gave it.

@@ -40,7 +40,11 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         }
         // An earlier migration may still owe this host the mark, which its domain then lacks.
         let is_owed = entry.settling.is_some_and(|it| it.autostart);
-        if entry.host == *host && entry.migration.is_some() && !is_owed {
+        let needs_mark = |it: &Migration| match entry.host == *host {
+            true => !is_owed,
+            false => it.to == *host && it.evacuation.is_some(),
+        };
+        if entry.migration.as_ref().is_some_and(needs_mark) {
             orders.autostart.insert(vm.clone(), entry.autostart);
         }
         if let Some(migration) = &entry.migration

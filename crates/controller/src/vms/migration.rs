@@ -120,7 +120,8 @@ pub(super) fn advance(
             if !migration.is_confirmed() {
                 next.result = Some(result(source)?);
             }
-            next.is_held &= said(Stage::Sending).is_none_or(|said| said != RESUMED);
+            next.is_held &=
+                said(Stage::Sending).is_none_or(|said| said != RESUMED && said != SUSPENDED);
         }
         Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
         Stage::Receiving => return conclude(cluster, vm, entry, migration),

@@ -16,7 +16,7 @@ on_both_registries!(
     a_definition_that_may_name_an_outdated_original_is_not_used_for_a_restart,
     a_cancelled_adoption_goes_on_and_keeps_its_disks_until_its_host_has_confirmed_that,
     a_vm_that_is_being_adopted_is_not_let_into_another_host,
-    a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart,
+    a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart_or_a_backup,
     an_adoption_that_does_not_catch_up_raises_an_alert,
     an_adopted_vm_that_still_runs_on_nbd_is_not_started_by_a_failover,
 );
@@ -168,7 +168,9 @@ async fn a_vm_that_is_being_adopted_is_not_let_into_another_host(cluster: Cluste
     assert_refused(admitted, "is being adopted");
 }
 
-async fn a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart(cluster: Cluster) {
+async fn a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart_or_a_backup(
+    cluster: Cluster,
+) {
     adopt(&cluster, &["vda"]).await.unwrap();
     define(&cluster, &["web-vda"]).await;
     let error = until(async || {
@@ -178,6 +180,13 @@ async fn a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart(cluster: 
     assert!(error.await.contains("other storage than web-vda"));
     let definition = cluster.client.definition(&name("ash"), "web").await;
     assert_refused(definition, "out of date");
+    let backup = tidewater_api::BeginBackup {
+        of: tidewater_api::BackupSubject::Vm("web".to_owned()),
+        name: "one".parse().unwrap(),
+        since: None,
+        pinned_bytes_max: None,
+    };
+    assert_refused(cluster.client.begin_backup(&backup).await, "other storage");
 }
 
 async fn an_adoption_that_does_not_catch_up_raises_an_alert(cluster: Cluster) {

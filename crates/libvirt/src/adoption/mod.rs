@@ -24,7 +24,7 @@ use tidewater_api::libvirt::{AdoptedDisk, DomainState, LocalDisk, NOT_CATCHING_U
 use tokio::time::{Instant, sleep};
 
 use self::definition::{Definition, Stage};
-pub(crate) use self::switch::finish_interrupted_switches;
+pub(crate) use self::switch::{expect_no_outdated_original, finish_interrupted_switches};
 use crate::service::Service;
 use crate::tasks::Run;
 use crate::virsh::{Outcome, Virsh, field};

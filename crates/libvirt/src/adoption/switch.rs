@@ -13,21 +13,22 @@
 //! and no copy is ever made to a disk that has the mark.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::libvirt::DomainState;
 use tidewater_device::Request;
 use tidewater_nbd::Client;
-use tidewater_ownership::DiskId;
+use tidewater_ownership::{DiskId, DiskName};
 use tidewater_transport::Security;
 use tokio::time::{sleep, timeout};
 
 use super::definition::{Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage};
 use super::watermark::Watermark;
 use super::{bypass, job_bytes, ordered_disk, running_xml, start_copy};
-use crate::marks::Mark;
+use crate::config::Host;
+use crate::marks::{Mark, names_in};
 use crate::service::Service;
 use crate::tasks::Run;
 use crate::virsh::{Outcome, Virsh};
@@ -76,6 +77,7 @@ pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> 
         return Ok(());
     };
     check(virsh, vm, target, socket).await?;
+    expect_writable_definitions()?;
     flush(socket, export).await?;
     // Those steps may have been slow, and the adoption may have been cancelled meanwhile.
     let disk = Some(ordered_disk(run, target)?.id);
@@ -89,6 +91,56 @@ pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> 
     let pivoted = pivot.await;
     store_and_resume(service, virsh, vm, target, disk).await;
     pivoted.map(drop)
+}
+
+/// Fails if libvirt could not store a definition now, so that a switch would leave its guest paused.
+fn expect_writable_definitions() -> Outcome<()> {
+    let trial = Path::new(DEFINITIONS_DIRECTORY).join(".tidewater-trial");
+    let written = std::fs::write(&trial, [0; 16 << 10]);
+    let _absent = std::fs::remove_file(trial);
+    match written {
+        Err(why) if why.kind() != io::ErrorKind::NotFound => {
+            Err(format!("cannot write in {DEFINITIONS_DIRECTORY}: {why}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The directory with a mark for each disk on which the guest of `vm` has run, although its stored definition still
+/// names the original.
+fn unstored(host: &Host, vm: &str) -> PathBuf {
+    host.state_dir.join("unstored").join(vm)
+}
+
+/// Refuses to start `vm` with these `disks`, if it would boot from an original that its guest has left.
+pub(crate) fn expect_no_outdated_original(
+    host: &Host,
+    vm: &str,
+    disks: &[DiskName],
+) -> Outcome<()> {
+    for disk in names_in(&unstored(host, vm)) {
+        let mark = Mark(unstored(host, vm).join(&disk));
+        if !disks.iter().any(|it| it.as_str() == disk) {
+            return Err(format!(
+                "its guest's latest writes are on {disk}, which an adoption could not put in its definition. Give \
+                 the domain that disk with `virsh edit`. To start it without those writes, remove {}",
+                mark.0.display()
+            ));
+        }
+        mark.clear()?;
+    }
+    Ok(())
+}
+
+/// Pauses a guest that somebody has resumed on the copy of `target`, and bars its original.
+async fn pause_again(host: &Host, virsh: &Virsh, vm: &str, target: &str) -> Outcome<()> {
+    let xml = running_xml(virsh, vm).await?;
+    if let Some(disk) = Definition::parse(&xml)?.nbd_disks().remove(target) {
+        let marked = Mark(unstored(host, vm).join(disk.as_str())).set(target);
+        virsh.on(vm, "suspend", &[]).await?;
+        marked?;
+    }
+    Ok(())
 }
 
 /// Begins the copy of a disk that discards, with the guest paused. The caller must not drop the future.
@@ -203,6 +255,11 @@ async fn store_and_resume(
 ) {
     while let Err(error) = try_to_store_and_resume(service, virsh, vm, target, disk).await {
         let state = virsh.state(vm).await;
+        if state == Ok(Some(DomainState::Running))
+            && let Err(error) = pause_again(&service.config.host, virsh, vm, target).await
+        {
+            tracing::error!(vm, target, error, "a guest has been resumed too early");
+        }
         if state.is_ok_and(|state| !state.is_some_and(DomainState::is_active)) {
             return;
         }
@@ -247,6 +304,9 @@ async fn try_to_store_and_resume(
         }
         let synced = sync_definitions().await;
         synced.map_err(|why| format!("cannot sync {DEFINITIONS_DIRECTORY}: {why}"))?;
+        if let Some(disk) = running.nbd_disks().remove(target) {
+            Mark(unstored(&service.config.host, vm).join(disk.as_str())).clear()?;
+        }
     }
     if let Some(note) = running.pause_note().filter(|note| note.target == target) {
         if note.disk.is_none() && running.discards(target) {

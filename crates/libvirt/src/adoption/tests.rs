@@ -282,3 +282,39 @@ async fn a_disk_on_nbd_is_watched_whoever_has_made_its_two_definitions_differ() 
         assert_eq!(bypass::marked_disks(host).len(), usize::from(is_watched));
     }
 }
+
+#[tokio::test]
+async fn a_guest_that_is_resumed_before_its_definition_is_stored_does_not_boot_from_its_original() {
+    let directory = tempfile::tempdir().unwrap();
+    set_domain(&directory, SWITCHED, ORIGINAL);
+    let path = directory.path().join("running");
+    let note = "<metadata><paused xmlns='urn:tidewater:adoption' disk='vda'/></metadata><devices>";
+    fs::write(
+        &path,
+        fs::read_to_string(&path)
+            .unwrap()
+            .replace("<devices>", note),
+    )
+    .unwrap();
+    fs::write(directory.path().join("stored"), "unreadable").unwrap();
+    let service = service(&directory);
+    tokio::spawn(finish_interrupted_switches(Arc::clone(&service)));
+    let paused = async {
+        while !fs::read_to_string(directory.path().join("commands"))
+            .is_ok_and(|it| it.contains("suspend"))
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), paused)
+        .await
+        .unwrap();
+
+    let start = |disks: &[_]| expect_no_outdated_original(&service.config.host, "web", disks);
+    assert!(
+        start(&[])
+            .unwrap_err()
+            .contains("latest writes are on web-vda")
+    );
+    assert_eq!(start(&["web-vda".parse().unwrap()]), Ok(()));
+}

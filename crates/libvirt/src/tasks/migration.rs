@@ -6,6 +6,7 @@
 //! A source that does not hear of the migration's success resumes its guest. So a guest that runs is made to arrive
 //! paused, and is resumed only once its source has ended.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::pin::pin;
@@ -22,7 +23,7 @@ use super::tunnel::{DirectConnections, Tunnel};
 use crate::deferred::Deferred;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
-use crate::{ends, handovers, lives};
+use crate::{ends, handovers, lives, stamps};
 
 /// How often libvirt is asked whether a domain is still busy.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -94,8 +95,19 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    let output = supervise(run, vm, &args, limit).await?;
-    if !is_held {
+    let mut is_suspended = false;
+    let watch_for_pause = async {
+        await_operators_pause(virsh, vm).await;
+        is_suspended = true;
+        std::future::pending().await
+    };
+    let output = tokio::select! {
+        outcome = supervise(run, vm, &args, limit) => outcome?,
+        never = watch_for_pause, if is_held => never,
+    };
+    if is_suspended {
+        return Ok(SUSPENDED.to_owned());
+    } else if !is_held {
         return Ok(output);
     }
     match destination.on(vm, "resume", &[]).await {
@@ -107,6 +119,23 @@ pub(super) async fn migrate(
                 "cannot resume a guest that has migrated, so its new host will"
             );
             Ok(output)
+        }
+    }
+}
+
+/// Completes if somebody pauses `vm` while it migrates. libvirt gives that pause the same reason as the migration's own.
+/// But QEMU answers no question during its last pass, so only an operator's pause shows the memory draining away.
+async fn await_operators_pause(virsh: &Virsh, vm: &str) {
+    /// The migration's own pause can show one amount before its last pass, and one after it.
+    const AMOUNTS_MIN: usize = 4;
+    let mut amounts = BTreeSet::new();
+    while amounts.len() < AMOUNTS_MIN {
+        sleep(POLL_INTERVAL).await;
+        let state = virsh.on(vm, "domstate", &["--reason"]).await;
+        if !state.is_ok_and(|it| it.contains("paused (migrating)")) {
+            amounts.clear();
+        } else if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await {
+            amounts.extend(field(&job, "Data remaining").map(str::to_owned));
         }
     }
 }
@@ -322,6 +351,15 @@ async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
 /// for a migration onward, whose hook waits for the verdict on this one.
 pub(super) async fn receive(run: &Run, vm: &str, autostart: bool) -> Outcome<()> {
     await_no_job(&run.virsh, vm, "Incoming migration").await?;
+    let virsh = &run.virsh;
+    if virsh.state(vm).await? == Some(DomainState::Running) {
+        stamps::end_hold(virsh, vm).await;
+    }
+    // The domain may be marked from an earlier stay.
+    let is_unmarked = run.service.orders.borrow().autostart.get(vm) == Some(&false);
+    if is_unmarked && virsh.names("--autostart").await?.contains(vm) {
+        virsh.on(vm, "autostart", &["--disable"]).await?;
+    }
     keep(run, vm, autostart).await
 }
 
@@ -337,6 +375,7 @@ pub(super) async fn settle(run: &Run, vm: &str, autostart: bool, is_held: bool) 
     {
         virsh.on(vm, "resume", &[]).await?;
     }
+    stamps::end_hold(virsh, vm).await;
     Ok(())
 }
 

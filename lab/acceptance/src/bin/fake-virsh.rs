@@ -147,6 +147,8 @@ fn run(args: &[String]) -> Result<()> {
             let stored = has("--persistent")
                 .then(|| domain.get("stored"))
                 .transpose()?;
+            // libvirt reads the XML first, and then looks whether the guest is paused.
+            let xml = domain.running();
             let is_paused = domain.has("live") && (has("--suspend") || domain.has("suspended"));
             let define = |stored: &Option<String>| {
                 if is_paused {
@@ -156,7 +158,7 @@ fn run(args: &[String]) -> Result<()> {
             };
             match has("--offline") {
                 true => define(&Some(copy.edit("migrate", &domain.get("stored")?)?))?,
-                false => migrate_live(&domain, &copy, || define(&stored))?,
+                false => migrate_live(&domain, &copy, &xml?, || define(&stored))?,
             }
             domain.stop("migrated")?;
             if domain.host.join("crash").exists() {
@@ -211,7 +213,12 @@ fn list(host: &Path, has: &dyn Fn(&'static str) -> bool, filter: Option<&str>) -
 }
 
 /// Makes `copy` run, and calls `define` before that shows. The caller ends `domain` and its job.
-fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>) -> Result<()> {
+fn migrate_live(
+    domain: &Domain,
+    copy: &Domain,
+    xml: &str,
+    define: impl Fn() -> Result<()>,
+) -> Result<()> {
     ensure!(
         !copy.has("live"),
         "domain is already active at the destination"
@@ -221,14 +228,13 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     job.context("cannot acquire state change lock")?;
     let (mut is_received, mut has_started) = (false, false);
     let mut send = || {
-        let xml = domain.running()?;
         domain.put("connecting", "")?;
         answer_peer(&copy.host)?;
         domain.remove("connecting");
         while domain.host.join("stall-early").exists() {
             sleep(Duration::from_millis(20));
         }
-        let edited = copy.edit("migrate", &xml)?;
+        let edited = copy.edit("migrate", xml)?;
         // Another migration may have come during that hook. libvirt then refuses this one, and spares that domain.
         ensure!(!copy.has("live"), "domain is already active");
         copy.put("incoming", "")?;

@@ -539,6 +539,48 @@ fn a_guest_that_its_source_has_not_resumed_is_resumed_by_its_new_host() -> Resul
 }
 
 #[test]
+fn a_guest_that_migrates_onward_before_it_has_been_resumed_is_resumed_there() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        libvirt.kill_service("ash");
+        libvirt.set("ash", "stall", false)?;
+        wait_until("the migration to end", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "outgoing"))
+        })?;
+        libvirt.set("birch", "stall-early", true)?;
+        std::thread::scope(|scope| {
+            let onward = scope.spawn(|| libvirt.migrate("web", "birch", "cedar"));
+            let end_first = || {
+                wait_until("the next one", TIMEOUT, || {
+                    Ok(libvirt.has("web", "birch", "outgoing"))
+                })?;
+                // This is what the source's service would have done by now.
+                libvirt.virsh("birch", "resume --domain web")?;
+                libvirt.start_service("ash", "--memory 4G")?;
+                libvirt.await_only_on("web", "birch", "running")
+            };
+            let ended = end_first();
+            libvirt.set("birch", "stall-early", false)?;
+            ended.and(onward.join().expect("it does not panic"))
+        })?;
+        libvirt.await_vm("web", "cedar", "running").map(drop)
+    })
+}
+
+#[test]
+fn a_move_does_not_bring_back_the_mark_for_autostart_of_an_earlier_stay() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.define_on_vhost("web", "birch")?;
+        libvirt.virsh("birch", "autostart --domain web")?;
+        cluster.operate("vm move web --to birch --wait")?;
+        ensure!(!libvirt.has("web", "birch", "autostart"));
+        Ok(())
+    })
+}
+
+#[test]
 fn a_migration_onward_does_not_hold_up_the_verdict_on_the_one_before() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;

@@ -63,7 +63,7 @@ fn step<'a>(
         3 => drop(cluster.operate(&format!("evacuate --host {host}"))),
         4 | 5 => {
             if let Ok(from) = running {
-                scope.spawn(move || drop(migrate_by_hand(libvirt, vm, from, host)));
+                scope.spawn(move || drop(libvirt.migrate(vm, from, host)));
             }
         }
         6 | 7 => {
@@ -80,16 +80,6 @@ fn step<'a>(
         }
     }
     sleep(Duration::from_millis(random.u64(..400)));
-    Ok(())
-}
-
-/// libvirt keeps a guest paused that was paused as its migration began, which an ordered migration does for a moment
-/// as it ends. Nobody can tell that from `virsh migrate --suspend`, so such a guest is its operator's to resume.
-fn migrate_by_hand(libvirt: &Libvirt, vm: &str, from: &str, to: &str) -> Result<()> {
-    libvirt.migrate(vm, from, to)?;
-    if libvirt.has(vm, to, "suspended") {
-        libvirt.virsh(to, &format!("resume --domain {vm}"))?;
-    }
     Ok(())
 }
 

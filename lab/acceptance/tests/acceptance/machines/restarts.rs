@@ -372,3 +372,17 @@ fn a_disk_of_an_undefined_vm_joins_the_vm_that_it_is_plugged_into() -> Result<()
         (libvirt.await_shown("web", |shown| shown["disks"][0] == "data")).map(drop)
     })
 }
+
+#[test]
+fn a_definition_that_is_too_long_to_be_stored_outdates_the_one_before() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "birch")?;
+        let disk = libvirt.create_disks("web", "ash", &["new"], "birch")?;
+        libvirt.put_definition("web", "ash", &(disk + &" ".repeat(130 << 10)))?;
+        libvirt.await_shown("web", |shown| shown["machine"]["has_definition"] == false)?;
+        fail_ash(cluster, libvirt);
+        let refusal = refused_failover(cluster)?;
+        ensure!(refusal.contains("no definition"), refusal);
+        Ok(())
+    })
+}

@@ -338,3 +338,26 @@ fn a_restore_that_is_put_off_does_not_become_a_boot() -> Result<()> {
         libvirt.write("web", "ash", 2)
     })
 }
+
+#[test]
+fn it_outlasts_a_failed_load_even_if_qemu_needs_the_disks_before_that() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        let disk = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+        let disk = disk.replace("<source", "<driver type='qcow2'/><source");
+        libvirt.put_definition("web", "ash", &disk)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 1)?;
+        libvirt.await_stamp("web", "ash")?;
+        let memory = save_to_file(libvirt)?;
+        libvirt.set("ash", "truncated", true)?;
+        for _ in 0..2 {
+            let refusal = libvirt.refused_start("web", "ash")?;
+            ensure!(refusal.contains("load of"), refusal);
+        }
+        libvirt.set("ash", "truncated", false)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)?;
+        stop_and_offer(libvirt, &memory)?;
+        ensure_outdated(libvirt, OUTDATED)
+    })
+}
