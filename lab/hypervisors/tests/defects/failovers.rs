@@ -174,7 +174,11 @@ fn an_old_domain_with_a_snapshot_does_not_block_migrations() -> Result<()> {
         if attempt(site, "vm adopt web --host ash --wait", 60) != 0 {
             return Ok(());
         }
+        ash.shell(
+            "virsh metadata web urn:tidewater:overlays --config --key overlays --set '<overlays>never</overlays>'",
+        )?;
         protect(site, "web", &["web-vda"])?;
+        pause(5);
         ash.shell("sync -f /srv")?;
         site.containers().cut_power(ash)?;
         operate(site, "failover --host ash --wait")?;
