@@ -429,7 +429,12 @@ fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
 #[test]
 fn a_copy_that_has_won_an_epoch_which_the_record_does_not_know_of_is_spared() {
     let record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
-    let overlooks = |copy, won| record.overlooks(copy, Epoch(won), Position::default());
+    let overlooks = |copy, won| record.overlooks(copy, Epoch(won), Position::default(), None);
+    let kept = Some(tidewater_ownership::KeepReason::Differs);
+    assert!(
+        record.overlooks(CEDAR, Epoch(0), Position::default(), kept),
+        "a copy that a lost record has kept"
+    );
     assert!(!overlooks(ASH, 1), "the predecessor that the record lists");
     assert!(!overlooks(BIRCH, 2), "the owner");
     assert!(!overlooks(CEDAR, 0), "a replica");

@@ -217,8 +217,8 @@ fn a_waived_standby_that_turns_up_ahead_is_kept() {
     let old = rebooted(owner(ASH, at(1, 5)));
     let record = settle(&record, WARM, std::slice::from_ref(&old), Waived);
     let record = record.record.unwrap();
-    assert!(record.overlooks(BIRCH, Epoch(0), at(1, 9)));
-    assert!(!record.overlooks(BIRCH, Epoch(0), at(1, 5)));
+    assert!(record.overlooks(BIRCH, Epoch(0), at(1, 9), None));
+    assert!(!record.overlooks(BIRCH, Epoch(0), at(1, 5), None));
 
     let settled = settle(&record, WARM, &[old, replica(BIRCH, at(1, 9))], Answered);
     let kept = settled.record.unwrap().keep_reason(BIRCH);
@@ -263,7 +263,7 @@ fn the_owner_remembers_a_waiver_that_the_registry_has_forgotten() {
     let mut serving = owner(ASH, at(3, 5));
     serving.notes.gaps = waived.record.unwrap().gaps.overruled();
     let restored = settle(&backup, COLD, &[serving], Silent).record.unwrap();
-    assert!(restored.overlooks(BIRCH, Epoch(0), at(1, 9)));
+    assert!(restored.overlooks(BIRCH, Epoch(0), at(1, 9), None));
 }
 
 #[test]
@@ -873,4 +873,16 @@ fn a_forced_start_keeps_a_retired_copy_that_cannot_be_opened() {
         )
     });
     assert_eq!(forced.keep_reason(CEDAR), Some(KeepReason::AheadOfOwner));
+}
+
+#[test]
+fn a_creation_that_its_host_shows_to_be_unfinished_outlasts_the_waiver_of_another_host() {
+    let record = common::uninitialized_disk();
+    let first = Answer {
+        has_point: false,
+        ..replica(ASH, Position::default())
+    };
+    let after = |answer| settle(&record, COLD, &[answer], Waived).record.unwrap();
+    assert_eq!(after(first.clone()).owner, record.owner);
+    assert!(after(rebooted(first)).is_written_off());
 }

@@ -171,7 +171,12 @@ impl Disk {
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
                 let furthest = copy.volume.furthest_position(record);
-                record.overlooks(id, copy.volume.epochs().won, furthest)
+                record.overlooks(
+                    id,
+                    copy.volume.epochs().won,
+                    furthest,
+                    copy.volume.notes().get().kept,
+                )
             })
         };
         let mut roles = Vec::from_iter(here.map(|(location, role)| match role {

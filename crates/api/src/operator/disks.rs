@@ -305,6 +305,9 @@ pub struct DiscardOptions {
     /// Discard a stale copy even if the disk's owner is lost or damaged. A kept copy is then never chosen.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    /// Discard the host's kept copy, and not its stale one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub kept: bool,
 }
 
 /// The query that narrows a list of disks.

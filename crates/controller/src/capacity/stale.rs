@@ -37,14 +37,13 @@ pub(super) fn fate(
 ) -> Fate {
     if copy.imported_path.is_some()
         || retired.is_awaited
-        || record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
+        || record.overlooks(copy.copy, copy.epochs.won, copy.furthest, copy.kept)
     {
         return Fate::Stays;
     } else if retired.discard {
         return Fate::Goes;
     }
-    // The copy remembers that it was kept, in case the registry has forgotten.
-    if retired.kept.or(copy.kept).is_some()
+    if retired.kept.is_some()
         || disks::owner_flaw(cluster, record).is_some()
         || standbys::may_hold_last_common_point(cluster, record, retired)
     {

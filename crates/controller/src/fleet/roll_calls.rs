@@ -9,6 +9,7 @@ use tidewater_ownership::{CopyLocation, DiskId, HostName};
 use tidewater_registry::Revision;
 
 use super::{HostStatus, Seconds};
+use crate::roll_call::has_failed_to_open;
 use crate::store::Catalog;
 
 /// The soft state of all roll calls.
@@ -70,11 +71,14 @@ impl RollCalls {
                 record.role(copy.copy).is_some()
                     && copy.furthest.epoch <= record.epoch
                     && (copy.state != CopyState::Replica || copy.size_bytes <= record.size_bytes)
-                    && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
+                    && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest, copy.kept)
                     && (!matches!(copy.state, CopyState::Serving | CopyState::Replica)
                         || record.attachments.includes(&copy.attachments))
             });
-            if !is_accounted_for && copy.state != CopyState::Missing {
+            if !is_accounted_for
+                && (copy.state != CopyState::Missing
+                    || (has_failed_to_open(copy) && !catalog.disks.contains_key(&copy.disk)))
+            {
                 self.unaccounted.insert(copy.disk);
             }
         }

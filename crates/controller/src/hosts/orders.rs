@@ -8,6 +8,7 @@ use tidewater_api::agent::{CopyReport, CopyState, Deletion, Orders};
 use tidewater_ownership::{CopyId, DiskRecord, HostName, Position};
 
 use crate::cluster::Cluster;
+use crate::roll_call::is_unborn;
 use crate::{capacity, hosts, moves, roll_call};
 
 /// The current orders of `host`, unless their token is `unwanted`.
@@ -45,8 +46,15 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) 
         |copy: &CopyReport| copy.state != CopyState::Missing || hosts::has_drives(cluster, host);
     let is_known = |copy: &CopyReport| !(copy.is_unreadable && may_be_opened(copy));
     let (covered, spared): (Vec<_>, Vec<_>) = held
-        .filter_map(|copy| Some((copy, tombstones.get(&copy.disk)?)))
-        .map(|(copy, tombstone)| (copy.disk, tombstone.covers(copy) && is_known(copy)))
+        .filter_map(|copy| match tombstones.get(&copy.disk) {
+            Some(tombstone) => Some((copy.disk, tombstone.covers(copy) && is_known(copy))),
+            None if cluster.catalog.disks.contains_key(&copy.disk) => None,
+            // The registry has forgotten this creation, which no guest has used. Deleting it gives an imported file back.
+            None => Some((
+                copy.disk,
+                is_unborn(copy) && !copy.is_in_doubt && copy.kept.is_none(),
+            )),
+        })
         .partition(|(_, is_covered)| *is_covered);
     // An agent deletes all of its copies of a disk at once, so a disk is listed as deleted only if
     // its tombstone covers every one of them.

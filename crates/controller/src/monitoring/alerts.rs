@@ -343,7 +343,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         let mut message = format!(
             "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
              because {}. Make a new disk {}. It is kept until you run `tidewater disk discard-copy \
-             {disk} --host {host}`",
+             {disk} --host {host} --kept`",
             explain(reason),
             disks::way(cluster, record, remnant)
         );

@@ -93,6 +93,16 @@ pub(crate) fn reported_copies<'a>(
         .filter(move |(_, copy)| copy.disk == disk)
 }
 
+/// Returns whether the copy exists, and its agent has failed to open it.
+pub(crate) fn has_failed_to_open(copy: &CopyReport) -> bool {
+    copy.cannot_open && copy.is_unreadable
+}
+
+/// Returns whether this is a disk's first copy, which has asked for the first epoch and has not got it.
+pub(crate) fn is_unborn(copy: &CopyReport) -> bool {
+    copy.epochs.won == Epoch::UNINITIALIZED && copy.epochs.asked == Epoch::UNINITIALIZED.next()
+}
+
 /// Returns whether a roll call has ended with no trace of the disk, and none has turned up since. Its record then
 /// names a single copy, which does not exist.
 pub(crate) fn has_found_no_copy(cluster: &Cluster, record: &DiskRecord) -> bool {

@@ -3,14 +3,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
-use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_api::agent::CopyReport;
 use tidewater_ownership::{
     CopyLocation, DiskId, DiskRecord, HostName, KeepReason, Origin, Outcome, Position, Retired,
     RollCall,
 };
 
 use super::names::{self, spare_name};
-use super::{has_proof, has_proof_of_name, may_predate_registry, reported_copies};
+use super::{
+    has_failed_to_open, has_proof, has_proof_of_name, is_unborn, may_predate_registry,
+    reported_copies,
+};
 use crate::changes::{new_copy_on, reported_figures};
 use crate::clock;
 use crate::cluster::Cluster;
@@ -113,9 +116,11 @@ pub(crate) fn record_unknown_disk(
 ) -> Option<RegistryUpdate> {
     let tombstone = cluster.catalog.tombstones.get(&disk);
     let copies = reported_copies(cluster, disk).filter(|(_, copy)| {
-        copy.state != CopyState::Missing
-            && copy.furthest > Position::default()
-            && tombstone.is_none_or(|tombstone| !tombstone.covers(copy))
+        let may_hold_data = copy.furthest > Position::default()
+            || copy.kept.is_some()
+            || has_failed_to_open(copy)
+            || (is_unborn(copy) && copy.is_in_doubt);
+        may_hold_data && tombstone.is_none_or(|tombstone| !tombstone.covers(copy))
     });
     // The record takes its name from the copy whose word counts most.
     let (location, copy) = copies.min_by_key(|(at, copy)| {

@@ -136,12 +136,12 @@ impl Tombstone {
         }
     }
 
-    /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over
+    /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over, or had been kept,
     /// without the knowledge of a restored registry.
     pub(crate) fn covers(&self, copy: &CopyReport) -> bool {
         let won = copy.epochs.won;
         let (owner, since) = self.last_owner;
-        copy.copy == owner || won == Epoch::UNINITIALIZED || won < since
+        copy.copy == owner || (copy.kept.is_none() && (won == Epoch::UNINITIALIZED || won < since))
     }
 }
 

@@ -536,7 +536,7 @@ fn follow_record(copy: &mut CopyReport, record: &DiskRecord, role: Role) {
     // An owner streams once it has claimed its epoch, but never over writes that it may lack.
     let gets_stream = record.approved.is_none()
         && record.provisional.is_none()
-        && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest);
+        && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest, copy.kept);
     match role {
         Role::Owner if copy.state == CopyState::Serving => {
             copy.notes.replicas = record.replicas().cloned().collect();

@@ -1,9 +1,9 @@
 //! Tests of what is shown and kept of a disk whose owner is lost.
 
-use tidewater_api::{AlertKind, CopyRole, DiskCopy};
+use tidewater_api::{AlertKind, CopyRole, DiscardOptions, DiskCopy};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
-use crate::cluster::{Cluster, name, until};
+use crate::cluster::{Cluster, assert_refused, name, until};
 
 on_both_registries! {
     the_epoch_of_a_written_off_disk_stays_when_its_owners_copy_is_discarded,
@@ -11,6 +11,7 @@ on_both_registries! {
     a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other,
     a_deletion_keeps_an_owner_that_was_down_for_a_moment,
     a_deletion_keeps_nothing_of_an_owner_that_answers,
+    a_discard_that_may_mean_a_stale_copy_spares_the_kept_one,
 }
 
 async fn shown(cluster: &Cluster) -> (Epoch, String) {
@@ -93,4 +94,39 @@ async fn a_deletion_keeps_nothing_of_an_owner_that_answers(cluster: Cluster) {
     cluster.hand_over("db", "birch").await;
     cluster.client.delete_disk(&disk.name).await.unwrap();
     assert_eq!(keepers(&cluster, disk.id).await, [""; 0]);
+}
+
+async fn a_discard_that_may_mean_a_stale_copy_spares_the_kept_one(mut cluster: Cluster) {
+    let (disk, birch) = (cluster.create("db", "ash").await, name("birch"));
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.stop_until_down("ash").await;
+    cluster.client.remove_standby(&disk.name).await.unwrap();
+    cluster.agent("ash").start();
+    cluster.until_served_by("db", "ash").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.hand_over("db", "beech").await;
+
+    cluster
+        .client
+        .discard_copy(&disk.name, &birch)
+        .await
+        .unwrap();
+    assert_refused(
+        cluster.client.discard_copy(&disk.name, &birch).await,
+        "--kept",
+    );
+    assert_eq!(cluster.record("db").await.kept_copies().count(), 1);
+    cluster
+        .client
+        .discard_copy_with(
+            &disk.name,
+            &birch,
+            DiscardOptions {
+                force: false,
+                kept: true,
+            },
+        )
+        .await
+        .unwrap();
+    assert_eq!(cluster.stored_record("db").await.kept_copies().count(), 0);
 }

@@ -148,7 +148,10 @@ async fn an_operator_who_has_been_told_can_discard_the_last_sound_copy() {
         damage(&cluster, "birch");
         assert_refused(client.discard_copy(&db, &ash).await, "--force");
 
-        let options = DiscardOptions { force: true };
+        let options = DiscardOptions {
+            force: true,
+            kept: false,
+        };
         client.discard_copy_with(&db, &ash, options).await.unwrap();
 
         until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;

@@ -280,13 +280,19 @@ impl DiskRecord {
     }
 
     /// Returns whether `copy` may hold flushed writes that the owner lacks, although this record
-    /// does not keep it. Its host must then neither delete it nor overwrite it. `won` and `furthest`
-    /// are as in the copy's [`Answer`].
-    pub fn overlooks(&self, copy: CopyId, won: Epoch, furthest: Position) -> bool {
+    /// does not keep it. Its host must then neither delete it nor overwrite it. `won`, `furthest`
+    /// and `kept` are as in the copy's [`Answer`].
+    pub fn overlooks(
+        &self,
+        copy: CopyId,
+        won: Epoch,
+        furthest: Position,
+        kept: Option<KeepReason>,
+    ) -> bool {
         let retired = self.retired_copy(copy);
         copy != self.owner.copy
             && retired.is_none_or(|retired| retired.kept.is_none())
-            && (won > self.last_epoch_of(copy) || self.gaps.contain(furthest))
+            && (kept.is_some() || won > self.last_epoch_of(copy) || self.gaps.contain(furthest))
     }
 
     /// Returns whether this record was made from hosts' reports, and no owner has been found for it

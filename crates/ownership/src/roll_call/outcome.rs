@@ -113,7 +113,12 @@ impl DiskRecord {
             // A disk that was used and then lost or deleted has no copy either. So only its host can
             // show that the creation is unfinished.
             let is_unfinished = call.is_being_created || call.answer(&self.owner).is_some();
-            if has_heard_all && is_unfinished && call.answers.iter().all(has_no_data) {
+            // Every other copy comes from the first, so a waived host has none if that has never served.
+            let has_never_served = call.is_being_created || call.has_never_won(&self.owner);
+            if (has_heard_all || has_never_served)
+                && is_unfinished
+                && call.answers.iter().all(has_no_data)
+            {
                 next.confirm(call);
             } else {
                 next.forget_first_owner(call);

@@ -132,7 +132,12 @@ impl World {
 
     fn delete_unless_overlooked(&mut self, host: HostId, id: CopyId, record: &Shared<DiskRecord>) {
         if let Some((_, copy)) = self.find(id) {
-            if record.overlooks(id, copy.machine.epochs().won, copy.furthest(record)) {
+            if record.overlooks(
+                id,
+                copy.machine.epochs().won,
+                copy.furthest(record),
+                copy.kept,
+            ) {
                 return;
             }
             self.check_deletion(id);

@@ -178,6 +178,9 @@ pub(crate) enum DiskCommand {
         /// Discard a stale copy even if the disk's owner is lost or damaged, which may lose data
         #[arg(long)]
         force: bool,
+        /// Discard the copy that `copy_kept` names. This is needed if a move has left another on that host since
+        #[arg(long, conflicts_with = "force")]
+        kept: bool,
     },
 }
 
@@ -325,8 +328,13 @@ impl DiskCommand {
                     .await?,
             ),
             Self::RestoreName { disk } => output.show(&client.restore_disk_name(&disk).await?),
-            Self::DiscardCopy { disk, host, force } => {
-                let options = tidewater_api::DiscardOptions { force };
+            Self::DiscardCopy {
+                disk,
+                host,
+                force,
+                kept,
+            } => {
+                let options = tidewater_api::DiscardOptions { force, kept };
                 client.discard_copy_with(&disk, &host, options).await?;
                 let text = format!("Discarded the copy of {disk} on {host}.");
                 output.answer(

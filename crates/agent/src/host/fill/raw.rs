@@ -97,7 +97,8 @@ impl Disk {
     /// Ends an import with `--move` on this host, once `record` shows that the disk has come to exist.
     pub(in crate::host) async fn keep_taken_file(&self, record: &DiskRecord) {
         let is_due = matches!(record.origin, Origin::Raw { is_moved: true, .. })
-            && record.epoch > Epoch::UNINITIALIZED;
+            && record.epoch > Epoch::UNINITIALIZED
+            && !record.has_no_known_owner();
         if !is_due || self.has_kept_taken_file.load(Ordering::Relaxed) {
             return;
         }

@@ -127,10 +127,10 @@ async fn discard_copy(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((disk, host)): Path<(DiskName, HostName)>,
-    Query(DiscardOptions { force }): Query<DiscardOptions>,
+    Query(DiscardOptions { force, kept }): Query<DiscardOptions>,
 ) -> Reply<()> {
     let decision = controller.decide(&caller, |cluster| {
-        let (record, change) = choose_discard(cluster, &disk, &host)?;
+        let (record, change) = choose_discard(cluster, &disk, &host, kept)?;
         let update = match change {
             Change::Discard { copy } if force => {
                 // Only the discard of a kept copy shows that an operator has accepted a loss.
@@ -156,16 +156,18 @@ async fn discard_copy(
 }
 
 /// Chooses the copy to discard. If the host has both a stale and a kept copy, the stale one goes
-/// first, because it holds nothing unique.
+/// first, because it holds nothing unique. A request that may mean a stale copy never gets a kept one.
 fn choose_discard<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
     host: &HostName,
+    means_kept: bool,
 ) -> ApiResult<(&'a Versioned<DiskRecord>, Change)> {
     let is_stale_here = |retired: &&Retired| {
-        retired.location.host == *host
+        !means_kept
+            && retired.location.host == *host
             && retired.is_expendable()
-            && !cluster.is_missing(&retired.location)
+            && !cluster.is_gone(&retired.location)
     };
     if let Ok(record) = cluster.record(disk)
         && let Some(stale) = record.retired.iter().find(is_stale_here)
@@ -182,12 +184,39 @@ fn choose_discard<'a>(
             "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
         ))
     })?;
+    if !means_kept && may_have_had_stale_copy(cluster, record, kept) {
+        return Err(ApiError::conflict(format!(
+            "{host} has no stale copy of {disk} any more. Its kept copy may hold flushed writes that no other \
+             has. To delete that, add --kept"
+        )));
+    }
     Ok((
         record,
         Change::DiscardKept {
             copy: kept.location.copy,
         },
     ))
+}
+
+/// Whether a move may have left a copy beside `kept`, which has since expired or given way.
+fn may_have_had_stale_copy(cluster: &Cluster, record: &DiskRecord, kept: &Retired) -> bool {
+    let host = &kept.location.host;
+    let kept_at = clock::from_unix_seconds(kept.since);
+    (cluster.catalog.moves.values())
+        .filter(|entry| entry.disk == record.id && !record.deleted)
+        .any(|entry| {
+            entry
+                .ending
+                .as_ref()
+                .is_some_and(|ending| match ending.state {
+                    MoveState::Completed => entry.from == *host && ending.at >= kept_at,
+                    _ => {
+                        entry.job.to.host == *host
+                            && entry.job.to != kept.location
+                            && ending.at >= kept_at
+                    }
+                })
+        })
 }
 
 /// Waits until the owner has been heard or counts as down, if the choice of a copy depends on which.
