@@ -23,3 +23,8 @@ Every test in `lab/guests` boots such a guest. The kernel's log now has `crng in
 ## Cost
 
 None in the product.
+
+## It came back
+
+Date: 2027-01-09. At a load of about 100, a guest's kernel locked up in `swapper/0`, before it had run its first program or used its disk. The same cause is inferred, since a booting kernel patches its code many times.
+The guest now boots on one processor, and starts the second before it loads the disk's driver. Its writers still run on two, each with a thread of its own. This lockup was not reproduced either.

@@ -5,6 +5,7 @@
 mount -t devtmpfs dev /dev
 mount -t proc proc /proc
 mount -t sysfs sys /sys
+echo 1 >/sys/devices/system/cpu/cpu1/online || exit
 for module in /modules/*; do insmod "$module"; done
 exec </dev/ttyS1
 stty -echo

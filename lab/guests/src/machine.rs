@@ -18,7 +18,8 @@ const MEMORY: &str = "262152K";
 /// With RDRAND, Linux seeds its random numbers before it starts the second processor. It otherwise patches
 /// their code while the writers run it, which now and then locks an emulated processor up.
 const PROCESSOR: &str = "qemu64,+rdrand";
-const KERNEL_OPTIONS: &str = "console=ttyS0 loglevel=1 no_timer_check";
+/// Linux patches much more of its code as it boots, so `init.sh` starts the second processor after that.
+const KERNEL_OPTIONS: &str = "console=ttyS0 loglevel=1 no_timer_check maxcpus=1";
 
 /// What loads a guest's kernel from its disk.
 #[derive(Clone, Copy, Debug)]
