@@ -1,5 +1,6 @@
 """A disk has no replica and no backup, and its guest commits, so it has a log. One write meets a sector that the drive cannot write. Writes
-to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` the agent lacks --log-commits."""
+to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` the agent lacks --log-commits.
+In `part` the write covers only one sector of its block."""
 
 import sys
 
@@ -23,7 +24,10 @@ if sys.argv[1:] == ["default"]:
         assert drive.flush(guest)
 elif sys.argv[1:] != ["control"]:
     buffers.commit_until_logged(guest, directory, 2)
-drive.write(guest, 3, 5)
+if sys.argv[1:] == ["part"]:
+    guest.pwrite(bytes([3]) * 512, 5 * 4096)
+else:
+    drive.write(guest, 3, 5)
 assert rig.until(lambda: ash["hits"] > 0, 30)
 has_failed = rig.until(lambda: not drive.write(guest, 4, 9), 5)
 drive.verdict(has_failed, "one bad sector makes writes to other blocks fail", "only the write to the bad sector failed")

@@ -2,6 +2,7 @@
 Each sector must then read as the guest's old or new data.
 
     kill     the agent is killed while the flush is under way
+    reboot   after that kill, the host reboots before its agent has started again
     clone    the disk shares its blocks with a template, so a write moves flushed data
     thick    the disk is thick
     backup   a backup is open, for which the overwritten blocks are saved. It must fail, or read as the old data.
@@ -71,8 +72,10 @@ for attempt in range(4):
         except nbd.Error as error:
             say('the backup fails:', error)
     time.sleep(1)
-    if sp.run(['touch', f'{ash.dir}/probe'], capture_output=True, check=False).returncode:
-        say('the file system has shut itself down, so the host reboots')
+    if 'reboot' in sys.argv:
+        sh(f'sync -f {ash.dir}')
+    if 'reboot' in sys.argv or sp.run(['touch', f'{ash.dir}/probe'], capture_output=True, check=False).returncode:
+        say('the host reboots')
         ash.power_off(100)
         sh('rm -f /dev/shm/tidewater-witness-*')
     if ash.p.poll() is not None:
