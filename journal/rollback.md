@@ -32,6 +32,7 @@ These shortcuts are sound, and the model checks them.
 
 - After a cold start, an owner that has not rebooted is confirmed as soon as its possible successors have answered. Most disks have none.
 - A replica is a possible successor only while its owner has closed its gate for a handoff, or has had it marked as in sync in this epoch.
+  That [proved wrong](bugs/a-restore-revived-a-replaced-owner.md) for an owner that is not serving, which now waits for every replica.
 - A replica that a newer record has dropped is not waited for.
 
 ## What a replica can contradict

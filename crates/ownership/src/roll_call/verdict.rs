@@ -133,12 +133,19 @@ impl DiskRecord {
     }
 
     /// Returns whether a replica may have taken the disk from `owner`, and the record forgotten it.
+    ///
+    /// An operator can start the disk from any replica, and the owner is not told. So an owner must hear
+    /// of them all before it opens its gate. If the gate is open already, no wait would close it.
     pub(super) fn may_have_successor(&self, owner: &Answer, call: &RollCall) -> bool {
         let is_ruled_out = |successor: &CopyLocation| {
             call.has_never_won(successor)
                 || (self.provisional.is_none() && self.has_dropped(owner, successor))
         };
-        self.is_in_doubt(call) && !owner.possible_successors(self).all(is_ruled_out)
+        self.is_in_doubt(call)
+            && match owner.is_serving {
+                true => !owner.possible_successors(self).all(is_ruled_out),
+                false => !owner.notes.replicas.iter().all(is_ruled_out),
+            }
     }
 
     /// Returns whether this record dropped a replica after `owner` had noted it.

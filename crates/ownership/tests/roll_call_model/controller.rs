@@ -141,6 +141,11 @@ impl World {
         self.store_settlement(record?, scenario);
         self.ledger.was_never_made |= was_never_made;
         self.ledger.was_overruled |= is_overruled;
+        // An owner that was only cut off has been a second writer all along. No wait would close its gate.
+        let replaced = self.ledger.replaced.and_then(|id| self.find(id));
+        if is_overruled || replaced.is_some_and(|(_, old)| old.machine.serving().is_some()) {
+            self.ledger.replaced = None;
+        }
         self.check_fixed_point(roll, scenario);
         Some(())
     }
@@ -160,6 +165,7 @@ impl World {
             let chosen = record.candidates(call).into_iter().find(is_chosen)?;
             Some(record.force_start(chosen, call))
         })?;
+        self.ledger.replaced = (next.owner != record.owner).then_some(record.owner.copy);
         self.store_settlement(next, scenario);
         self.ledger.was_overruled = true;
         Some(())

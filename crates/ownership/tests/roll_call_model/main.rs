@@ -10,6 +10,7 @@
 
 mod agent;
 mod controller;
+mod forgotten_starts;
 mod liar;
 mod promises;
 mod scenario;

@@ -17,6 +17,8 @@ pub(crate) const NOTHING_LOST: Promise = "whoever answers has every acknowledged
 pub(crate) const STAYS_FENCED: Promise = "a fenced attachment stays fenced";
 pub(crate) const MARK_IS_TRUE: Promise = "guests wait for the standby that is listed as in sync";
 
+pub(crate) const STAYS_REPLACED: Promise =
+    "an owner that a forced start has replaced does not begin to serve again";
 pub(crate) const NOTHING_DESTROYED: Promise =
     "no copy loses acknowledged writes that the owner lacks";
 pub(crate) const ENDING_STANDS: Promise = "a move ends in no other way than a copy has seen it end";
@@ -54,6 +56,8 @@ pub(crate) struct Ledger {
     fenced: u8,
     pub last_ending: Option<Ending>,
     pub was_overruled: bool,
+    /// The owner that the operator's last overruling has replaced, unless it has served ever since.
+    pub replaced: Option<CopyId>,
     /// Whether a roll call after a cold start has ended before any host had heard of the new disk. It gives the
     /// creation up, because a disk that was used and then lost looks the same.
     pub was_never_made: bool,
@@ -213,6 +217,10 @@ impl World {
 
     pub(crate) fn note_grant(&mut self, winner: CopyId) {
         self.ledger.last_grant = Some((winner, self.copy(winner).writes));
+        // A copy that has gone back to being a replica may be handed the disk.
+        let replaced = self.ledger.replaced.take_if(|old| *old == winner);
+        let is_revived = replaced.is_some() && self.copy(winner).has_owned();
+        self.ledger.note(STAYS_REPLACED, !is_revived);
     }
 
     pub(crate) fn note_ending(&mut self, job: &Move, outcome: &Outcome) {
@@ -270,5 +278,12 @@ impl World {
         }
         self.ledger.acknowledged &= writes;
         self.ledger.fenced &= fences;
+        let has_successor = |old: &CopyId| {
+            self.copies().any(|(host, copy)| {
+                let is_owner = copy.id == before.owner.copy && copy.has_owned();
+                is_owner && copy.id != *old && machine.host() != Some(host)
+            })
+        };
+        self.ledger.replaced = self.ledger.replaced.filter(has_successor);
     }
 }

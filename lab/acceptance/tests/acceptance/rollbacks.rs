@@ -300,14 +300,22 @@ fn a_standby_is_kept_if_an_operator_starts_an_owner_that_went_back_with_the_regi
     })
 }
 
+/// A registry that has restarted may have forgotten a forced start from that standby.
 #[test]
-fn an_owner_whose_process_alone_died_serves_without_its_async_standby_or_any_witness() -> Result<()>
-{
+fn a_killed_owner_waits_for_its_async_standby_only_if_the_controller_has_restarted() -> Result<()> {
     with_cluster(|cluster| {
+        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
         create_disk(cluster)?;
         add_standby(cluster, "")?;
         write_unwitnessed_and_stop(cluster)?;
         start_all_but_birch(cluster)?;
+        ensure_owner_waits_for_birch(cluster)?;
+        birch.start()?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+
+        ash.kill();
+        birch.kill();
+        ash.start()?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);
         Ok(())
     })
