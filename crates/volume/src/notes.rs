@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, KeepReason, MoveId, Provisioning, ReplicaNotes};
 
 use crate::error::VolumeError;
+use crate::state::StateFile;
 use crate::storage::{Directory, Slot};
 
 const NOTES_FILE: &str = "notes";
@@ -68,7 +69,19 @@ pub struct NotesFile {
 
 impl NotesFile {
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let stored = Slot::open_and_rewrite(&**directory, Path::new(NOTES_FILE))?;
+        let name = Path::new(NOTES_FILE);
+        let stored = match Slot::open_and_rewrite(&**directory, name) {
+            // A replica notes only what its record says, and does so again. An owner's notes cannot be replaced.
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    && !StateFile::has_owned(&**directory)? =>
+            {
+                tracing::error!(%error, "replacing the damaged notes of a replica");
+                Slot::create(&**directory, name, &Notes::default())?;
+                None
+            }
+            opened => opened?,
+        };
         let provisioning = Slot::open_and_rewrite(&**directory, Path::new(PROVISIONING_FILE))?;
         let notes = Notes {
             provisioning: provisioning.map(|(_, it)| it).unwrap_or_default(),

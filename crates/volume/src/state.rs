@@ -231,6 +231,13 @@ impl StateFile {
         .map(drop)
     }
 
+    /// Returns whether the copy in `directory` has ever won an epoch.
+    pub(crate) fn has_owned(directory: &dyn Directory) -> io::Result<bool> {
+        let (_, stored) = Slot::<StampedState>::open(directory, Path::new(STATE_FILE))?
+            .ok_or(Corruption::StateMissing)?;
+        Ok(stored.state.epochs.won > Epoch::UNINITIALIZED)
+    }
+
     /// Durably removes what the state file of a closed copy says about its image, which a migration is about to replace.
     pub(crate) fn forget_image(directory: &dyn Directory) -> io::Result<()> {
         let name = Path::new(STATE_FILE);

@@ -16,7 +16,7 @@ use tidewater_ownership::{
     Change, CopyId, DiskRecord, DriveId, Epoch, Origin, Position, Retired, Role,
 };
 use tidewater_volume::storage::failed_flushes;
-use tidewater_volume::{Identity, Volume, unblock};
+use tidewater_volume::{Identity, Volume, VolumeError, unblock};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -77,7 +77,7 @@ pub(crate) struct Disk {
     pub filling: Arc<Mutex<Option<Filling>>>,
     /// The drive on which a copy was last begun.
     pub chosen_drive: Mutex<Option<DriveId>>,
-    /// The last replica on this host to which the owner has tried to open a stream.
+    /// The last replica on this host to which the owner has tried to open a stream, until that replica is open.
     called: Mutex<Option<CopyId>>,
     /// Whether it is known that no import with `--move` is left to be ended on this host.
     pub(super) has_kept_taken_file: AtomicBool,
@@ -398,10 +398,8 @@ impl Disk {
             && (record.provisional.is_none() || record.is_rebuilding(id));
         match self.open(id).await {
             Ok(Some(stored)) => return Ok(stored),
-            // The owner sends a replica everything again. The image stays until it does, because the
-            // owner may be lost too.
             Err(StoreError::Io(error))
-                if may_make_replica && error.kind() == io::ErrorKind::InvalidData =>
+                if may_make_replica && self.may_start_over(&record, id, &error) =>
             {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
                 let drive = self.context.drives.locate(id)?.ok_or(error)?;
@@ -425,6 +423,15 @@ impl Disk {
         } else {
             Err(StoreError::DirectoryGone)
         }
+    }
+
+    /// Returns whether the replica `id`, which has failed to open with `error`, may lose every file but
+    /// its image. It may be the disk's last copy, until the owner calls to fill it again.
+    fn may_start_over(&self, record: &DiskRecord, id: CopyId, error: &io::Error) -> bool {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        let has_no_data = matches!(cause, Some(VolumeError::ImageMissing { .. }));
+        let has_source = *self.called.lock() == Some(id) || record.is_rebuilding(id);
+        error.kind() == io::ErrorKind::InvalidData && (has_no_data || has_source)
     }
 
     /// Returns whether a controller has seen the copy hold any of the disk.
@@ -612,6 +619,7 @@ impl Disk {
         let copy = copy::start(&self.context, &self.record_cache, volume, drive, device);
         self.missing.lock().remove(&copy.id());
         self.forget_found(copy.id());
+        self.called.lock().take_if(|called| *called == copy.id());
         self.copies.send_modify(|copies| {
             copies.insert(copy.id(), copy);
         });

@@ -32,6 +32,8 @@ pub(crate) enum PromotionObstacle {
     StandbyDown(HostName),
     #[error("the standby's drive cannot be used: {0}")]
     Drive(String),
+    #[error("the standby cannot be opened: {0}")]
+    Unreadable(String),
     #[error("{0} has been handed out to be patched, and may reboot")]
     Patching(HostName),
     #[error("the standby is asynchronous, so it may lack flushed writes")]
@@ -82,6 +84,9 @@ pub(crate) fn check_failover<'a>(
     record
         .expect_no_difference(location)
         .map_err(PromotionObstacle::Refused)?;
+    if let Some(why) = standbys::why_unreadable(cluster, location) {
+        return Err(PromotionObstacle::Unreadable(why.to_owned()));
+    }
     if standby.in_sync_from.is_none() {
         return Err(match standby.mode {
             Mode::Sync => PromotionObstacle::OutOfSync,

@@ -84,7 +84,13 @@ pub(crate) fn is_out_of_service(
             || standby_error(cluster, record, standby).is_some())
 }
 
-/// Whether the standby has a recovery point. Its own report decides, unless the owner's is newer.
+/// Why the standby's host cannot open it. Nobody can then tell what it holds, and it may hold everything.
+pub(crate) fn why_unreadable<'a>(cluster: &'a Cluster, standby: &CopyLocation) -> Option<&'a str> {
+    let copy = cluster.copy_report(standby)?;
+    copy.error.as_deref().filter(|_| copy.is_unreadable)
+}
+
+/// Whether the standby is known to have a recovery point. Its own report decides, unless the owner's is newer.
 pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let report = standby_report(cluster, record, standby);
     let says_owner = report.and_then(|report| report.seeded);

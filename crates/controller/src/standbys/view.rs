@@ -118,6 +118,9 @@ pub(crate) fn protection(cluster: &Cluster, vm: &str) -> Option<VmProtection> {
 
 /// Whether the standby is shown as seeding. One that needs a common point offers its readers no other.
 fn offers_no_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    if standbys::why_unreadable(cluster, standby).is_some() {
+        return standbys::awaits_first_point(cluster, record, standby);
+    }
     standbys::is_seeding(cluster, record, standby)
         || standbys::lacks_common_point(cluster, record, standby)
 }

@@ -1,5 +1,7 @@
 //! A host is given up for lost, and returns with the only copy of a disk.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
@@ -151,32 +153,51 @@ fn the_standby_on_a_removed_host_is_kept_if_the_owner_is_lost_too() -> Result<()
     })
 }
 
+const DAMAGE: [u8; 16384] = [0xff; 16384];
+
+/// Kills the owner of a new disk, and restarts its standby with one file damaged. Returns that file.
+fn damage_last_copy(cluster: &Cluster, file: &str) -> Result<PathBuf> {
+    cluster.cli().disk_create("db", GIB, "ash")?;
+    write_mark(cluster, "db", "ash", 7)?;
+    cluster.operate("standby add db --to birch")?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
+    let file = cluster.image("db", "birch")?.with_file_name(file);
+    cluster.node("ash").kill();
+    cluster.node("birch").stop()?;
+    std::fs::write(&file, DAMAGE)?;
+    cluster.node("birch").start()?;
+    Ok(file)
+}
+
 #[test]
-fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Result<()> {
+fn a_standby_whose_notes_are_damaged_can_be_recovered() -> Result<()> {
     with_cluster(|cluster| {
-        cluster.cli().disk_create("db", GIB, "ash")?;
-        write_mark(cluster, "db", "ash", 7)?;
-        cluster.operate("standby add db --to birch")?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        let image = cluster.image("db", "birch")?;
-        cluster.node("ash").kill();
-        cluster.node("birch").stop()?;
-        let state = image.with_file_name("state");
-        let damage = [0xff; 16384];
-        std::fs::write(&state, damage)?;
-        cluster.node("birch").start()?;
-        wait_until("the standby to start over", TIMEOUT, || {
-            Ok(std::fs::read(&state).is_ok_and(|bytes| bytes != damage))
-        })?;
+        damage_last_copy(cluster, "notes")?;
+        assert_eq!(read_mark(cluster, "db", "birch")?, 7);
+        cluster.operate("disk recover db --as new")?;
+        assert_eq!(read_mark(cluster, "new", "birch")?, 7);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_damaged_standby_keeps_its_files_while_no_owner_can_send_it_again() -> Result<()> {
+    with_cluster(|cluster| {
+        let state = damage_last_copy(cluster, "state")?;
+        await_alert(cluster, "standby_error", "birch")?;
+        await_alert(cluster, "host_down", "ash")?;
+        assert!(std::fs::read(&state)? == DAMAGE, "the standby started over");
         let mut first_byte = [0];
+        let image = cluster.image("db", "birch")?;
         std::io::Read::read_exact(&mut std::fs::File::open(&image)?, &mut first_byte)?;
         assert_eq!(first_byte, [7]);
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Seeding)?;
-        await_alert(cluster, "standby_reseeding", "birch")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Behind)?;
+        for command in ["standby promote db", "disk recover db --as new"] {
+            let refusal = format!("{:#}", cluster.operate(command).unwrap_err());
+            assert!(refusal.contains("cannot be opened"), "{refusal}");
+        }
 
         cluster.node("ash").start()?;
         cluster

@@ -56,6 +56,9 @@ pub(super) async fn recover_vm(
             return Ok((host.clone(), copies, None, None));
         }
         checks::expect_up(cluster, &standby.host)?;
+        if let Some(why) = standbys::why_unreadable(cluster, standby) {
+            return Err(refusal(&vm, format!("a standby cannot be opened: {why}")));
+        }
         if !standbys::is_seeded(cluster, record, standby) {
             return Err(refusal(&vm, "its standbys are still seeding"));
         }
