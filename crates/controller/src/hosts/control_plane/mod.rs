@@ -138,8 +138,8 @@ impl ControlPlane {
     }
 }
 
-/// Why `rollout` cannot take `host` down, however long it waits. Without a rollout there is no such reason, because
-/// guests outlast the loss of every controller, and an operator who has only one must be able to reboot it.
+/// Why `rollout` cannot take `host` down, however long it waits. Without a rollout, a service that runs only there is no
+/// such reason. Guests outlast the loss of every controller, and an operator who has only one must be able to reboot it.
 pub(crate) fn indispensable(
     cluster: &Cluster,
     rollout: Option<Stored>,
@@ -150,7 +150,11 @@ pub(crate) fn indispensable(
         Service::Etcd => "etcd has no majority without it",
         Service::Controller => "it runs the only controller",
     };
-    let rollout = rollout?;
+    let Some(rollout) = rollout else {
+        let has_other_members = plane.of(Service::Etcd).count() > 1
+            && (plane.of(Service::Etcd)).any(|seat| seat.host.as_ref() != Some(host));
+        return has_other_members.then(|| format!("{what}. Add a member on another machine"));
+    };
     if !rollout.entry.options.allow_controller_outage {
         return Some(format!(
             "{what}. Skip it, and patch it by hand or in a rollout with --allow-controller-outage"

@@ -85,6 +85,28 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
     )
 }
 
+/// etcd has two members while its third is being replaced.
+#[test]
+fn neither_of_two_members_is_safe() -> Result<()> {
+    run_scenario(
+        three_hosts()?.store(tidewater_rig::Store::Etcd { members: 2 }),
+        |cluster| {
+            for (host, member) in &MACHINES[..2] {
+                share_machine(cluster, host, member)?;
+            }
+            for (host, _) in MACHINES {
+                cluster.operate(&format!("host cordon {host}"))?;
+            }
+            let controller = cluster.node("controller-0").listen_address();
+            wait_until("etcd to need ash", TIMEOUT, || {
+                let ash = tidewater_rig::http(controller, "GET /v1/hosts/ash", "", TIMEOUT)?;
+                Ok(ash.contains("etcd has no majority without it"))
+            })?;
+            until_safe(cluster, &["cedar"])
+        },
+    )
+}
+
 #[test]
 fn a_new_leader_calls_no_second_member_safe_even_in_its_first_moments() -> Result<()> {
     if !tidewater_rig::have_root() {
