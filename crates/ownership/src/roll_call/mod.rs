@@ -15,7 +15,7 @@
 //! 2. **A registry that has started cold is in doubt.** It begins a new *generation*, and neither
 //!    changes a record nor shows it to an agent until a roll call has settled it in that generation.
 //!    The roll call is the owner and its possible successors if none of them is in doubt, and
-//!    otherwise every host.
+//!    otherwise every host. Any replica may have succeeded an owner that is not serving.
 //! 3. **[`DiskRecord::settle`] decides from the whole roll call.** The live owner with the highest
 //!    epoch has the disk, unless another copy or the record is ahead of it. If there is no such
 //!    owner, a sync standby that is not in doubt refills it. Otherwise an operator must choose.
