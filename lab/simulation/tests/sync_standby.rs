@@ -148,17 +148,22 @@ fn a_block_that_differs_is_repaired_while_the_verification_is_still_under_way() 
 
 /// Returns the ranges that the standby has listed as replaced, with their data.
 fn replaced_blocks(disk: &Disk) -> Vec<(u64, Vec<u8>)> {
+    blocks_in(disk, "replaced-0")
+}
+
+fn blocks_in(disk: &Disk, stem: &str) -> Vec<(u64, Vec<u8>)> {
     let read = |name: &str, offset, length: Option<u64>| {
         let file = disk.open(Path::new(name)).unwrap()?;
         let mut data = vec![0; length.unwrap_or(file.length().unwrap()).try_into().unwrap()];
         file.read_at(&mut data, offset).unwrap();
         Some(data)
     };
-    let list = String::from_utf8(read("replaced-0.txt", 0, None).unwrap_or_default()).unwrap();
+    let list =
+        String::from_utf8(read(&format!("{stem}.txt"), 0, None).unwrap_or_default()).unwrap();
     let range = |line: &str| {
         let (offset, length) = line.split_once(' ')?;
         let (offset, length) = (offset.parse().ok()?, length.parse().ok()?);
-        Some((offset, read("replaced-0.raw", offset, Some(length))?))
+        Some((offset, read(&format!("{stem}.raw"), offset, Some(length))?))
     };
     list.lines().filter_map(range).collect()
 }
@@ -191,6 +196,36 @@ fn a_standby_that_is_known_to_differ_keeps_its_first_version_of_a_dirty_block() 
             kept == [(0, damaged.clone())],
             "the standby's version is kept"
         );
+    }
+}
+
+#[test]
+fn a_comparison_durably_keeps_what_it_overwrites_although_no_difference_is_known() {
+    for is_hole in [false, true] {
+        let pair = Pair::with_damaged_standby();
+        let own = pair.standby.image().read(0..BLOCK_BYTES).unwrap().to_vec();
+        drop((pair.outbound, pair.inbound));
+        if is_hole {
+            let (offset, length) = (0, BLOCK_BYTES);
+            let trim = WriteOp::Zero { offset, length };
+            pair.owner.write_blocking(&trim).unwrap();
+            pair.owner.apply_staged().unwrap();
+        }
+        let (inbound, mut hello) = Inbound::open(&pair.standby, 0).unwrap();
+        hello.checkpoint = None;
+        let outbound = Outbound::open(&pair.owner, STANDBY, true, &hello, pair.now).unwrap();
+        let mut pair = Pair {
+            outbound,
+            inbound,
+            ..pair
+        };
+        while !pair.outbound.is_caught_up() {
+            pair.exchange();
+        }
+        assert!(pair.standby.replica().read(0..BLOCK_BYTES).unwrap() != own);
+        pair.standby_disk.crash(Fault::PowerCut);
+        pair.standby_disk.restart();
+        assert!(blocks_in(&pair.standby_disk, "replaced-stale") == [(0, own)]);
     }
 }
 

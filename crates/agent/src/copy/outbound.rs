@@ -268,6 +268,15 @@ impl Streams {
             status.outgoing.insert(to.copy, outgoing);
         });
 
+        if let Some(standby) = &record.standby
+            && standby.replacement.as_ref() == Some(to)
+        {
+            let (copy, old) = (Arc::clone(copy), standby.location.clone());
+            let comparison =
+                async move { super::verify::compare_leaving_standby(&copy, &old).await };
+            tokio::spawn(stop.clone().run_until_cancelled_owned(comparison));
+        }
+
         let span = tracing::info_span!("mirror", to = %to.host);
         let place = (purpose == Purpose::Move).then(|| copy.context.moves.join(&mirror));
         let sender = Sender {

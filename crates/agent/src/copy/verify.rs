@@ -135,6 +135,19 @@ pub(crate) async fn scrub(
     }
 }
 
+/// Compares a standby for which a replacement is being seeded from this copy, which may be the damaged one. A
+/// standby that differs is kept once it is retired. Nothing waits for this, so the exchange may cut it short.
+pub(super) async fn compare_leaving_standby(copy: &LocalCopy, standby: &CopyLocation) {
+    // A standby that is failing must not be given more work, for which guests would wait.
+    let is_healthy = copy.mirror(standby.copy).is_some_and(|mirror| {
+        let status = *mirror.status().borrow();
+        status.is_connected && !status.is_lost
+    });
+    if is_healthy && let Err(error) = compare(copy, standby, VerifyMode::Count).await {
+        tracing::debug!(%error, "the standby has left before all of it was compared");
+    }
+}
+
 async fn compare(
     copy: &LocalCopy,
     replica: &CopyLocation,

@@ -338,7 +338,7 @@ impl Drives {
         let has_slow = self.usable().iter().any(|drive| drive.meter.is_judged());
         let merit = |drive: &Arc<Drive>| {
             let free_bytes =
-                (drive.space().free_bytes).saturating_sub(drive.reserve.headroom_bytes());
+                (available_space(drive).free_bytes).saturating_sub(drive.reserve.headroom_bytes());
             let is_preferred = preferred.is_some_and(|(preferred, present_bytes)| {
                 Arc::ptr_eq(preferred, drive) && free_bytes + present_bytes >= bytes
             });
@@ -379,7 +379,9 @@ impl Drives {
         let describe = |mount: &Mount| {
             let problem = state.problem(mount);
             let usable = mount.drive.as_ref().filter(|_| problem.is_none());
-            let space = usable.map(|drive| drive.space()).unwrap_or_default();
+            let space = usable
+                .map(|drive| available_space(drive))
+                .unwrap_or_default();
             spaces.extend(usable.map(|drive| describe_space(config, drive, &space)));
             DriveReport {
                 path: mount.path.clone(),
@@ -392,6 +394,13 @@ impl Drives {
         };
         (state.mounts.iter().map(describe).collect(), spaces)
     }
+}
+
+/// The drive's space, in which overwritten blocks count as free, because they give way unasked.
+fn available_space(drive: &Drive) -> space::Space {
+    let mut space = drive.space();
+    space.free_bytes += drive.reserve.overwritten.bytes();
+    space
 }
 
 fn describe_space(config: &Config, drive: &Drive, space: &space::Space) -> SpaceReport {

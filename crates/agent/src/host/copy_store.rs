@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
-use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
     Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
 };
@@ -96,6 +96,12 @@ impl StoreError {
     }
 }
 
+/// Lets the blocks that comparisons have overwritten in an image follow it. Most images have none.
+fn pass_on_overwritten(from: &LocalDirectory, to: &LocalDirectory) {
+    let pass_on = |name| fs::rename(from.0.join(name), to.0.join(name));
+    OVERWRITTEN_FILES.into_iter().try_for_each(pass_on).ok();
+}
+
 impl CopyStore {
     pub(crate) fn new(context: &Arc<Context>, drive: &Arc<Drive>) -> Self {
         Self {
@@ -131,6 +137,7 @@ impl CopyStore {
         Volume::erase_identity(&old)?;
         // Without the old image the replica starts empty, which only costs time.
         fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).ok();
+        pass_on_overwritten(&old, &directory);
         self.create(directory, record, copy)
     }
 
@@ -167,6 +174,7 @@ impl CopyStore {
             if old.0.join(unreadable).try_exists()? {
                 fs::rename(old.0.join(unreadable), directory.0.join(unreadable))?;
             }
+            pass_on_overwritten(&old, &directory);
             // A successor without a recovery point discards these, because it cannot trust the image.
             for name in tidewater_volume::pin_files() {
                 if old.0.join(name).try_exists()? {
@@ -203,7 +211,8 @@ impl CopyStore {
         }
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
-            if entry.file_name() != IMAGE_FILE {
+            let name = entry.file_name();
+            if name != IMAGE_FILE && OVERWRITTEN_FILES.iter().all(|kept| name != *kept) {
                 fs::remove_file(entry.path())?;
             }
         }

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_ownership::CopyId;
 use tidewater_space::Margins;
@@ -19,6 +19,8 @@ use crate::host::Host;
 
 /// How often the reserve is topped up. A guest's write that needs space does not wait for this.
 const INTERVAL: Duration = Duration::from_secs(1);
+/// The blocks that a comparison has overwritten are kept for as long as a stale copy is by default.
+const KEEP_OVERWRITTEN: Duration = Duration::from_hours(24);
 /// A disk that is moved makes about this many files: its logs, its notes, and those of a retired copy.
 const SPARES_PER_DISK: usize = 8;
 /// Two disks move at a time.
@@ -97,6 +99,10 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
 fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
     let (config, reserve) = (&host.context.config, &drive.reserve);
     reserve.reclaim();
+    let expired = (UNIX_EPOCH.elapsed().unwrap_or_default()).saturating_sub(KEEP_OVERWRITTEN);
+    reserve
+        .overwritten
+        .expire((expired.as_secs().cast_signed(), 0));
     let mut owners = host.copies();
     owners.retain(|copy| Arc::ptr_eq(&copy.drive, drive));
     owners.retain(|copy| copy.may_own() && !copy.volume.gate().is_refusing());

@@ -9,6 +9,7 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::disks::creation::once_serving;
+use super::disks::verification::compare_before_promotion;
 use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
@@ -124,6 +125,7 @@ async fn promote_standby(
         ))
     };
     let (asked_at, standby_copy) = controller.read_current(as_asked).await?;
+    compare_before_promotion(&controller, &caller, &disk).await;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster.has_reported_since(&record.owner.host, asked_at);
         let has_rules =

@@ -112,7 +112,7 @@ fn is_block_readable(
 
 /// Appends `run`. Once the list is full, its last run grows to cover the new one. That reports
 /// equal blocks as different, which only costs the time to send them.
-fn add(runs: &mut Runs, run: BlockRange) {
+pub(super) fn add(runs: &mut Runs, run: BlockRange) {
     let is_full = runs.len() >= DIFFERING_RUNS_MAX;
     match runs.last_mut() {
         Some(last) if last.end == run.start || is_full => {

@@ -244,7 +244,13 @@ impl Inbound {
         let groups = frames.chunk_by(|one, next| only_compares(one) && only_compares(next));
         for group in groups.flat_map(|group| group.chunks(COMPARING_THREADS_MAX)) {
             if let [(spans, payload)] = group {
-                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut pending)?);
+                differing.push(self.apply_spans(
+                    spans,
+                    payload.clone(),
+                    &key,
+                    None,
+                    &mut pending,
+                )?);
             } else {
                 pending.write(self)?;
                 differing.extend(self.compare_together(group, &key)?);
@@ -259,8 +265,15 @@ impl Inbound {
     fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
         std::thread::scope(|scope| {
             let threads = frames.iter().map(|(spans, payload)| {
-                let compare =
-                    || self.apply_spans(spans, payload.clone(), key, &mut PendingWrites::default());
+                let compare = || {
+                    self.apply_spans(
+                        spans,
+                        payload.clone(),
+                        key,
+                        None,
+                        &mut PendingWrites::default(),
+                    )
+                };
                 std::thread::Builder::new()
                     .name("compare".into())
                     .spawn_scoped(scope, compare)
@@ -376,9 +389,13 @@ impl Inbound {
                 if !spans.iter().all(Span::compares) {
                     return Err(ProtocolError::InvalidComparison.into());
                 }
-                let differing =
-                    self.apply_spans(&spans, payload, &key, &mut PendingWrites::default())?;
-                replica.keep_replaced(id, &differing)?;
+                let differing = self.apply_spans(
+                    &spans,
+                    payload,
+                    &key,
+                    Some(id),
+                    &mut PendingWrites::default(),
+                )?;
                 return Ok(Step::Done { differing });
             }
             Message::Reached(position) => replica.note_reached(position)?,
@@ -437,23 +454,34 @@ impl Inbound {
     }
 
     /// Applies one frame, and returns the blocks that differ. Its last writes may stay in
-    /// `pending`.
+    /// `pending`. The sender may be the damaged one, so those blocks are kept before anything overwrites them.
     fn apply_spans(
         &self,
         spans: &[Span],
         mut payload: Bytes,
         key: &Key,
+        repair: Option<u64>,
         pending: &mut PendingWrites,
     ) -> io::Result<Runs> {
         let replica = self.volume.replica();
         let mut differing = Runs::new();
         let mut compared_bytes = 0;
+        let mut found = Runs::new();
+        let mut keep = |found: &mut Runs| {
+            match repair {
+                Some(id) => replica.keep_replaced(id, found)?,
+                None => replica.keep_overwritten(found)?,
+            }
+            (found.drain(..)).for_each(|run| compare::add(&mut differing, run));
+            io::Result::Ok(())
+        };
         if spans.iter().any(Span::compares) {
             self.volume.image().check_length()?;
         }
         for span in spans {
             span.expect_within(self.volume.size_bytes())?;
             if let Some(write) = span.take_write(&mut payload)? {
+                keep(&mut found)?;
                 pending.push(write, self)?;
                 continue;
             }
@@ -471,13 +499,14 @@ impl Inbound {
                     }
                     let hash_bytes = length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64;
                     let theirs = take_payload(&mut payload, hash_bytes)?;
-                    compare::by_hash(replica, key, bytes.clone(), &theirs, &mut differing)?;
+                    compare::by_hash(replica, key, bytes.clone(), &theirs, &mut found)?;
                 }
                 Content::ExpectZeroes => {
-                    compare::with_zeroes(&self.volume, bytes.clone(), &mut differing)?
+                    compare::with_zeroes(&self.volume, bytes.clone(), &mut found)?
                 }
             }
         }
+        keep(&mut found)?;
         Ok(differing)
     }
 }

@@ -69,18 +69,20 @@ impl Reader {
         if !copy_batch.compare {
             return self.compressor.encode(parts).into();
         }
-        let repair_id = self.repair_id.get().copied();
         let mut blocks = Blocks::default();
-        for part in parts {
+        for part in &parts {
             match part {
-                WriteOp::Data { offset, data } => blocks.push_hashes(&self.key, offset, &data),
-                WriteOp::Zero { .. } if repair_id.is_some() => blocks.expect_zeroes(part.bytes()),
-                WriteOp::Zero { .. } => blocks.push(part),
+                WriteOp::Data { offset, data } => blocks.push_hashes(&self.key, *offset, data),
+                // Damage can leave zeroes too, and the peer keeps only what it has compared.
+                WriteOp::Zero { .. } => blocks.expect_zeroes(part.bytes()),
             }
         }
-        match repair_id {
-            Some(id) => blocks.into_repair(id),
-            None => blocks.into(),
+        if let Some(id) = self.repair_id.get() {
+            return blocks.into_repair(*id);
         }
+        // This also frees the peer's blocks that hold nothing but zeroes.
+        parts.retain(|part| matches!(part, WriteOp::Zero { .. }));
+        parts.into_iter().for_each(|zeroes| blocks.push(zeroes));
+        blocks.into()
     }
 }

@@ -485,8 +485,9 @@ impl SnapshotReader {
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let headroom_bytes = self.directory.reserve().headroom_bytes();
-        match self.directory.free_bytes()? >= bytes + headroom_bytes {
+        let reserve = self.directory.reserve();
+        reserve.overwritten.give_way_to(bytes);
+        match self.directory.free_bytes()? >= bytes + reserve.headroom_bytes() {
             true => Ok(()),
             false => Err(VolumeError::SnapshotWithoutRoom.into()),
         }

@@ -14,6 +14,7 @@ mod drive_cache;
 mod limits;
 mod local;
 mod memory;
+mod overwritten;
 mod queue;
 mod range_lock;
 mod records;
@@ -47,6 +48,8 @@ pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter
 pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
 pub use memory::{Mapping, Memory, Piece};
 pub(crate) use memory::{checked_word, free_memory};
+pub(crate) use overwritten::Overwritten;
+pub use overwritten::{OVERWRITTEN_FILES, OverwrittenOnDrive};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;

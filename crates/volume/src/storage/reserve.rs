@@ -9,6 +9,7 @@ use parking_lot::{Mutex, ReentrantMutex};
 
 use super::catch_ups::CrowdedCatchUps;
 use super::local::{SPARE_BYTES, Spares};
+use super::overwritten::OverwrittenOnDrive;
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
 use crate::error::VolumeError;
 use crate::replica::UnreadableTimes;
@@ -66,6 +67,8 @@ pub struct Reserve {
     pub(crate) crowded_catch_ups: CrowdedCatchUps,
     /// This is here for the same reason.
     pub(crate) unreadable_times: UnreadableTimes,
+    /// The space that is given up before any of the reserve or the headroom.
+    pub overwritten: OverwrittenOnDrive,
 }
 
 /// Something that may use free space only until the guests need it, as a snapshot does.
@@ -184,8 +187,9 @@ impl Reserve {
         borrowers.push(borrower);
     }
 
-    /// Gives snapshots on this file system up, oldest first, for as long as it is about to be full. It blocks.
+    /// Gives up overwritten blocks and then snapshots, oldest first, while the file system is about to be full. It blocks.
     pub fn reclaim(&self) {
+        self.overwritten.give_way_to(0);
         let borrowers = self.borrowers.lock().clone();
         for borrower in borrowers.iter().filter_map(Weak::upgrade) {
             borrower.give_back_if_short();
@@ -355,7 +359,9 @@ impl Reserve {
 /// Fails unless `bytes` more can be written in `directory`, and leave the headroom free. A copy that is being
 /// made or kept current can wait for space, but the guests of the disks that its host owns cannot.
 pub(crate) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
-    let (free_bytes, reserve) = (directory.free_bytes()?, directory.reserve());
+    let reserve = directory.reserve();
+    reserve.overwritten.give_way_to(bytes);
+    let free_bytes = directory.free_bytes()?;
     let needed_bytes = bytes + reserve.headroom_bytes();
     if free_bytes < needed_bytes {
         reserve.refused_bytes.store(needed_bytes, Ordering::Relaxed);

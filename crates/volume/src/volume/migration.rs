@@ -68,6 +68,7 @@ impl Migration {
         let size_bytes = volume.size_bytes();
         let data_bytes = volume.image.allocated_bytes();
         let needed_bytes = data_bytes + spare_bytes + directory.reserve().headroom_bytes();
+        directory.reserve().overwritten.give_way_to(needed_bytes);
         let free_bytes = directory.free_bytes()?;
         if free_bytes < needed_bytes {
             return Err(VolumeError::NoRoomForImage {

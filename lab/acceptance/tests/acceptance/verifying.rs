@@ -68,6 +68,29 @@ fn a_standby_that_differs_is_left_alone_and_distrusted_until_it_is_repaired() ->
 }
 
 #[test]
+fn a_promotion_beside_a_sound_owner_finds_the_standbys_damage() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        ensure!(cluster.refusal("standby promote db")?.contains("differs"));
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_standby_is_compared_while_its_replacement_is_seeded() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "ash")?;
+        (cluster.node("ash")).stall_at("claim-before-read", FOR_GOOD)?;
+        cluster.operate("evacuate --host birch")?;
+        await_alert(cluster, "copy_differs", "birch").map(drop)
+    })
+}
+
+#[test]
 fn a_move_does_not_hand_over_to_a_copy_that_differs_until_it_is_repaired() -> Result<()> {
     with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;

@@ -10,7 +10,7 @@ pub(super) mod io;
 pub(super) mod names;
 pub(super) mod recovery;
 pub(super) mod resizing;
-mod verification;
+pub(super) mod verification;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};

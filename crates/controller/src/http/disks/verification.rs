@@ -1,5 +1,7 @@
 //! The call that compares a disk's copies, and stores what it finds.
 
+use std::time::Duration;
+
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::{HostTask, Verified};
@@ -9,9 +11,15 @@ use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
+use crate::fleet::HEARING_SECONDS;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
-use crate::{checks, disks};
+use crate::{checks, disks, standbys};
+
+/// A promotion gives its comparison this long, and the time to read the disk's data at the rate below. An owner
+/// that is slower may be the very reason for the promotion. Both values are judgements.
+const COMPARISON_SECONDS_MIN: u64 = 10;
+const COMPARED_BYTES_PER_SECOND_MIN: u64 = 20_000_000;
 
 /// Has the owner compare each replica with what it should hold. A difference raises an alert, which
 /// lasts until a later verification finds none.
@@ -59,6 +67,46 @@ async fn verify_and_repair(
         }
     }
     verify(controller, caller, disk, true).await
+}
+
+/// Compares the standby with an owner that serves and has no known flaw, before an operator's promotion. That is
+/// refused if a difference gets stored. An owner that falls silent or cannot compare does not stop it.
+pub(in crate::http) async fn compare_before_promotion(
+    controller: &Controller,
+    caller: &Caller,
+    disk: &DiskName,
+) {
+    let is_useful = |cluster: &Cluster| {
+        cluster.catalog.named(disk).is_some_and(|record| {
+            cluster.is_serving(record)
+                && cluster.has_reported_since(&record.owner.host, cluster.now - HEARING_SECONDS)
+                && disks::owner_flaw(cluster, record).is_none()
+                && record.foreground_move().is_none()
+                && standbys::check_promotion(cluster, record, true)
+                    .is_ok_and(|standby| !standbys::is_limping(cluster, record, standby))
+        })
+    };
+    let shared = (caller.request).map(|id| (id, disk.clone(), false));
+    let shared = shared.map(|request| controller.verifications.result_of(request));
+    let shared = shared.unwrap_or_default();
+    let work = || verify(controller, caller.clone(), disk.clone(), false);
+    let data_bytes = controller.read(|cluster| {
+        let owner = cluster.copy_report(&cluster.catalog.named(disk)?.owner)?;
+        Some(owner.allocated_bytes)
+    });
+    let seconds = COMPARISON_SECONDS_MIN + data_bytes.unwrap_or(0) / COMPARED_BYTES_PER_SECOND_MIN;
+    tokio::select! {
+        biased;
+        () = tokio::time::sleep(Duration::from_secs(seconds)) => {
+            tracing::warn!(%disk, "promoting a standby whose comparison does not end");
+        }
+        () = controller.until(|cluster| (!is_useful(cluster)).then_some(())) => {}
+        result = shared.get_or_try_init(work) => {
+            if let Err(error) = result {
+                tracing::warn!(%disk, %error, "promoting a standby that could not be compared");
+            }
+        }
+    }
 }
 
 /// Has the owner compare its replicas once, and stores the result.

@@ -37,7 +37,7 @@ use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
-use crate::storage::{Directory, Place};
+use crate::storage::{Directory, Overwritten, Place};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -84,6 +84,7 @@ pub struct Replica {
     has_stored_tail: AtomicBool,
     /// Whether [`unproven::UNPROVEN_FILE`] exists.
     is_unproven: AtomicBool,
+    overwritten: Arc<Overwritten>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -189,6 +190,7 @@ impl Replica {
             place: Mutex::default(),
             has_stored_tail: directory.open(Path::new(TAIL_FILE))?.is_some().into(),
             is_unproven: unproven.is_some().into(),
+            overwritten: Overwritten::open(directory),
         };
         replica.begin_stream()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {

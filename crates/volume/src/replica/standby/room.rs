@@ -169,6 +169,7 @@ impl Replica {
     }
 
     fn has_room(&self, bytes: u64) -> io::Result<bool> {
+        self.directory.reserve().overwritten.give_way_to(bytes);
         Ok(self.directory.free_bytes()? >= bytes + self.directory.reserve().headroom_bytes())
     }
 
