@@ -296,6 +296,15 @@ async fn lend(
     let owner = (record.as_ref()).map_or(copy.context.name(), |record| &record.owner.host);
     let pacer = Pacer::new(&copy.context, owner, overhead(&connection));
     let stopped = copy.stopped.clone();
+    // Removing a standby ends its owner's wait, even if the copy is kept. The owner may then still ask for a tail.
+    let id = copy.id();
+    let is_removed = move |record: &DiskRecord| record.retired_copy(id).is_some();
+    let ends_on_removal = tail.is_none() || !record.as_deref().is_some_and(is_removed);
+    let mut records = copy.record_cache.subscribe();
+    let removed = async move {
+        let found = records.wait_for(|it| it.as_ref().is_some_and(|it| is_removed(&it.record)));
+        found.await.is_ok()
+    };
     let serve = async move |mut connection| {
         send_response(&mut connection, &offer).await?;
         if let Some(tail) = tail {
@@ -307,7 +316,10 @@ async fn lend(
         }
         let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
         let served = tidewater_nbd::transmit(connection, &device, revoked);
-        stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
+        tokio::select! {
+            result = stopped.run_until_cancelled(served) => result.unwrap_or(Ok(())),
+            true = removed, if ends_on_removal => Ok(()),
+        }
     };
     threads::LEND
         .serve(copy.drive.device, connection, serve)
