@@ -292,7 +292,9 @@ fn choose_copy<'a>(
             Some(why) => why,
             None => return Ok((record, source)),
         },
-        (None, Some(host)) => format!("{host} holds no copy of it"),
+        (None, Some(host)) => {
+            format!("{host} holds no stale copy of it, nor any other to recover from")
+        }
         (None, None) => match &record.standby {
             Some(standby) if cluster.is_missing(&standby.location) => {
                 "its standby is missing, or cannot be opened"
@@ -311,8 +313,10 @@ fn choose_copy<'a>(
 /// Why no disk can be made from `source` now, if that is so.
 fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<String> {
     let host = &source.location.host;
+    // A replica that is seeded over an older image may have the only readable version of a block.
+    let is_owner_damaged = disks::flaws(cluster, record, &record.owner).any(disks::Flaw::is_damage);
     let is_needless = match is_being_filled(source) {
-        true => !cluster.is_owner_lost(record) && !record.is_written_off(),
+        true => !cluster.is_owner_lost(record) && !record.is_written_off() && !is_owner_damaged,
         false => !source.is_kept && disks::owner_flaw(cluster, record).is_none(),
     };
     let why = match source.condition {
