@@ -38,7 +38,7 @@ pub(crate) struct Arrival {
     /// What a restore has yet to send.
     pub handover: Option<Handover>,
     /// The stamp that the memory came with.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Stamp::is_empty")]
     pub memory: Stamp,
 }
 

@@ -114,7 +114,7 @@ pub(super) fn decide(
              run {by_hand}"
         )));
     }
-    if machine.may_have_overlay {
+    if machine.is_unwatched {
         return Some(Err(format!(
             "it was running on NBD, so a snapshot or a block copy may have put it on other storage just before \
              {failed} failed. If one was made, its latest writes are in that file. Otherwise run {by_hand}"

@@ -68,8 +68,7 @@ pub(crate) struct VmEntry {
     /// Whether the guest runs with a disk on NBD, and no operator has vouched that it stays on that. libvirt can put
     /// such a guest on an overlay at any moment, and asks nobody first.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[serde(rename = "is_unwatched")]
-    pub may_have_overlay: bool,
+    pub is_unwatched: bool,
     /// Whether the guest was paused when its host last reported, or has been restored from saved memory since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_paused: bool,
@@ -194,7 +193,7 @@ impl VmEntry {
             uuid: None,
             disks: BTreeSet::new(),
             bypassed: None,
-            may_have_overlay: false,
+            is_unwatched: false,
             may_be_paused: false,
         }
     }

@@ -3,6 +3,5 @@
 mod versions;
 mod view;
 
-#[allow(unused_imports)]
-pub(crate) use versions::{admit_agent, expect_version, finish_upgrade};
+pub(crate) use versions::{admit_agent, finish_upgrade};
 pub(crate) use view::upgrade;

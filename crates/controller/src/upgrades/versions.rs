@@ -1,4 +1,4 @@
-//! Decides when the cluster's version may rise, and what that version allows.
+//! Decides when the cluster's version may rise, and which agents it admits.
 
 use tidewater_api::{FinishUpgrade, Upgrade};
 use tidewater_version::Version;
@@ -59,17 +59,4 @@ pub(crate) fn admit_agent(cluster: &Cluster, name: &str, version: Version) -> Ap
             "{name} speaks protocol {version}, and the cluster has version {ours}. {why}"
         ))
     })
-}
-
-/// Refuses a `feature` that some daemon may not understand, until the cluster has version `since`.
-#[allow(dead_code)]
-pub(crate) fn expect_version(cluster: &Cluster, since: Version, feature: &str) -> ApiResult<()> {
-    let ours = cluster.catalog.cluster_version();
-    if ours >= since {
-        return Ok(());
-    }
-    Err(ApiError::conflict(format!(
-        "{feature} needs version {since}, and the cluster has version {ours}. Upgrade every daemon, \
-         and then run `tidewater upgrade finish`"
-    )))
 }

@@ -98,7 +98,7 @@ pub(crate) fn admit(
     if source.is_none() || entry.is_none() {
         next.uuid.clone_from(&request.uuid);
         next.disks.clear();
-        next.may_have_overlay = !request.exported.is_empty() && !request.is_without_overlays;
+        next.is_unwatched = !request.exported.is_empty() && !request.is_without_overlays;
     }
     next.disks.extend(records.iter().map(|record| record.id));
     next.leftovers.remove(host);

@@ -106,7 +106,7 @@ fn should_run(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> 
                 .is_some_and(|it| is_due(&it.report)))
 }
 
-/// The value of [`VmEntry::may_have_overlay`] for a `domain` in `report`.
+/// The value of [`VmEntry::is_unwatched`] for a `domain` in `report`.
 fn may_have_overlay(report: &Report, vm: &str, domain: &Domain) -> bool {
     let is_on_nbd = |disk: &DiskName| {
         !report.on_vhost_user.contains(disk) || report.on_nbd.iter().any(|(it, _)| it == disk)
@@ -124,7 +124,7 @@ fn described(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> V
         uuid: domain.uuid.clone(),
         disks: disks.map(|record| record.id).collect(),
         is_running: should_run(cluster, vm, entry, domain),
-        may_have_overlay: status.is_none_or(|it| may_have_overlay(&it.report, vm, domain)),
+        is_unwatched: status.is_none_or(|it| may_have_overlay(&it.report, vm, domain)),
         may_be_paused: domain.state == DomainState::Paused,
         memory_bytes: domain.memory_bytes,
         autostart: domain.autostart,

@@ -48,7 +48,7 @@ pub(crate) fn restart_machine(
     let mut next = VmEntry {
         last_ran_on,
         is_absent: false,
-        may_have_overlay: false,
+        is_unwatched: false,
         settling: None,
         host: to.clone(),
         migration: None,

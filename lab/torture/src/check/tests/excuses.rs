@@ -24,6 +24,7 @@ fn no_fault_may_lose_a_flushed_write_and_only_a_power_cut_or_a_failed_sync_may_l
             PowerCut,
             DeviceRolledBack,
             FailingSyncs,
+            DroppedCache,
             FailingDevice,
             MachineRolledBack,
             MachineEmptied,
