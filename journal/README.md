@@ -27,6 +27,12 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [survivor](survivor.md) | a copy goes only while a sound one survives, whatever decides that |
+| [remains](remains.md) | one ranking of the copies that are left of a disk |
+| [guests-that-may-still-be-there](guests-that-may-still-be-there.md) | how an agent knows that a guest has not left |
+| [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |
+| [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
+| [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
+| [protocol-11](protocol-11.md) | why the protocol rose, and what became of the tests of version 9 |
 | [handoff-pause](handoff-pause.md) | the steps of the pause, and the two that were shortened |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |

@@ -110,3 +110,20 @@ They had several builds and a varying load, so a small difference shows nothing.
 | `capacity.rs` trims once more, the simulation damages every byte, and the trial `security` has three more roles. | These only add. |
 | The rig stops no thread that has ended, containers may configure their network, and a scenario of OpenStack waits for its own cleanup. | None concerns a judgement. |
 | `scripts/test` always uses nextest, and plays OpenStack's short scenario. | It leaves out no test that nextest ran. |
+
+## The tests that changed after 805ffc35
+
+Date: 2027-01-09. Three readers who had written none of them found these less strict. The operator of `machines::random` is as strict as it first was.
+
+| change | what now passes | what would restore it |
+| --- | --- | --- |
+| `going_back.rs` no longer removes the file `host`. | An older agent that opens a single copy of a newer format. | The next rise of the file format, after which the last release is such an agent again. |
+| Three tests of bad sectors write part of a block, because a whole one is now moved. | A fault in moving a block on a real file system. The simulation and one story cover that. | Play each with whole blocks too. |
+| The tests of serial numbers and of imports during an upgrade have lost their halves on version 9. | An old disk whose serial number changes, and an import that does not copy its file while versions are mixed. | Check both in `upgrades/`. |
+| Acceptance tests and torture give `--from` to each successor. | A needless refusal of a migration without it. | Leave it out where no guest was fenced. |
+| The stand-in's domains say that they get no overlays, and so does one test under libvirt. | A fault in the default, which one test of the controller covers. | A failover of a real VM on NBD without that note. |
+| `runs.rs` writes version 9's list of guests itself. | A change in how that version left it. A story still upgrades real builds. | Have the suite play that story. |
+| `delete_image` in the stories also goes on once the copy has been given up. | A deleted image that is given up without a report. | Require the move's error to name it. |
+| The test of VMs in an upgrade waits for a stamp before it saves. | Nothing more: the memory must now be restored without an operator's word. | |
+
+One reader counted the boot on one processor as a change of workload, and another did not. The writers still run on two.
