@@ -33,3 +33,22 @@ A fence is then forgotten only if the agent also restarts before the write succe
 ## A wrong guess
 
 A hang-up was first compared with the last record that the host had received. But a host that is detached, or whose disk is deleted, gets no record that says so. The story's case with a namesake showed that.
+
+## Sound guests that the rules refuse
+
+Independent testing of the rules found these, which are open. Each refuses a guest, and loses nothing. The options were judged from the code, and none was built.
+
+| case | option | why not |
+| --- | --- | --- |
+| A tool filled the disk over TCP under version 10. | Believe that a run which the host does not remember has ended. | Version 10 notes no goodbye, so an idle guest leaves the same state, and a second boot would take its disk. |
+| A disk returns from another VM, whose label libvirt's service moves only after the plug. | Clear the label when the disk is attached or detached. | A disk that is plugged in only with `--live` looks given up too, and would silently leave its VM. |
+| The same, or a disk that was unplugged while no agent of version 11 ran. | Believe a hypervisor that has had no connection for some seconds. | A stalled one looks the same, so the fence between tenants would depend on timing. |
+
+## Two failed attempts to let an idle guest back in
+
+A guest on TCP is idle as its agent restarts, and `qemu-img info` then looks at its export. After that goodbye the guest's reconnection is a new run, which a successor forbids and which needs a controller. This is open too.
+
+1. The client continued the old run if a successor forbade a new one, and some connection had said no goodbye. The story passed, but the model lost a write: the source reconnected, migrated and said goodbye, and a second boot wrote before the handover.
+2. It did so only if the successor was also newer than the last goodbye. The model lost a write again: the guest was saved, and a second boot wrote during its restore.
+
+The record does not tell a restore's successor from a migration's. The second attempt may be safe if `Change::Resume` ends the holder's run. That changes the record's rules, and was not tried.

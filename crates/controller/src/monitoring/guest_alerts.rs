@@ -36,7 +36,9 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
             _ => format!(
                 "a guest on {host} gets only errors from {disk}, because its unflushed writes may \
                  have been lost or it was fenced. Restart its VM with what `tidewater disk attach \
-                 {disk} --host {host}` prints. After a fence, that takes a new hypervisor"
+                 {disk} --host {host}` prints. After a fence, that takes a new hypervisor. \
+                 If the disk has just returned from another VM, it is enough to unplug it, run \
+                 `tidewater disk set {disk} --vm VM`, and plug it in again"
             ),
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
