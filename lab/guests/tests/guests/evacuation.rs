@@ -141,6 +141,7 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
         limit(1_000_000_000)?;
         ensure!(succeeds(evacuate()?)?, "the evacuation failed");
         ensure!(owners()? == ["birch", "birch"]);
+        cli.run(&["host", "wait", "ash", "--safe"])?;
         ensure!(is_safe_to_power_off(cluster, "ash")?);
         cluster.node("ash").kill();
         guest.host = "birch".into();
