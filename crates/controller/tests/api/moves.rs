@@ -52,6 +52,14 @@ async fn a_held_move_waits_in_ready_and_its_statistics_outlive_the_leader(mut cl
     assert_eq!(limited.limit_bytes_per_second, Some(1000));
 
     cluster.client.complete_move(id).await.unwrap();
+    // Showing the ended move makes its figures final, and waits only briefly for a late source.
+    let stored = async || {
+        cluster.client.backup_registry().await.unwrap()["entries"][format!("move/{id}")].take()
+    };
+    until(async || {
+        (stored().await["ending"]["move_stats"]["pause_micros"] == PAUSE_MICROS).then_some(())
+    })
+    .await;
     cluster.move_until(id, MoveState::Completed).await;
     let disk = cluster.client.disk(&name("db")).await.unwrap();
     let copies: Vec<_> = disk
@@ -68,13 +76,6 @@ async fn a_held_move_waits_in_ready_and_its_statistics_outlive_the_leader(mut cl
     );
     assert_refused(cluster.client.abort_move(id).await, "already handed");
 
-    let stored = async || {
-        cluster.client.backup_registry().await.unwrap()["entries"][format!("move/{id}")].take()
-    };
-    until(async || {
-        (stored().await["ending"]["move_stats"]["pause_micros"] == PAUSE_MICROS).then_some(())
-    })
-    .await;
     cluster.replace_leader().await;
     let listed = cluster.client.moves(&MoveFilter::default()).await.unwrap();
     assert_eq!(
