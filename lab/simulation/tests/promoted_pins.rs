@@ -3,11 +3,11 @@
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, CutId, DiskId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
-use tidewater_volume::storage::{Limits, Reserve, WithReserve};
+use tidewater_volume::storage::{Limits, Reserve, WithReserve, block_on};
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
 const BLOCKS: u64 = 16;
@@ -222,6 +222,33 @@ fn an_owner_keeps_its_cut_while_its_drive_refuses_writes() {
     disk.heal();
     assert!(check_cut(&volume), "the cut was lost");
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
+    assert!(check_cut(&volume), "the cut was lost");
+}
+
+#[test]
+fn a_refused_undo_file_is_not_taken_for_a_bad_sector_of_the_image() {
+    let (disk, volume) = owner_about_to_save();
+    volume.track(|_| Ok(())).unwrap();
+    volume.write_blocking(&write(0, BLOCK_BYTES, 8)).unwrap();
+    volume.flush().unwrap();
+    (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
+    let refuse_new_data = |refuses| {
+        disk.refuse_writes(Path::new("undo.0"), refuses);
+        disk.refuse_writes_to_new_files(refuses);
+    };
+
+    refuse_new_data(true);
+    // The refusal lasts until the owner has looked for bad sectors.
+    let (mut task, mut now) = (volume.tracker().unwrap().task().unwrap(), Instant::now());
+    for _ in 0..200 {
+        now += Duration::from_secs(1);
+        task.start_due(now);
+        while block_on(task.finish_one(|| now)) {}
+    }
+    assert!(volume.apply_staged().is_err());
+    refuse_new_data(false);
+
+    volume.apply_staged().unwrap();
     assert!(check_cut(&volume), "the cut was lost");
 }
 

@@ -70,6 +70,8 @@ impl Image {
     /// Makes as much of `writes` as the drive takes, after it has refused them together. Returns the parts
     /// that the image still lacks, each of which lies within one block. It blocks.
     pub(crate) fn apply_around_bad_sectors(&self, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
+        // What the drive refused may have been the saving of their old blocks for a pin.
+        self.preserve(writes)?;
         let mut lacking = Vec::new();
         for write in net_effect(writes) {
             if self.apply_from_reserve(&write).is_ok() {

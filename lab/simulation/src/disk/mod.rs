@@ -91,6 +91,7 @@ struct State {
     /// Whether the image counts as being on another file system than the copy's other files.
     has_separate_image: bool,
     fails_syncs: bool,
+    refuses_new_files: bool,
     /// The sectors of the image that cannot be read until they are rewritten.
     unreadable_sectors: Vec<u64>,
     /// Whether the disk is still full when its host starts again.
@@ -408,6 +409,11 @@ impl Disk {
         files.inodes[files.names[name]].refuses_all_writes = refuses;
     }
 
+    /// Like [`Disk::refuse_writes`], for each file that is created until this is called with `false`.
+    pub fn refuse_writes_to_new_files(&self, refuses: bool) {
+        self.0.lock().refuses_new_files = refuses;
+    }
+
     /// Sets [`Limits::unreadable_time`].
     pub fn set_unreadable_time(&self, time: Duration) {
         self.0.lock().unreadable_time = time;
@@ -530,9 +536,11 @@ impl Directory for Disk {
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
         self.remove(name)?;
         self.take_room(BLOCK_BYTES)?;
+        let refuses = self.0.lock().refuses_new_files;
         let inode = self.operate(|files| {
             let inode = files.inodes.len();
             files.inodes.push(Inode::default());
+            files.inodes[inode].refuses_all_writes = refuses;
             files.change(vec![(name.into(), Some(inode))]);
             inode
         })?;
