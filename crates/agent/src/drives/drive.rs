@@ -337,15 +337,15 @@ impl Drive {
     /// Fails unless the path still leads to this drive, and its file system can be written. A file that
     /// was not found is really gone only if this succeeds afterwards.
     pub(crate) fn check(&self) -> Result<(), Problem> {
-        if self.id().is_none() {
-            return Ok(());
-        }
         let (opened, now) = (self.directory.metadata()?, fs::metadata(&self.path)?);
         if (opened.dev(), opened.ino()) != (now.dev(), now.ino()) {
             return Err(Problem::Replaced);
         }
-        let label = self.path.join(LABEL_FILE);
-        Ok(fs::File::options().write(true).open(label).map(drop)?)
+        let name = self.id().map_or(HOST_FILE, |_| LABEL_FILE);
+        Ok(fs::File::options()
+            .write(true)
+            .open(self.path.join(name))
+            .map(drop)?)
     }
 
     /// Makes a small durable write. Unlike [`Drive::check`], this cannot be answered from the kernel's caches.

@@ -182,7 +182,7 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
     }
     let needs_label = drive.id().is_none();
     if needs_label && !context.drives.may_label() {
-        return Ok(());
+        return chores::run(move || drive.check()).await;
     }
     let saved = chores::run({
         let (context, drive) = (Arc::clone(context), Arc::clone(&drive));
@@ -237,7 +237,10 @@ async fn attach(context: &Arc<Context>, mount: usize) -> Result<Vec<Identity>, P
 /// Checks the drive, and stores the host's list of drives on it if that has changed. A drive that has no
 /// label gets one. This blocks.
 fn save(context: &Context, drive: &Drive) -> Result<(), Problem> {
-    drive.check()?;
+    // A new directory has no file to check yet.
+    if drive.id().is_some() {
+        drive.check()?;
+    }
     let list = context.drives.list();
     if !drive.has_stored(&list) {
         drive.store_label(context.name(), list)?;

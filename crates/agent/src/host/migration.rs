@@ -15,13 +15,13 @@ use tidewater_api::agent::IMAGE_FILE;
 use tidewater_ownership::{DriveId, Role, Validity};
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{Migration, unblock};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::copy_store::CopyStore;
 use super::disk::Disk;
 use super::relocation;
 use crate::copy::{self, LocalCopy};
-use crate::drives::Drive;
 
 /// The least pause between two tries, and between two looks at what a migration waits for. The constants
 /// here are judgements.
@@ -37,6 +37,8 @@ const ROUNDS_MAX: u32 = 40;
 /// No operator has asked for an own image, so it leaves this fraction of its drive free for the thin disks
 /// there. It is the level of `host_space_low`.
 const SPARE_DIVISOR: u64 = 10;
+/// How often a relocation that waits for its destination asks whether that is still in use.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a copy shows of its migration.
 #[derive(Debug, Default)]
@@ -52,6 +54,60 @@ pub(crate) struct Migrating {
 enum Goal {
     OwnImage,
     Drive(DriveId),
+}
+
+/// The drive that gets the new image. All of a migration's work on it passes through [`Destination::run`].
+struct Destination {
+    store: CopyStore,
+    goal: Goal,
+    /// The work that has been started, including any that was given up and has yet to return.
+    work: JoinSet<()>,
+}
+
+impl Destination {
+    /// Runs `work`, which may block. A relocation stops waiting for it once the drive has failed, hangs or is
+    /// retired, so `work` must be harmless if it goes on after the copy has been opened anew.
+    async fn run<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&CopyStore) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (store, (sender, mut result)) = (self.store.clone(), tokio::sync::oneshot::channel());
+        let _making = (self.goal != Goal::OwnImage).then(|| Arc::clone(&store.drive.making));
+        self.work
+            .spawn_blocking(move || drop(sender.send(work(&store))));
+        loop {
+            if let Ok(result) = tokio::time::timeout(WATCH_INTERVAL, &mut result).await {
+                self.await_work().await;
+                return result.map_err(io::Error::other)?;
+            }
+            if let Err(error) = self.expect_usable() {
+                // Dropping a result that has just arrived may block too.
+                self.work.spawn_blocking(move || drop(result));
+                return Err(error);
+            }
+        }
+    }
+
+    fn expect_usable(&self) -> io::Result<()> {
+        let CopyStore { context, drive } = &self.store;
+        let is_usable = (context.drives.usable().iter()).any(|it| Arc::ptr_eq(it, drive));
+        if is_usable || self.goal == Goal::OwnImage {
+            return Ok(());
+        }
+        let path = drive.path.display();
+        Err(io::Error::other(format!(
+            "the drive at {path} has failed, hangs or is retired"
+        )))
+    }
+
+    /// Gives `migration` up, without waiting for the drive.
+    fn give_up(&mut self, migration: Migration) {
+        self.work.spawn_blocking(move || drop(migration));
+    }
+
+    async fn await_work(&mut self) {
+        while self.work.join_next().await.is_some() {}
+    }
 }
 
 impl Disk {
@@ -103,19 +159,25 @@ impl Disk {
             return sleep(RETRY_INTERVAL).await;
         };
         let (id, disk, began) = (copy.id(), copy.disk_name(), Instant::now());
-        let problem = self
-            .migrate(&copy, goal, &to)
-            .await
-            .err()
-            .map(|it| it.to_string());
+        let store = CopyStore::new(&self.context, &to);
+        let mut destination = Destination {
+            store,
+            goal,
+            work: JoinSet::new(),
+        };
+        let migrated = self.migrate(&copy, goal, &mut destination).await;
+        let problem = migrated.err().map(|it| it.to_string());
         let mut rest = RETRY_INTERVAL.max(began.elapsed() * REST_FACTOR);
+        let from = Arc::clone(&copy.drive);
         if goal != Goal::OwnImage {
-            let store = CopyStore::new(&self.context, &to);
-            unblock(move || relocation::remove_unfinished(&store, id)).await;
+            to.arriving.lock().remove(&id);
             match problem {
                 Some(why) => {
                     tracing::warn!(%disk, why, "a copy stays on its drive for now");
-                    to.arriving.lock().insert(id, Err(why));
+                    // Either drive may have failed, and the space of such a drive is not reported.
+                    for drive in [&from, &to] {
+                        drive.arriving.lock().insert(id, Err(why.clone()));
+                    }
                     rest = FAILURE_TIME;
                 }
                 None => rest = Duration::ZERO,
@@ -129,8 +191,18 @@ impl Disk {
         drop(turn);
         drop(copy);
         self.context.report_due.notify_one();
-        sleep(rest).await;
-        to.arriving.lock().remove(&id);
+        // Work that was given up must not meet the next try. This task outlives a disk that leaves the host.
+        let clean_up = tokio::spawn(async move {
+            destination.await_work().await;
+            if goal != Goal::OwnImage {
+                unblock(move || relocation::remove_unfinished(&destination.store, id)).await;
+            }
+            sleep(rest).await;
+            for drive in [from, to] {
+                drive.arriving.lock().remove(&id);
+            }
+        });
+        clean_up.await.ok();
     }
 
     /// Whether `copy` still has this `goal`, is known to be current, and opening it anew would disturb no move.
@@ -147,13 +219,20 @@ impl Disk {
     }
 
     /// Migrates `copy`, unless something comes up that the migration has to give way to.
-    async fn migrate(&self, copy: &Arc<LocalCopy>, goal: Goal, to: &Arc<Drive>) -> io::Result<()> {
+    async fn migrate(
+        &self,
+        copy: &Arc<LocalCopy>,
+        goal: Goal,
+        to: &mut Destination,
+    ) -> io::Result<()> {
+        let drive = Arc::clone(&to.store.drive);
         let show_progress = |bytes| {
             if goal != Goal::OwnImage {
-                to.arriving.lock().insert(copy.id(), Ok(bytes));
+                drive.arriving.lock().insert(copy.id(), Ok(bytes));
             }
         };
         show_progress(0);
+        self.context.report_due.notify_one();
         let Some(mut migration) = self.begin_migration(copy, goal, to).await? else {
             return Ok(());
         };
@@ -164,14 +243,15 @@ impl Disk {
                 break Ok(());
             }
             let (has_ended_round, bytes);
-            let step = move || (migration.step(), migration.allocated_bytes(), migration);
-            (has_ended_round, bytes, migration) = unblock(step).await;
+            let step = move |_: &CopyStore| {
+                Ok((migration.step()?, migration.allocated_bytes(), migration))
+            };
+            (has_ended_round, bytes, migration) = to.run(step).await?;
             show_progress(bytes);
-            match has_ended_round {
-                Ok(true) => rounds += 1,
-                Ok(false) => continue,
-                Err(error) => break Err(error),
+            if !has_ended_round {
+                continue;
             }
+            rounds += 1;
             let is_short = round_began.elapsed() <= ROUND_TIME_STEP * rounds;
             if !is_short && rounds >= ROUNDS_MAX {
                 break Err(io::Error::other(
@@ -188,7 +268,7 @@ impl Disk {
             }
             round_began = Instant::now();
         };
-        unblock(move || drop(migration)).await;
+        to.give_up(migration);
         given_up
     }
 
@@ -197,15 +277,16 @@ impl Disk {
         &self,
         copy: &Arc<LocalCopy>,
         goal: Goal,
-        to: &Arc<Drive>,
+        destination: &mut Destination,
     ) -> io::Result<Option<Migration>> {
+        let to = Arc::clone(&destination.store.drive);
         loop {
             let share = self
                 .context
                 .drives
                 .share_of(to.device, &self.context.config);
-            let (source, store) = (Arc::clone(copy), CopyStore::new(&self.context, to));
-            let begin = move || match goal {
+            let source = Arc::clone(copy);
+            let begin = move |store: &CopyStore| match goal {
                 Goal::OwnImage => {
                     let spare_bytes = store.drive.space().capacity_bytes / SPARE_DIVISOR;
                     Migration::begin(
@@ -216,7 +297,7 @@ impl Disk {
                     )
                 }
                 Goal::Drive(_) => {
-                    let directory = relocation::prepare(&source, &store)?;
+                    let directory = relocation::prepare(&source, store)?;
                     Migration::begin_in(&source.volume, &directory, &share.queue, 0)
                 }
             };
@@ -227,7 +308,7 @@ impl Disk {
             }
             // The controller has stale copies give way to a relocation that it has ordered.
             let may_get_room = goal != Goal::OwnImage && to.pressure.has_stale_copies();
-            let begun = unblock(begin).await;
+            let begun = destination.run(begin).await;
             drop(busy);
             if !(may_get_room
                 && begun.as_ref().is_err_and(is_out_of_space)
@@ -283,26 +364,62 @@ impl Disk {
         finished
     }
 
+    /// Ends the relocation of the closed `old`. Unless the destination works to the end, the old directory stays
+    /// the copy.
+    async fn relocate(
+        &self,
+        old: &Arc<LocalCopy>,
+        mut migration: Migration,
+        to: &mut Destination,
+    ) -> io::Result<()> {
+        let copy = Arc::clone(old);
+        let complete = move |store: &CopyStore| {
+            relocation::complete(&copy, store, &mut migration).map(|()| migration)
+        };
+        let migration = to.run(complete).await?;
+        let usable = to.expect_usable();
+        if usable.is_err() || self.goal(old) != Some(to.goal) {
+            to.give_up(migration);
+            return usable;
+        }
+        let on_source = |step: fn(&LocalCopy) -> io::Result<()>| {
+            let copy = Arc::clone(old);
+            unblock(move || step(&copy))
+        };
+        let mut result = on_source(relocation::commit).await;
+        if result.is_ok() {
+            let copy = Arc::clone(old);
+            let confirmed = to.run(move |store| relocation::confirm(&copy, store, &migration));
+            result = confirmed.await.and_then(|()| to.expect_usable());
+        } else {
+            to.give_up(migration);
+        }
+        if result.is_ok() || on_source(relocation::take_back).await.is_err() {
+            to.store.drive.set_held(old.id(), true);
+        }
+        result
+    }
+
     /// Closes `old`, ends its migration, and opens it anew. Guests' requests wait meanwhile.
     async fn finish_migration(
         &self,
         old: &Arc<LocalCopy>,
         migration: Migration,
-        to: &Arc<Drive>,
+        to: &mut Destination,
     ) -> io::Result<()> {
         let closed = copy::stop(old).await.map_err(io::Error::other);
         let is_closed = closed.is_ok();
-        let (copy, store) = (Arc::clone(old), CopyStore::new(&self.context, to));
-        let finish = move || {
-            closed.and_then(|()| match copy.volume.identity().is_in_place() {
-                true => migration.finish(Path::new(IMAGE_FILE)).map(drop),
-                false => relocation::commit(&copy, &store, migration),
-            })
+        let finished = match closed {
+            Ok(()) if to.goal == Goal::OwnImage => {
+                let finished = to.run(move |_| migration.finish(Path::new(IMAGE_FILE)).map(drop));
+                self.save_deleted_file(old, finished.await).await
+            }
+            Ok(()) => self.relocate(old, migration, to).await,
+            Err(error) => {
+                to.give_up(migration);
+                Err(error)
+            }
         };
-        let mut finished = unblock(finish).await;
-        if is_closed {
-            finished = self.save_deleted_file(old, finished).await;
-        }
         if !is_closed {
             self.close(old.id()).await;
         }
@@ -330,7 +447,10 @@ impl Disk {
                 let file = old.volume.identity().image.display();
                 tracing::info!(%disk, %file, "the copy has an image of its own, and no longer needs its imported file");
             }
-            false => tracing::info!(%disk, drive = ?to.path, "the copy is on another drive"),
+            false if !to.store.drive.holds(old.id()) => return Ok(()),
+            false => {
+                tracing::info!(%disk, drive = ?to.store.drive.path, "the copy is on another drive")
+            }
         }
         tokio::task::spawn_blocking(move || left.free_deleted_image());
         Ok(())

@@ -8,6 +8,8 @@
 //! 2. It gets its identity last. Then the old directory loses its own, which *commits* the relocation.
 //! 3. A marked directory is deleted if another has the copy's identity. It is opened only if no drive that might
 //!    have one is missing.
+//! 4. The new drive *holds* the copy only once it has answered after the commit. Until then nothing else looks at
+//!    that drive for the copy, and the old directory takes its identity back if the drive is lost.
 
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -16,7 +18,7 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::CopyId;
-use tidewater_volume::storage::{Directory, LocalDirectory, data_in};
+use tidewater_volume::storage::{Directory, LocalDirectory, Slot, data_in};
 use tidewater_volume::{IDENTITY_FILE, Migration, Volume, crash, pieces};
 
 use super::copy_store::{CopyStore, StoreError};
@@ -56,16 +58,24 @@ pub(super) fn prepare(copy: &LocalCopy, to: &CopyStore) -> io::Result<Arc<dyn Di
 
 /// Removes what a relocation to `store` has left, unless it has got as far as [`settle`] has to decide.
 pub(super) fn remove_unfinished(store: &CopyStore, copy: CopyId) {
-    let is_unfinished =
-        !store.drive.holds(copy) && Found::on(&store.drive, copy).is_ok_and(|it| !it.has_identity);
-    if is_unfinished && let Err(error) = store.delete(copy) {
+    let is_unfinished = !store.drive.holds(copy)
+        && Found::on(&store.drive, copy).is_ok_and(|it| it.is_marked || !it.has_identity);
+    // Nothing on a retired drive is deleted.
+    if is_unfinished
+        && !store.context.drives.is_retired(&store.drive)
+        && let Err(error) = store.delete(copy)
+    {
         tracing::warn!(%copy, %error, "cannot delete what a relocation has left");
     }
 }
 
-/// Completes the new directory of the closed `copy`, and commits the relocation. After an error either
-/// directory may be the copy, and [`settle`] finds out which.
-pub(super) fn commit(copy: &LocalCopy, to: &CopyStore, mut migration: Migration) -> io::Result<()> {
+/// Completes the new directory of the closed `copy`. This changes nothing in the old one, which may therefore be
+/// opened again without waiting for the result.
+pub(super) fn complete(
+    copy: &LocalCopy,
+    to: &CopyStore,
+    migration: &mut Migration,
+) -> io::Result<()> {
     migration.finish_image(Path::new(IMAGE_FILE))?;
     let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
     let new = LocalDirectory(to.path(copy.id()));
@@ -76,17 +86,31 @@ pub(super) fn commit(copy: &LocalCopy, to: &CopyStore, mut migration: Migration)
     new.remove(Path::new(FILLING_FILE))?;
     new.sync()?;
     crash::point("relocation-before-identity");
-    to.drive.set_held(copy.id(), true);
-    to.context.index().add(&to.drive, copy.volume.identity())?;
     let [identity, part] = [IDENTITY_FILE, PART_FILE].map(Path::new);
     copy_file(&old, identity, &new, part)?;
     new.rename(part, identity)?;
     new.sync()?;
     crash::point("relocation-before-commit");
-    Volume::erase_identity(&old)?;
+    Ok(())
+}
+
+/// Commits a relocation that is complete. After an error either directory may be the copy.
+pub(super) fn commit(copy: &LocalCopy) -> io::Result<()> {
+    Volume::erase_identity(&LocalDirectory(copy_directory(&copy.drive.path, copy.id())))
+}
+
+/// Makes the new directory of a committed relocation ready to be opened.
+pub(super) fn confirm(copy: &LocalCopy, to: &CopyStore, migration: &Migration) -> io::Result<()> {
     migration.vouch_for_files();
     crash::point("relocation-after-commit");
-    Ok(())
+    to.drive.probe()?;
+    to.context.index().add(&to.drive, copy.volume.identity())
+}
+
+/// Undoes [`commit`]. The new directory must still be marked.
+pub(super) fn take_back(copy: &LocalCopy) -> io::Result<()> {
+    let old = (copy.drive).with_reserve(copy_directory(&copy.drive.path, copy.id()));
+    Slot::create(&*old, Path::new(IDENTITY_FILE), copy.volume.identity()).map(drop)
 }
 
 /// The files of `copy` beside its image and its identity, each with its space.
@@ -166,7 +190,16 @@ pub(super) fn settle(
     copy: CopyId,
 ) -> Result<Option<Arc<Drive>>, StoreError> {
     let holders = context.drives.holders(copy)?;
-    let found = holders.iter().map(|drive| Found::on(drive, copy));
+    let looks = Vec::from_iter(holders.iter().map(|drive| Found::on(drive, copy)));
+    // Beside an unmarked copy, a relocation leaves only marked directories.
+    let has_unmarked = (looks.iter().flatten()).any(|it| it.has_identity && !it.is_marked);
+    let found = looks.into_iter().map(|look| match look {
+        Err(_) if has_unmarked => Ok(Found {
+            has_identity: false,
+            is_marked: true,
+        }),
+        look => look,
+    });
     let found = found.collect::<io::Result<Vec<_>>>()?;
     if let Some(winner) = winner(&found) {
         if found[winner].is_marked {
@@ -177,8 +210,13 @@ pub(super) fn settle(
             .enumerate()
             .filter(|(index, _)| *index != winner)
         {
-            if found[loser].is_marked || found[winner].is_marked {
+            if found[winner].is_marked {
                 CopyStore::new(context, drive).delete(copy)?;
+            } else if found[loser].is_marked {
+                if let Err(error) = CopyStore::new(context, drive).delete(copy) {
+                    tracing::warn!(%copy, %error, "cannot delete what a relocation has left");
+                    drive.set_held(copy, false);
+                }
             } else if fs::remove_dir(copy_directory(&drive.path, copy)).is_ok() {
                 // A crash has come between the making of the directory and of its mark.
                 drive.set_held(copy, false);

@@ -118,7 +118,8 @@ fn departures<'a>(
         else {
             continue;
         };
-        let way = settled_way(cluster, host, record, role, copy);
+        let way = settled_way(cluster, host, record, role, copy)
+            .filter(|way| !matches!(way, Way::Relocation(to, _) if drives.contains_key(to)));
         // A drive that has failed cannot commit a relocation, and an operator may have named other hosts.
         let must_leave = !ledger.drives.contains_key(&copy.drive)
             || copy.drive.is_some_and(|id| !drives[&id].to.is_empty());
@@ -306,6 +307,16 @@ pub(crate) fn local_departures<'a>(
     })
 }
 
+/// Whether a copy is on its way to that drive of `host`, by the orders or by its agent's last report.
+pub(crate) fn awaits_relocation(cluster: &Cluster, host: &HostName, drive: DriveId) -> bool {
+    let mut spaces = cluster
+        .host_status(host)
+        .into_iter()
+        .flat_map(|it| &it.space);
+    spaces.any(|it| it.drive == Some(drive) && it.arriving.values().any(Result::is_ok))
+        || (drive_orders(cluster, host).relocations.values()).any(|to| *to == drive)
+}
+
 /// Whether that drive of `host` is known to have no live copy. One that is not open may be on any drive.
 pub(crate) fn is_drive_empty(cluster: &Cluster, host: &HostName, drive: DriveId) -> bool {
     let entry = cluster.catalog.hosts.get(host);
@@ -320,5 +331,6 @@ pub(crate) fn is_drive_empty(cluster: &Cluster, host: &HostName, drive: DriveId)
         })
     };
     entry.is_none_or(|it| !it.drives.in_use.contains_key(&drive))
-        || cluster.catalog.live_copies_on(host).all(is_elsewhere)
+        || (cluster.catalog.live_copies_on(host).all(is_elsewhere)
+            && !awaits_relocation(cluster, host, drive))
 }

@@ -19,8 +19,8 @@ pub(crate) use admission::{
     Policy, expect_may_provision, expect_room, expect_room_to_become, is_overcommitted_by, no_room,
 };
 pub(crate) use emptying::{
-    Departure, drive_orders, emptying, is_drive_empty, local_departures, machine_must_leave,
-    must_leave_host,
+    Departure, awaits_relocation, drive_orders, emptying, is_drive_empty, local_departures,
+    machine_must_leave, must_leave_host,
 };
 pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space, may_be_short};
 pub(crate) use stale::expired_copies;

@@ -104,6 +104,11 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
     if !drives.any(|drive| drive.id == Some(id) && drive.problem.is_none()) {
         return Ok(cluster.new_update());
     }
+    if crate::capacity::awaits_relocation(cluster, host, id) {
+        return Err(refuse(
+            "a copy is on its way there from another drive. Empty this drive first".to_owned(),
+        ));
+    }
     // A copy that is not open may be on any drive.
     let may_be_there = |location: &CopyLocation| {
         let drive = cluster.copy_report(location).and_then(|copy| copy.drive);

@@ -1,0 +1,11 @@
+# A disk landed on a drive that was called empty
+
+**Found by** independent testing of drives.
+
+**How it showed.** Emptying a drive ended at once while a disk was on its way there, and the disk stayed on that drive.
+
+**Cause.** `is_drive_empty` ignored arriving copies, and a relocation that had begun always went on.
+
+**Fix.** A relocation is called off when its destination is being emptied, and that drive is not empty until the agent has reported so.
+
+**Test.** `lab/defects/audit/core/disk_lands_on_a_drive_that_was_called_empty.py`.
