@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::copy_directory;
@@ -350,7 +351,18 @@ impl Drive {
 
     /// Makes a small durable write. Unlike [`Drive::check`], this cannot be answered from the kernel's caches.
     pub(crate) fn probe(&self) -> io::Result<()> {
-        self.directory.set_modified(SystemTime::now())?;
+        // Any other change of its times would need the agent to own the directory.
+        let now = Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_NOW,
+        };
+        futimens(
+            &self.directory,
+            &Timestamps {
+                last_access: now,
+                last_modification: now,
+            },
+        )?;
         sync_plain(&self.directory)
     }
 
