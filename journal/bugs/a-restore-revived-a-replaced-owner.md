@@ -22,3 +22,5 @@ An old owner that was only cut off, and has served ever since the forced start, 
 The model's new promise is `STAYS_REPLACED`. A search with three faults broke it in ten steps before the fix, and passed after it. That takes minutes, so
 `roll_call_model/forgotten_starts.rs` has the two histories and random walks in its place.
 `a_killed_owner_waits_for_its_async_standby_only_if_the_controller_has_restarted` replaces a test which demanded that such an owner serve at once. Neither the registry nor the owner can tell its history from this one.
+
+Three more tests had such an owner in their set-up. Two of lost fences now give the waiver that the alert names. The test of a move's count lets the roll call hear the destination, and kills that again before the source starts. Their assertions are the same.

@@ -288,7 +288,7 @@ fn lose_a_fence_everywhere_but_on_the_standby(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").start()?;
     crate::rollbacks::alert(cluster, "disk_waiting")?;
     wait_for("the waiver", TIMEOUT, || {
-        cluster.operate("host waive birch")
+        cluster.operate("host waive birch cedar")
     })?;
     wait_for("the disk to be served", TIMEOUT, || {
         ensure_holds(cluster, &OLD)

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout};
-use tidewater_rig::{Cluster, Move, MoveState, Node, Role, StandbyState, TIMEOUT, wait_for};
+use tidewater_rig::{
+    Cluster, Move, MoveState, Node, Role, StandbyState, TIMEOUT, wait_for, wait_until,
+};
 
 use crate::harness::{ClusterExt, GIB, MIB, with_cluster};
 
@@ -50,7 +52,20 @@ fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()
         let unknown = first_answer(cluster, &before.id)?;
         ensure!(unknown.other["is_unheard"] == true, "{unknown:?}");
 
-        // The destination is still down, so the count can come only from the source's disk.
+        // The source serves only once the roll call has heard that the destination has not taken the disk.
+        for host in ["birch", "cedar"] {
+            cluster.node(host).start()?;
+        }
+        wait_until("only the source to be awaited", TIMEOUT, || {
+            Ok(cluster
+                .cli()
+                .disk("db")?
+                .waiting
+                .is_some_and(|it| it.hosts == ["ash"]))
+        })?;
+        cluster.node("birch").kill();
+
+        // The destination is down again, so the count can come only from the source's disk.
         cluster.node("ash").start()?;
         let recalled = shown_above(
             cluster,

@@ -200,6 +200,8 @@ fn patch_a_rack(hosts: Builder) -> Result<()> {
         }
         await_etcd(cluster)?;
         cluster.wait_until_up()?;
+        // Its last report before the shutdown can make ash count as up. This waits for a new one.
+        cluster.operate("host wait ash --safe")?;
         for host in RACK {
             cluster.operate(&format!("host uncordon {host}"))?;
         }
