@@ -127,3 +127,14 @@ Date: 2027-01-09. Three readers who had written none of them found these less st
 | The test of VMs in an upgrade waits for a stamp before it saves. | Nothing more: the memory must now be restored without an operator's word. | |
 
 One reader counted the boot on one processor as a change of workload, and another did not. The writers still run on two.
+
+A fourth reader checked the later changes.
+
+| change | what now passes | what would restore it |
+| --- | --- | --- |
+| The test of a held move's figures waits for them before it shows the move. | A view that makes the figures final without the source's last report. | A test whose report is late on purpose. |
+| Two tests run `host wait --safe`, after an evacuation and after a reboot. | A host that becomes safe late, and the refusal of a move to a host that was shown as up a moment before. | Wait only if the evacuation says so, with a short limit. Have the move wait for a new report. |
+| The test of a damaged standby requires that its files stay. | `standby_reseeding` that never fires. | Require that alert beside a live owner. |
+| Three tests waive or start the host that has no copy, as the alert names it. | A needless wait for that host. | Show why the roll call needs it. |
+
+At loads of 200 to 800, all five mixes of torture were late to recover, and four tests of the controller failed once each. Those were `a_host_with_an_idle_process…`, `the_epoch_of_a_rebuilt_record_stays…`, `a_new_leader_gives_an_owner_that_is_connecting…` and `the_page_stays_small…`. None was traced.

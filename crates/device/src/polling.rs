@@ -195,6 +195,8 @@ mod tests {
     /// Makes one wait of `micros`, and returns whether the thread began it by polling.
     fn wait(polling: &mut Polling, micros: u64, has_running: bool) -> bool {
         let start = Instant::now();
+        // A thread that really yields stops polling on a busy machine.
+        NEXT_YIELD.set(Some(start + Duration::from_secs(3600)));
         let has_polled = polling.should_poll(start, has_running);
         polling.found_work(|| start + Duration::from_micros(micros));
         has_polled
