@@ -56,7 +56,11 @@ impl Replica {
             self.fold_to_newest(folder, inner)?;
             let blocks = BlockRange::covering(bytes.clone());
             let staged = match &inner.area {
-                StagingArea::Log(log) => log.first_of_catch_up_in(blocks),
+                // The log's runs include trims of holes, which may be terabytes. Reading one block moves
+                // the catch-up to the spill, which leaves those out.
+                StagingArea::Log(log) => {
+                    (log.first_of_catch_up_in(blocks)).map(|run| BlockRange::single(run.start))
+                }
                 StagingArea::Spill(spill) => spill.first_present_in(blocks),
                 StagingArea::Empty | StagingArea::Unknown => None,
             };
