@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
 
+use crate::agent::MonotonicTimestamp;
 use crate::libvirt::{DomainState, PrerequisiteId, TaskId};
 
 /// What the leader has yet to learn about the cloud. Hosts have Nova's names, which need not be valid in Tidewater.
@@ -19,6 +20,9 @@ pub struct NovaReport {
     pub hosts_in_all: Option<usize>,
     /// The migrations that Nova is done with, each with the reason if it has failed.
     pub ended: BTreeMap<TaskId, Option<String>>,
+    /// The [`NovaOrders::stamp`] that the bridge had when it last began to ask Nova. A bridge of version 10 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub surveyed_after: Option<MonotonicTimestamp>,
 }
 
 /// A compute host.
@@ -77,6 +81,12 @@ pub struct NovaServer {
 /// All that the bridge should be doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NovaOrders {
+    /// When the leader gave these orders.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<MonotonicTimestamp>,
+    /// Whether Nova is to be asked at once, because somebody waits to hear that a host is safe to power off.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_survey_due: bool,
     /// The [`NovaHost::digest`] of each host that the leader knows.
     pub digests: BTreeMap<String, String>,
     /// The hosts that are to be disabled.

@@ -83,6 +83,10 @@ impl Version {
     /// The first version in which NBD between agents has checksums, also without TLS.
     pub const CHECKED_NBD: Self = Self(11);
 
+    /// The first version whose registry has a host's drives and port from before its patch, and the hold of a
+    /// failed patch beside an operator's cordon.
+    pub const PATCH_BASELINES: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

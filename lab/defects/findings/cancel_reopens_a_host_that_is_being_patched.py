@@ -9,5 +9,5 @@ await_('ash to be ready', lambda: tw(f'rollout show {rollout}')['hosts'][0]['sta
 if IS_CONTROL: tw(f'rollout take {rollout} --host ash')
 tw(f'rollout cancel {rollout}')
 is_open = run('disk create db --host ash --size 4M').returncode == 0
-if not IS_CONTROL: tw('rollout start --all --max-out 1 --exec true'); tw('disk create later --host ash --size 4M')
+if not IS_CONTROL: tw('rollout start --all --max-out 1 --no-reboot --exec true'); tw('disk create later --host ash --size 4M')
 verdict(is_open, 'ash has taken a disk during its patch', 'ash is still closed')

@@ -30,7 +30,7 @@ else:
     for process in controller, command: process.kill(); process.wait()
     agent('ash'); start()
     await_('the roll call', lambda: any(it['kind'] == 'copy_missing' for it in tw('alerts')))
-for order in 'evacuate --host ash --wait', 'rollout start --host ash --max-out 1 --return --exec true':
+for order in 'evacuate --host ash --wait', 'rollout start --host ash --max-out 1 --return --no-reboot --exec true':
     if order.split()[0] in sys.argv: verdict(run(order, 20).returncode, f'`{order}` waits for a disk that has no copy', 'it completes')
 advice = [it['message'] for it in tw('alerts') if it['kind'] == 'copy_missing' and 'disk delete db' not in it['message']]
 verdict(advice or run('disk delete db').returncode, f'the advice cannot work: {advice}', 'the disk can be deleted, and no alert says otherwise')

@@ -8,4 +8,4 @@ for name in names: agent(name, size='58M')
 start()
 for name in names:
     for number, mib in enumerate([5, 5, 5, 5] + ([] if IS_CONTROL and name == 'h0' else [20])): tw(f'disk create {name}-{number} --host {name} --size {mib}M --thick')
-verdict(run('rollout start --all --max-out 2 --exec true', 90).returncode, 'the rollout is stuck', 'it completes')
+verdict(run('rollout start --all --max-out 2 --no-reboot --exec true', 90).returncode, 'the rollout is stuck', 'it completes')

@@ -17,7 +17,7 @@ from cluster import (
 
 sh('mount -t tmpfs none /run && mkdir -p /run/systemd/shutdown')  # Only this story's mount namespace sees that.
 agent('ash', size='100M'); agent('birch', size='100M'); start(); create('db', 'ash', 4)
-worker = spawn(f'{BIN} rollout start --host ash --max-out 1 --return --exec "{"true" if IS_CONTROL else "touch /run/systemd/shutdown/scheduled"}"')
+worker = spawn(f'{BIN} rollout start --host ash --max-out 1 --return --no-reboot --exec "{"true" if IS_CONTROL else "touch /run/systemd/shutdown/scheduled"}"')
 await_('the command to end', lambda: worker.poll() is not None or 'about to reboot' in str(tw('rollout list')))
 is_early = not sh('rm /run/systemd/shutdown/scheduled', False).returncode and worker.returncode is not None
 verdict(is_early or worker.wait(60) or show('db')['owner'] != 'ash', 'the rollout has refilled ash and completed, with its reboot still to come', 'db came back afterwards')

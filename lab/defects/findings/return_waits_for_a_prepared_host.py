@@ -5,5 +5,5 @@ from cluster import IS_CONTROL, agent, create, run, show, start, tw, verdict
 
 agent('ash', size='100M'); agent('birch', size='100M'); start(); create('db', 'ash', 4)
 if not IS_CONTROL: tw('evacuate --host ash --prepare --wait')
-rollout = run('rollout start --host ash --max-out 1 --return --exec true', 30)
+rollout = run('rollout start --host ash --max-out 1 --return --no-reboot --exec true', 30)
 verdict(rollout.returncode or show('db')['owner'] != 'ash', f'db has not come back: {tw("rollout list")[0]["hosts"][0]["blocked_by"]}', 'db is back')

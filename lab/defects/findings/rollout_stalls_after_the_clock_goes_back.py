@@ -16,6 +16,6 @@ for name in 'ash', 'birch', 'cedar': tw(f'evacuate --host {name} --wait'); tw(f'
 homes = {'root': 'ash', 'data': 'birch'} if 'strays' in sys.argv else {'root': 'ash'}
 for disk, home in homes.items(): tw(f'disk create {disk} --size 4M --host {home} --vm web')
 if not IS_CONTROL: draft.write_text('-3600'); draft.rename(clock)
-rollout = run('rollout start --host ash --max-out 1 --return --exec true', 30)
+rollout = run('rollout start --host ash --max-out 1 --return --no-reboot --exec true', 30)
 owners = {disk: show(disk)['owner'] for disk in homes}
 verdict(rollout.returncode or owners != homes, f'it exits {rollout.returncode} with {owners}: {tw("rollout list")[0]["hosts"][0]["blocked_by"]}', 'every disk is back')

@@ -5,6 +5,6 @@ from cluster import IS_CONTROL, agent, show, start, tw, verdict
 for name in 'ash', 'birch', 'cedar': agent(name, size='100M')
 start()
 for host in 'ash', 'birch': tw(f'disk create of-{host} --host {host} --size 4M {"" if IS_CONTROL else "--vm web"}')
-tw('rollout start --all --max-out 1 --return --exec true')
+tw('rollout start --all --max-out 1 --return --no-reboot --exec true')
 owners = [show(f'of-{host}')['owner'] for host in ('ash', 'birch')]
 verdict(owners != ['ash', 'birch'], f'the disks have ended on {owners}', 'both are back')

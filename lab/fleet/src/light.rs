@@ -83,7 +83,8 @@ pub(crate) fn start(options: &Options, load: Load) -> Result<JoinSet<()>> {
             client: Client::for_host(options.controller.clone(), &security),
             registration: Registration {
                 rack: format!("light-rack-{}", number / HOSTS_PER_RACK),
-                peer_address: format!("{name}:7001"),
+                // A rollout tries this port, which must not take a look-up of a name.
+                peer_address: "127.0.0.1:9".to_owned(),
                 nbd_address: format!("{name}:10809"),
                 data_directory: "/var/lib/tidewater".into(),
                 uplink_bytes_per_second: Some(load.link),

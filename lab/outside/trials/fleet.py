@@ -173,7 +173,7 @@ def fleet_ends_level(_):
         guest = busy(f'{name}{n}', name, options=f'--vm {name}{n}', ballast=0)
         if n: guests.remove(guest); guest.end()
     earlier = {move['id'] for move in tw('move list')}
-    judge(155, command(f'rollout start --label pool=main --max-out {draw.choice((1, 2))} --exec true', ROLLOUT_SECONDS).code == 0, 'a rollout without faults did not complete')
+    judge(155, command(f'rollout start --label pool=main --max-out {draw.choice((1, 2))} --no-reboot --exec true', ROLLOUT_SECONDS).code == 0, 'a rollout without faults did not complete')
     moved, disks = [move['disk'] for move in tw('move list') if move['id'] not in earlier and move['state'] == 'completed'], tw('disk list')
     for disk in disks: judge(160, moved.count(disk['name']) in (1, 2), f'{disk["name"]} was handed over {moved.count(disk["name"])} times')
     taken = {name: sum(disk['size_bytes'] for disk in disks if disk['owner'] == name) for name in RACKS}; say(taken, room)
@@ -188,9 +188,9 @@ def closed_host_stays_closed(disk):
     tw(f'rollout cancel {hand_out()}'); ctl.kill(); ctl.start(); hosts_up(agents['oak']); judge(191, not takes_a_disk(), 'a host that may be being patched took a disk')
     rollout = hand_out(); tw(f'rollout done {rollout} --host oak --failed'); command(f'rollout cancel {rollout}'); ctl.power_off(); ctl.power_on()
     judge(156, eventually(lambda: listed('oak')['cordoned']), 'a failed host is not cordoned after its rollout was cancelled')
-    command('rollout start --host oak --max-out 1 --exec true')
+    command('rollout start --host oak --max-out 1 --no-reboot --exec true')
     judge((156, 191), eventually(lambda: not listed('oak')['cordoned']) and takes_a_disk(), 'a host is closed although a later rollout has patched it')
-    tw('host cordon oak'); command('rollout start --host oak --max-out 1 --exec true'); judge(191, listed('oak')['cordoned'], "a rollout undid an operator's cordon"); tw('host uncordon oak')
+    tw('host cordon oak'); command('rollout start --host oak --max-out 1 --no-reboot --exec true'); judge(191, listed('oak')['cordoned'], "a rollout undid an operator's cordon"); tw('host uncordon oak')
 
 def registry_forgets_a_cancel(_):
     "A rollout waits for a guest on oak, and is cancelled. The registry then goes back to before that, from a copy of its files and from a backup."

@@ -41,6 +41,11 @@ impl LibvirtStatus {
         now - *self.received.lock() < LIBVIRT_UP_SECONDS
     }
 
+    /// Whether a report has arrived at `moment` or later.
+    pub(crate) fn is_heard_since(&self, moment: Seconds) -> bool {
+        *self.received.lock() >= moment
+    }
+
     /// The result of a task that has ended.
     pub(crate) fn outcome(&self, task: TaskId) -> Option<&Result<String, String>> {
         match self.report.tasks.get(&task)? {

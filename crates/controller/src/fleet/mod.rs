@@ -99,6 +99,8 @@ pub(crate) struct Fleet {
     lagged_at: HashMap<HostName, Seconds>,
     pub control_plane: crate::hosts::ControlPlane,
     pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::Question>,
+    /// The latest inspection of each host that a rollout has had out.
+    pub inspections: HashMap<HostName, crate::rollout::Inspection>,
     /// The outlook of each rollout that has not ended, by its id.
     pub rollouts: HashMap<String, std::sync::Arc<crate::rollout::Outlook>>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
@@ -257,6 +259,7 @@ impl Fleet {
             lagged_at: HashMap::new(),
             control_plane: Default::default(),
             power_off_questions: HashMap::new(),
+            inspections: HashMap::new(),
             rollouts: HashMap::new(),
             progress,
             lags: HashMap::new(),

@@ -2,33 +2,87 @@
 //! died from one that was powered off on purpose. It also keeps a former data directory from taking the name back.
 
 use tidewater_ownership::{DriveId, HostName};
+use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::failure::ApiResult;
+use crate::rollout::Baseline;
 use crate::store::{HostEntry, RegistryUpdate};
 
-/// The `entry` of `host`, once an operator has cordoned it. Whoever cordons a host that is down knows of that, so
-/// only the guests that have yet to be fenced count from then on.
+/// One reason for a cordon. A host is cordoned while it has any, and only `host uncordon` lifts another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hold {
+    /// An operator has cordoned or evacuated the host. The evacuation's return lifts this.
+    Operator,
+    /// A patch has failed or was given up. A rollout that has the host as done lifts this.
+    Patch,
+}
+
+impl HostEntry {
+    /// Whether the host is cordoned for that reason.
+    pub(crate) fn has(&self, hold: Hold) -> bool {
+        match hold {
+            Hold::Operator => self.cordoned && !self.is_cordoned_for_patch,
+            Hold::Patch => self.is_cordoned_for_patch || self.before_patch.is_some(),
+        }
+    }
+
+    fn with_holds(&self, has: impl Fn(Hold) -> bool) -> Self {
+        Self {
+            cordoned: has(Hold::Operator) || has(Hold::Patch),
+            is_cordoned_for_patch: has(Hold::Patch) && !has(Hold::Operator),
+            before_patch: self.before_patch.clone().filter(|_| has(Hold::Patch)),
+            ..self.clone()
+        }
+    }
+}
+
+/// The `entry` of `host`, once an operator has cordoned it.
 pub(crate) fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
+    held(cluster, host, entry, Hold::Operator)
+}
+
+/// The `entry` of `host`, once its patch has been given up. Any later rollout demands what it had `before`.
+pub(crate) fn held_for_patch(
+    cluster: &Cluster,
+    host: &HostName,
+    entry: &HostEntry,
+    before: Option<&Baseline>,
+) -> HostEntry {
+    HostEntry {
+        before_patch: stores_both_holds(cluster).then(|| before.cloned().unwrap_or_default()),
+        ..held(cluster, host, entry, Hold::Patch)
+    }
+}
+
+/// Whether a host that has failed its patch may still be cordoned for that.
+pub(crate) fn may_be_held_for_patch(cluster: &Cluster, host: &HostName) -> bool {
+    (cluster.catalog.hosts.get(host))
+        .is_some_and(|it| it.has(Hold::Patch) || (it.cordoned && !stores_both_holds(cluster)))
+}
+
+/// In an older registry, an operator's hold takes the place of a patch's.
+fn stores_both_holds(cluster: &Cluster) -> bool {
+    cluster.catalog.cluster_version() >= Version::PATCH_BASELINES
+}
+
+/// Whoever cordons a host that is down knows of that, so only the guests that have yet to be fenced count from then on.
+fn held(cluster: &Cluster, host: &HostName, entry: &HostEntry, hold: Hold) -> HostEntry {
     let has_guests = match cluster.is_up(host) {
         true => entry.has_guests,
         false => (entry.has_guests || !entry.cordoned) && cluster.may_have_died_with_guests(host),
     };
     HostEntry {
-        cordoned: true,
-        is_cordoned_for_patch: false,
         has_guests,
-        ..entry.clone()
+        ..entry.with_holds(|it| it == hold || entry.has(it))
     }
 }
 
-/// `entry` without its cordon.
-pub(crate) fn uncordoned(entry: &HostEntry) -> HostEntry {
-    HostEntry {
-        cordoned: false,
-        is_cordoned_for_patch: false,
-        ..entry.clone()
-    }
+/// `entry` without these `holds`. A host that is open again no longer counts as one that may be powered off.
+pub(crate) fn lifted(entry: &HostEntry, holds: &[Hold]) -> HostEntry {
+    let mut lifted = entry.with_holds(|it| entry.has(it) && !holds.contains(&it));
+    lifted.called_safe.take_if(|_| !lifted.cordoned);
+    lifted
 }
 
 /// The update that stores whether `host` has guests. A host that is down keeps those that it had, even after a

@@ -11,7 +11,10 @@ mod retiring;
 mod view;
 
 pub(crate) use control_plane::{ControlPlane, indispensable, is_planned_trouble, working_seats};
-pub(crate) use cordons::{cordon_drive, cordoned, is_drive_cordoned, note_guests, uncordoned};
+pub(crate) use cordons::{
+    Hold, cordon_drive, cordoned, held_for_patch, is_drive_cordoned, lifted, may_be_held_for_patch,
+    note_guests,
+};
 pub(crate) use drives::{
     drive_problem, find_drive, has_drives, hung_drive, hung_drive_of_fill, hung_drive_of_unmade,
     lacks_index, may_be_on_missing_drive, missing_drives, reported_drives,

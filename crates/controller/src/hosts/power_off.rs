@@ -96,9 +96,10 @@ pub(super) fn local_obstacles<'a>(
     });
     let guests = status.into_iter().flat_map(|status| &status.guests);
     let guests = guests.filter(|(_, connections)| **connections > 0);
-    // libvirt knows which guests still run.
-    let absent = status.filter(|_| !has_libvirt(cluster, host));
-    let absent = absent.into_iter().flat_map(|status| &status.absent_guests);
+    let absent = status.into_iter().flat_map(|status| &status.absent_guests);
+    let absent = absent.filter(move |disk| {
+        !(cluster.catalog.named(disk)).is_some_and(|record| is_libvirts(cluster, record, host))
+    });
     let forwarded = status.into_iter().flat_map(|it| it.forwarders.keys());
     let has_left = move |disk: &&DiskName| {
         (cluster.catalog.named(disk)).is_some_and(|record| record.owner.host != *host)
@@ -247,7 +248,16 @@ fn may_miss_owner(cluster: &Cluster, record: &Versioned<DiskRecord>, other: &Hos
 fn has_run(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
     let mut here = (record.attachments.live().iter()).filter(|it| it.host == *host);
     let is_unknown = |it: &Attachment| it.process().is_some() || record.provisional.is_some();
-    here.any(|it| it.has_local_process() || (is_unknown(it) && !has_libvirt(cluster, host)))
+    here.any(|it| it.has_local_process() || (is_unknown(it) && !is_libvirts(cluster, record, host)))
+}
+
+/// Whether libvirt on `host` knows if the disk's guest still runs. It knows nothing of a client on another machine.
+fn is_libvirts(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let machine = record
+        .vm
+        .as_ref()
+        .and_then(|vm| cluster.catalog.machines.get(vm));
+    has_libvirt(cluster, host) && machine.is_some_and(|it| !it.is_without(record.id))
 }
 
 /// Whether `host` is known to have a libvirt service, even if that does not report now.

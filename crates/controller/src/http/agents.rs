@@ -238,6 +238,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
         is_cordoned_for_patch: known.is_some_and(|entry| entry.is_cordoned_for_patch),
+        before_patch: known.and_then(|entry| entry.before_patch.clone()),
         cordoned_drives: known
             .map(|it| it.cordoned_drives.clone())
             .unwrap_or_default(),

@@ -229,6 +229,9 @@ async fn finish(
     host: &HostName,
     request: &FinishHost,
 ) -> ApiResult<()> {
+    if request.failure.is_none() {
+        rollout::inspect_if_failed(controller, id, host).await?;
+    }
     let command = rollout::change(controller, caller, id, |cluster, draft| {
         draft.finish(host, request, &facts(cluster, draft.stored, host))
     });

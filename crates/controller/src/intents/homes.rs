@@ -32,7 +32,7 @@ pub(crate) fn take_hosts(cluster: &Cluster, intent: &Intent) -> Vec<RegistryUpda
             .catalog
             .hosts
             .get(host)
-            .filter(|it| !it.cordoned || it.is_cordoned_for_patch);
+            .filter(|it| !it.has(hosts::Hold::Operator));
         let is_noted = is_noted(cluster, intent, host);
         (open.is_some() || !is_noted).then_some(())?;
         let mut update = expect(cluster, cluster.new_update(), &intent.id);

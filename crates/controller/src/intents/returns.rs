@@ -6,6 +6,7 @@ use super::storing::{expect, store};
 use crate::changes::new_evacuation_id;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
+use crate::hosts::{self, Hold};
 use crate::store::{Intent, Producer, RegistryUpdate, Wish};
 
 /// Checks that `evacuation` may be returned. If a return of it is under way or has completed, the
@@ -54,11 +55,16 @@ pub(crate) fn existing_return(cluster: &Cluster, evacuation: &Intent) -> ApiResu
     Ok(None)
 }
 
-/// The updates that uncordon the hosts of `evacuation`. There may be too many for one transaction.
+/// The updates that uncordon the hosts of `evacuation`, unless a patch holds them too. There may be too many for one
+/// transaction.
 pub(crate) fn uncordons(cluster: &Cluster, evacuation: &Intent) -> Vec<RegistryUpdate> {
     let uncordon = |host| {
-        let entry = cluster.catalog.hosts.get(host).filter(|it| it.cordoned)?;
-        let open = crate::hosts::uncordoned(entry);
+        let entry = cluster
+            .catalog
+            .hosts
+            .get(host)
+            .filter(|it| it.has(Hold::Operator))?;
+        let open = hosts::lifted(entry, &[Hold::Operator]);
         let update = cluster.new_update().replace(host, Some(entry), &open);
         Some(update.note(format!("{host} is uncordoned")))
     };

@@ -1,13 +1,14 @@
 //! What the bridge has reported, what that says about a host, and the bridge's orders.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use tidewater_api::libvirt::TaskId;
 use tidewater_api::nova::{NovaHost, NovaMigration, NovaOrders, NovaReport, NovaServer};
 use tidewater_ownership::HostName;
 
 use crate::cluster::Cluster;
-use crate::fleet::{Fleet, Seconds};
+use crate::fleet::{Fleet, Seconds, UP_SECONDS};
 use crate::hosts::Obstacle;
 use crate::vms;
 
@@ -27,9 +28,32 @@ pub(crate) struct Cloud {
     pub(super) ended: BTreeMap<TaskId, Option<String>>,
     /// When the latest complete report arrived.
     received: Option<Seconds>,
+    /// The survey in that report began no earlier than this.
+    surveyed: Option<Seconds>,
+    /// For each host, when somebody began to ask whether it is safe, and when that was last asked.
+    questions: HashMap<HostName, (Seconds, Seconds)>,
 }
 
 impl Fleet {
+    /// Has the bridge ask Nova anew for the sake of `host`, and returns when that question arose. A large cloud's survey
+    /// outlasts a request, so a question that is repeated keeps its time until it has had its answer.
+    pub(crate) fn ask_nova(&mut self, host: &HostName) -> Seconds {
+        let now = self.now();
+        let questions = &mut self.cloud.questions;
+        questions.retain(|_, (_, repeated)| now - *repeated < UP_SECONDS);
+        if !self.cloud.hosts.contains_key(host.as_str()) {
+            return now;
+        }
+        let (began, repeated) = questions.entry(host.clone()).or_insert((now, now));
+        *repeated = now;
+        *began
+    }
+
+    /// Ends the question of [`Self::ask_nova`], so that the next one needs another survey.
+    pub(crate) fn close_nova_question(&mut self, host: &HostName) {
+        self.cloud.questions.remove(host);
+    }
+
     pub(crate) fn absorb_nova_report(&mut self, report: NovaReport) {
         for (name, after) in report.hosts {
             let before = self.cloud.hosts.remove(&name).and_then(|it| it.heartbeat);
@@ -49,6 +73,11 @@ impl Fleet {
         }
         if report.hosts_in_all == Some(self.cloud.hosts.len()) {
             (self.cloud.ended, self.cloud.received) = (report.ended, Some(self.now()));
+            self.cloud.surveyed = match report.surveyed_after {
+                Some(stamp) => (stamp.clock == self.stamp().clock)
+                    .then(|| Duration::from_micros(stamp.micros).as_secs_f64()),
+                None => self.cloud.received,
+            };
         }
     }
 
@@ -61,6 +90,11 @@ impl<'a> Cluster<'a> {
     /// Whether the bridge has reported recently.
     pub(crate) fn hears_nova(&self) -> bool {
         (self.fleet.cloud.received).is_some_and(|at| self.now - at < BRIDGE_UP_SECONDS)
+    }
+
+    /// Whether `host` is not Nova's, or Nova was asked about it at `moment` or later.
+    pub(crate) fn has_asked_nova_since(&self, host: &HostName, moment: Seconds) -> bool {
+        self.nova_host(host).is_none() || self.fleet.cloud.surveyed >= Some(moment)
     }
 
     /// Whether the bridge has had time to report to this leader, and has not done so recently.
@@ -104,7 +138,10 @@ pub(crate) fn orders(cluster: &Cluster) -> NovaOrders {
         Some((migration.id, order))
     });
     let known = cluster.fleet.cloud.hosts.iter();
+    let mut questions = cluster.fleet.cloud.questions.iter();
     NovaOrders {
+        stamp: Some(cluster.fleet.stamp()),
+        is_survey_due: questions.any(|(host, (at, _))| !cluster.has_asked_nova_since(host, *at)),
         digests: known
             .map(|(name, it)| (name.clone(), it.digest.clone()))
             .collect(),

@@ -6,12 +6,12 @@ use super::entries::Stage;
 use super::machine::UNTAKEN_MAX;
 use super::outlook::Hindrance;
 use super::stored::{RolloutChange, Stored};
-use crate::clock;
 use crate::cluster::Cluster;
 use crate::events::event;
 use crate::fleet::Seconds;
 use crate::monitoring::Firing;
 use crate::store::Catalog;
+use crate::{clock, hosts};
 
 /// How long a host may be blocked before that raises an alert. It is a judgement, which outlasts the reboot of a
 /// host that it waits for.
@@ -38,16 +38,14 @@ pub(crate) fn check_rollouts(cluster: &Cluster, firing: &mut Firing) {
 fn check_failed_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
     let id = rollout.id();
     for host in rollout.hosts_in(&[Stage::Failed]) {
-        let is_cordoned = cluster
-            .catalog
-            .hosts
-            .get(host)
-            .is_some_and(|entry| entry.cordoned);
         let turn = rollout.turn(host);
         let mut turns = cluster.catalog.rollouts.all().map(|it| it.turn(host));
-        let is_mended =
-            turns.any(|it| it.stage == Stage::Done && it.times.ended_at > turn.times.ended_at);
-        if let Some(why) = turn.error.as_ref().filter(|_| is_cordoned && !is_mended) {
+        let is_superseded = turns.any(|it| {
+            matches!(it.stage, Stage::Done | Stage::Failed)
+                && it.times.ended_at > turn.times.ended_at
+        });
+        let is_held = hosts::may_be_held_for_patch(cluster, host);
+        if let Some(why) = turn.error.as_ref().filter(|_| is_held && !is_superseded) {
             let message = format!(
                 "{host} has failed in rollout {id}, and is cordoned: {why}. Once you have repaired it, run \
                  `tidewater rollout done {id} --host {host}`"

@@ -1,13 +1,13 @@
 //! The registry's entries for rollouts. Each step rewrites only a few small ones, however large the fleet is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, TurnTimes};
 use tidewater_ownership::{DiskId, HostName};
 
+use super::baseline::Baseline;
 use crate::store::{Group, Home};
 
 /// An operator's order to patch some hosts.
@@ -73,21 +73,9 @@ pub(crate) struct Turn {
     /// Why the host has failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
-    /// The host as it was before it went down.
+    /// The host as it was before its first patch. It outlasts every stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<Baseline>,
-}
-
-/// What must be remembered of a host while it is down, because the next leader will not have heard it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Baseline {
-    /// Its [`tidewater_api::agent::AgentId::boot`].
-    pub boot: u64,
-    /// How many of its drives did not work.
-    pub faulty_drives: usize,
-    /// How many controllers and members of etcd worked on it.
-    pub seats: usize,
-    pub addresses: Vec<IpAddr>,
 }
 
 /// The stages of a turn, in their usual order.
@@ -150,6 +138,21 @@ impl Turn {
     /// Whether someone may be patching or rebooting the host.
     pub(crate) fn may_be_patching(&self) -> bool {
         self.stage.has_place() && self.ready_at.is_some()
+    }
+
+    /// Whether the host has been taken or has fallen silent, and is not back.
+    pub(super) fn has_gone_down(&self) -> bool {
+        matches!(self.stage, Stage::Down | Stage::Patched) || self.worker.is_some()
+    }
+
+    /// What becomes of the turn in a registry that has gone back, if its host was handed out. That patch may be long
+    /// over, or may still run. So the host keeps its place and its worker, and nothing more is done for it until the
+    /// rollout runs again.
+    pub(super) fn in_doubt(&self) -> Option<Self> {
+        matches!(self.stage, Stage::Ready | Stage::Down).then(|| Self {
+            stage: Stage::Clearing,
+            ..self.clone()
+        })
     }
 }
 

@@ -1,13 +1,15 @@
 //! What the records and the reports say about a host that a rollout has out.
 
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::HostName;
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
-use super::entries::Baseline;
+use super::baseline::Baseline;
 use super::machine::Facts;
 use super::stored::Stored;
 use crate::cluster::Cluster;
+use crate::fleet::Seconds;
 use crate::hosts::{self, Obstacle};
+use crate::{disks, standbys};
 
 pub(crate) fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
     let status = cluster.host_status(host);
@@ -21,16 +23,8 @@ pub(crate) fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Fact
         revision: changed.0,
         ..cluster.catalog.mark()
     };
-    let baseline = status.map(|status| Baseline {
-        boot: status.agent.as_ref().map_or(0, |agent| agent.boot),
-        faulty_drives: hosts::drives(cluster, host)
-            .iter()
-            .filter(|it| it.problem.is_some())
-            .count(),
-        seats: hosts::working_seats(cluster, host),
-        addresses: status.addresses.clone(),
-    });
-    let baseline = baseline.unwrap_or_default();
+    let inspection = cluster.fleet.inspections.get(host);
+    let baseline = present(cluster, host);
     let is_empty =
         hosts::power_off_obstacles(cluster, host).all(|(it, _)| it == Obstacle::KeptStandby);
     Facts {
@@ -39,11 +33,71 @@ pub(crate) fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Fact
         is_empty,
         is_safe: is_empty && hosts::power_off_obstacles(cluster, host).next().is_none(),
         is_current: status.is_some_and(|status| status.seen >= mark)
+            && inspection.is_some_and(|it| {
+                it.turn == changed && cluster.has_asked_nova_since(host, it.began)
+            })
             && cluster.fleet.control_plane.is_probed_since(host, changed),
         is_off: cluster.is_known_down(host) && cluster.has_nothing_to_lose(host),
         lack: lack(cluster, rollout, host, &baseline),
         baseline,
+        before_failure: (cluster.catalog.hosts.get(host)).and_then(|it| it.before_patch.clone()),
     }
+}
+
+/// What works on `host` now.
+fn present(cluster: &Cluster, host: &HostName) -> Baseline {
+    let Some(status) = cluster.host_status(host) else {
+        return Baseline::default();
+    };
+    let (faulty, working): (Vec<_>, Vec<_>) =
+        (hosts::drives(cluster, host).into_iter()).partition(|it| it.problem.is_some());
+    let faulty_standbys = standbys_on(cluster, host)
+        .filter(|(record, at)| standbys::standby_error(cluster, record, at).is_some());
+    let baseline = Baseline {
+        boot: status.agent.as_ref().map_or(0, |agent| agent.boot),
+        faulty_drives: faulty.len(),
+        seats: hosts::working_seats(cluster, host),
+        addresses: status.addresses.clone(),
+        directory: status.agent.as_ref().map(|agent| agent.directory),
+        drives: working.iter().filter_map(|it| it.id).collect(),
+        is_port_open: (cluster.fleet.inspections.get(host)).is_some_and(|it| it.is_port_open),
+        faulty_standbys: Some(faulty_standbys.count()).filter(|count| *count > 0),
+    };
+    baseline.within(cluster.catalog.cluster_version())
+}
+
+fn standbys_on<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = (&'a DiskRecord, &'a CopyLocation)> {
+    let records = cluster.catalog.on_host(host).filter(|it| !it.deleted);
+    let standbys = records.filter_map(|it| Some((&it.value, &it.standby.as_ref()?.location)));
+    standbys.filter(move |(_, at)| at.host == *host)
+}
+
+/// How many standbys on `host` have not shown that they follow their owners `since` then. The patch is
+/// not to blame for one whose owner has a flaw.
+fn idle_standbys(cluster: &Cluster, host: &HostName, since: Seconds) -> usize {
+    let follows = |record: &DiskRecord, at| {
+        cluster.has_reported_since(&record.owner.host, since)
+            && standbys::standby_error(cluster, record, at).is_none()
+            && standbys::standby_report(cluster, record, at)
+                .is_some_and(|it| it.caught_up || it.bytes_per_second > 0)
+    };
+    standbys_on(cluster, host)
+        .filter(|(record, at)| !follows(record, at) && disks::owner_flaw(cluster, record).is_none())
+        .count()
+}
+
+/// Whether all who can tell if `host` is back have been heard `since` then, apart from those that are known to fail.
+pub(super) fn are_witnesses_heard(cluster: &Cluster, host: &HostName, since: Seconds) -> bool {
+    let owners = standbys_on(cluster, host).map(|(record, _)| &record.owner.host);
+    (owners.chain([host]))
+        .all(|it| cluster.is_known_down(it) || cluster.has_reported_since(it, since))
+        && cluster
+            .libvirt(host)
+            .is_none_or(|it| it.is_heard_since(since))
+        && cluster.fleet.control_plane.is_probed_after(host, since)
 }
 
 /// What keeps a host from counting as back. A patch that breaks libvirt or a drive is as bad as one that does not boot.
@@ -53,7 +107,11 @@ fn lack(
     host: &HostName,
     now: &Baseline,
 ) -> Option<&'static str> {
-    let before = rollout.turn(host).before.as_ref();
+    let entry = cluster.catalog.hosts.get(host);
+    let Some((before, entry)) = rollout.turn(host).before.as_ref().zip(entry) else {
+        return Some("what it had before its patch is not known");
+    };
+    let since = (cluster.fleet.inspections.get(host)).map_or(cluster.now, |it| it.began);
     if !cluster.is_up(host) {
         Some("its agent does not report")
     } else if cluster
@@ -61,15 +119,17 @@ fn lack(
         .is_some_and(|it| it.is_shutting_down)
     {
         Some("it is about to reboot or shut down")
-    } else if rollout.entry.options.expect_reboot
-        && before.is_some_and(|before| before.boot == now.boot)
-    {
+    } else if rollout.entry.options.expect_reboot && [0, now.boot].contains(&before.boot) {
         Some("it has not rebooted")
-    } else if before.is_some_and(|before| now.faulty_drives > before.faulty_drives) {
-        Some("one of its drives is missing or has failed")
-    } else if before.is_some_and(|before| now.seats < before.seats) {
-        Some("its controller or its member of etcd does not answer")
-    } else if hosts::has_libvirt(cluster, host) && cluster.libvirt(host).is_none() {
+    } else if let Some(lack) = before.lack(now, &entry.drives.retired) {
+        Some(lack)
+    } else if idle_standbys(cluster, host, since) > before.faulty_standbys.unwrap_or(0) {
+        Some("not all of its standbys follow their owners again")
+    } else if hosts::has_libvirt(cluster, host)
+        && !cluster
+            .libvirt(host)
+            .is_some_and(|it| it.is_heard_since(since))
+    {
         Some("its libvirt service does not report, or cannot ask libvirt")
     } else {
         crate::nova::lack(cluster, host)

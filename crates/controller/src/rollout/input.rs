@@ -99,7 +99,10 @@ fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage
     let turn = rollout.turn(host);
     match turn.stage {
         // Emptying a host that may not go down would only tie up its space.
-        Stage::Waiting if hosts::indispensable(cluster, Some(rollout), host).is_some() => {
+        Stage::Waiting
+            if hosts::indispensable(cluster, Some(rollout), host).is_some()
+                || hosts::control_plane::must_let_another_go(cluster, rollout, host) =>
+        {
             schedule::Stage::Skipped
         }
         Stage::Waiting => schedule::Stage::Waiting,

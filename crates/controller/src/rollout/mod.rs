@@ -4,6 +4,7 @@
 //! - `machine` is the pure state machine of a rollout and its hosts' *turns*.
 //! - `facts` reads from the reports what that machine needs to know of a host, and `update` makes a transaction of
 //!   its result.
+//! - `baseline` is what a host must have again after its patch, and `inspection` gathers new evidence of that.
 //! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
 //! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
@@ -13,9 +14,11 @@
 //! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
 
 mod alerts;
+mod baseline;
 mod entries;
 mod facts;
 mod input;
+mod inspection;
 mod machine;
 mod outlook;
 mod puts;
@@ -30,8 +33,10 @@ mod update;
 mod view;
 
 pub(crate) use alerts::{announce, check_rollouts};
+pub(crate) use baseline::Baseline;
 pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
 pub(crate) use facts::facts;
+pub(crate) use inspection::{Inspection, inspect_if_failed};
 pub(crate) use outlook::Outlook;
 pub(crate) use start::{propose, store};
 pub(crate) use steering::dry_run;

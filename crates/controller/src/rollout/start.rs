@@ -8,7 +8,7 @@ use tidewater_api::{RolloutOptions, StartRollout};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 
-use super::entries::{RolloutEntry, Roster, Stage};
+use super::entries::{RolloutEntry, Roster};
 use super::update::in_sequence;
 use crate::changes::random_id;
 use crate::checks;
@@ -32,7 +32,7 @@ pub(crate) fn propose(
     for other in cluster.catalog.rollouts.active() {
         let (id, state) = (other.id(), other.entry.state);
         let mut shared = other.parts.roster.intersection(&hosts);
-        let is_down = |host| matches!(other.turn(host).stage, Stage::Down | Stage::Patched);
+        let is_down = |host| other.turn(host).has_gone_down();
         if let Some(host) = shared.find(|host| !state.is_final() || is_down(host)) {
             return Err(ApiError::conflict(match state.is_final() {
                 true => format!(

@@ -71,7 +71,7 @@ pub(super) async fn steer(
             // A cancelled rollout hands a host on, unless that has gone down after all.
             let turn = |host| cluster.catalog.rollouts.turn_of(host);
             (hosts.iter())
-                .filter(|host| turn(host).is_none_or(|it| it.stage < Stage::Down))
+                .filter(|host| turn(host).is_none_or(|it| !it.has_gone_down()))
                 .for_each(|host| draft.drain(host))
         })
         .await?;

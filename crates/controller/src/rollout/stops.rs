@@ -10,8 +10,8 @@ use serde_json::value::{RawValue, to_raw_value};
 use tidewater_api::RolloutState;
 use tidewater_api::agent::{Report, RolloutStop};
 
-use super::entries::{RolloutEntry, Stage};
-use super::machine::Draft;
+use super::entries::{RolloutEntry, Stage, Turn, turn_id};
+use super::machine::{Draft, TURNS_PER_STEP_MAX};
 use super::stored::Stored;
 use super::{puts, update};
 use crate::cluster::Cluster;
@@ -35,16 +35,27 @@ pub(crate) fn recall_stop(cluster: &Cluster, report: &Report) -> Option<Registry
     let (catalog, stop) = (cluster.catalog, report.standing?.last_stop?);
     (stop.number > catalog.rollouts.last_stop()).then_some(())?;
     (catalog.generation.as_ref()?.rollout_stop(stop.number) == stop).then_some(())?;
-    let running = catalog.rollouts.all().find_map(|it| paused(it.entry));
+    let running = (catalog.rollouts.all()).find_map(|it| Some((it, paused(it.entry)?)));
     Some(match running {
-        Some(entry) => update::in_sequence(cluster).put(entry.id.as_str(), &entry),
+        Some((rollout, entry)) => {
+            let turns = rollout.parts.turns.iter();
+            let doubted = turns.filter_map(|(host, turn)| Some((host, turn.in_doubt()?)));
+            let update = update::in_sequence(cluster).put(rollout.id(), &entry);
+            (doubted.take(4 * TURNS_PER_STEP_MAX)).fold(update, |update, (host, turn)| {
+                update.put(&*turn_id(rollout.id(), host), &turn)
+            })
+        }
         None => update::with_last_stop(cluster, stop.number)
             .note("the registry had forgotten that a rollout has stopped".to_owned()),
     })
 }
 
-/// The value with which a backup's entry is restored, if that is a running rollout.
+/// The value with which a backup's entry is restored, if that is a running rollout or the turn of a host that was
+/// handed out.
 pub(crate) fn paused_by_restore(key: &str, json: &RawValue) -> Option<Box<RawValue>> {
+    if key.starts_with(&Turn::key("")) {
+        return to_raw_value(&serde_json::from_str::<Turn>(json.get()).ok()?.in_doubt()?).ok();
+    }
     key.strip_prefix(&RolloutEntry::key(""))?;
     to_raw_value(&paused(&serde_json::from_str(json.get()).ok()?)?).ok()
 }

@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::inspection::Inspector;
 use super::machine::Draft;
 use super::{facts, standbys, steering, update};
 use crate::cluster::Cluster;
@@ -79,8 +80,11 @@ pub(crate) async fn run(controller: &Arc<Controller>) {
 }
 
 async fn keep_advancing(controller: Arc<Controller>) {
+    let mut inspector = Inspector::default();
     loop {
-        rest(advance(&controller).await).await;
+        let work = advance(&controller).await;
+        inspector.tend(&controller);
+        rest(work).await;
         timeout(TICK, controller.rollouts.news.notified())
             .await
             .ok();

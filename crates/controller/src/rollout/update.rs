@@ -11,8 +11,9 @@ use super::entries::{
 use super::machine::Draft;
 use super::stored::Stored;
 use crate::cluster::Cluster;
+use crate::hosts::Hold;
 use crate::intents;
-use crate::store::{Avoid, HostEntry, Intent, Producer, RegistryUpdate, Wish};
+use crate::store::{Avoid, Intent, Producer, RegistryUpdate, Wish};
 use crate::{clock, hosts};
 
 /// An empty update, which commits only if no rollout has changed since.
@@ -47,7 +48,7 @@ pub(super) fn of(cluster: &Cluster, draft: Draft) -> RegistryUpdate {
     }
     for (host, turn) in turns {
         update = close_or_open(cluster, update, stored, &host, turn.stage);
-        update = cordon(cluster, update, &host, stored.turn(&host).stage, turn.stage);
+        update = hold_or_lift(cluster, update, stored, &host, &turn);
         let note = format!("{host} is {:?} in rollout {id}", turn.stage);
         update = update.put(&*turn_id(id, &host), &turn).note(note);
     }
@@ -85,26 +86,27 @@ fn close_or_open(
     }
 }
 
-/// Cordons a host that has gone down and is given up on, because its patch may be bad or may still reboot it.
-/// Only such a cordon is lifted when the host is done after all, in this rollout or another.
-fn cordon(
+/// Holds a host that is given up on after its patch may have begun, because that may be bad or may still reboot it.
+/// The hold is lifted when the host is done after all, in this rollout or another.
+fn hold_or_lift(
     cluster: &Cluster,
     update: RegistryUpdate,
+    rollout: Stored,
     host: &HostName,
-    before: Stage,
-    after: Stage,
+    after: &Turn,
 ) -> RegistryUpdate {
     let Some(entry) = cluster.catalog.hosts.get(host) else {
         return update;
     };
-    let changed = match (before, after) {
-        (_, Stage::Failed) | (Stage::Down | Stage::Patched, Stage::Skipped) if !entry.cordoned => {
-            HostEntry {
-                is_cordoned_for_patch: true,
-                ..hosts::cordoned(cluster, host, entry)
-            }
-        }
-        (_, Stage::Done) if entry.is_cordoned_for_patch => hosts::uncordoned(entry),
+    let before = rollout.turn(host);
+    // An orchestrator need not take a host. After a cancellation, a skip is how an operator says that it has not begun.
+    let may_go_untaken = !rollout.entry.options.exec && !rollout.entry.state.is_final();
+    let may_have_begun = before.has_gone_down() || (before.may_be_patching() && may_go_untaken);
+    let held = || hosts::held_for_patch(cluster, host, entry, after.before.as_ref());
+    let changed = match after.stage {
+        Stage::Failed => held(),
+        Stage::Skipped if may_have_begun => held(),
+        Stage::Done if entry.has(Hold::Patch) => hosts::lifted(entry, &[Hold::Patch]),
         _ => return update,
     };
     update.replace(host, Some(entry), &changed)

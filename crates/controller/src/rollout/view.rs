@@ -184,6 +184,13 @@ fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<Strin
     let facts = || facts(cluster, draft.stored, host);
     let wait = match draft.turn(host).stage {
         Stage::Draining if facts().is_empty => draft.closure().or_else(|| draft.lack_of_place()),
+        Stage::Clearing if draft.turn(host).worker.is_some() => {
+            let id = draft.stored.id();
+            return Some(format!(
+                "the registry has gone back to when it was being patched. If that is over, run \
+                 `tidewater rollout done {id} --host {host}`"
+            ));
+        }
         Stage::Clearing if draft.awaits_report(draft.turn(host)) => {
             let id = draft.stored.id();
             return Some(format!(

@@ -225,10 +225,14 @@ pub(crate) struct HostEntry {
     pub registration: Registration,
     /// The version that the agent last reported.
     pub protocol_version: Version,
+    /// Whether the host has any [`crate::hosts::Hold`].
     pub cordoned: bool,
-    /// Whether the cordon is only for a patch that has failed or was given up, and so ends with any that succeeds.
+    /// Whether a patch's hold is its only one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cordoned_for_patch: bool,
+    /// What the host had before the patch for which it is held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before_patch: Option<crate::rollout::Baseline>,
     /// The drives that take no new copies, although the host does.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,

@@ -21,6 +21,7 @@ mod access;
 mod adoptions;
 mod agent;
 mod attachments;
+mod bad_patches;
 mod batches;
 mod browser;
 mod claims;

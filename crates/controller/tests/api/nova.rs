@@ -55,7 +55,7 @@ impl Cloud {
                 .map(|it| (it.to_string(), Some(host(it))))
                 .collect(),
             hosts_in_all: Some(cluster.agents.len()),
-            ended: BTreeMap::new(),
+            ..NovaReport::default()
         }));
         let (orders, mut bridge) = (Arc::<Mutex<NovaOrders>>::default(), JoinSet::new());
         let request = cluster.request(Method::POST, "/v1/bridge/report");
@@ -277,6 +277,32 @@ async fn a_disk_follows_its_server_once_another_move_has_ended_even_to_a_cordone
         .await;
         cluster.client.complete_move(id).await.unwrap();
         cluster.until_served_by("a", "birch").await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_compute_host_is_safe_only_by_a_survey_that_began_after_the_question() {
+    patiently(async {
+        let cloud = Cloud::start(&[]).await;
+        cloud.report.lock().surveyed_after = Some(Default::default());
+        cloud.edit("ash", |it| it.disabled_by = Some(Disabler::Operator));
+        let is_safe = async || {
+            let host = cloud.cluster.client.host(&name("ash")).await;
+            host.unwrap().safe_to_power_off
+        };
+        let survey = async || {
+            let orders = cloud.orders.lock().clone();
+            if orders.is_survey_due {
+                cloud.report.lock().surveyed_after = orders.stamp;
+            }
+            None
+        };
+        tokio::select! {
+            () = until(survey) => {}
+            () = until(async || is_safe().await.then_some(())) => {}
+        }
+        assert!(!is_safe().await);
     })
     .await;
 }

@@ -181,3 +181,19 @@ async fn the_alert_of_a_cordoned_host_that_has_died_outlasts_its_failover() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn libvirt_does_not_vouch_for_an_idle_client_that_is_none_of_its_machines() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "birch").await;
+        (cluster.agent("ash")).script(|report| _ = report.absent_guests.insert(name("db")));
+        let (client, ash) = (&cluster.client, name("ash"));
+        client
+            .report_domains(&ash, &Default::default())
+            .await
+            .unwrap();
+        until_unsafe(&cluster, "may be idle").await;
+    })
+    .await;
+}

@@ -6,6 +6,7 @@ use tidewater_ownership::AttachMode;
 
 use crate::browser::Browser;
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
+use crate::evacuations;
 
 fn of(hosts: &[&str], options: RolloutOptions) -> StartRollout {
     StartRollout {
@@ -16,7 +17,7 @@ fn of(hosts: &[&str], options: RolloutOptions) -> StartRollout {
     }
 }
 
-async fn start(cluster: &Cluster, hosts: &[&str], options: RolloutOptions) -> String {
+pub(crate) async fn start(cluster: &Cluster, hosts: &[&str], options: RolloutOptions) -> String {
     cluster
         .client
         .start_rollout(&of(hosts, options))
@@ -26,7 +27,7 @@ async fn start(cluster: &Cluster, hosts: &[&str], options: RolloutOptions) -> St
 }
 
 /// Waits until a host of the rollout is in `state`, and returns the first such host.
-async fn host_in(cluster: &Cluster, id: &str, state: RolloutHostState) -> RolloutHost {
+pub(crate) async fn host_in(cluster: &Cluster, id: &str, state: RolloutHostState) -> RolloutHost {
     until(async || {
         cluster
             .client
@@ -326,6 +327,89 @@ async fn behind_a_held_move_the_time_left_is_unknown() {
             is_explained.then_some(shown)
         });
         assert_eq!(shown.await.seconds_left, None);
+    })
+    .await;
+}
+
+async fn take(cluster: &Cluster, id: &str, host: &str) -> Result<Rollout, ClientError> {
+    let request = TakeHost {
+        worker: "test".into(),
+        from: None,
+    };
+    cluster.client.take_host(id, &name(host), &request).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_return_leaves_the_hold_of_a_failed_patch_and_a_later_cordon_is_not_taken_for_it() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, ash) = (&cluster.client, name("ash"));
+        let evacuation = client.evacuate(&evacuations::of("ash")).await.unwrap().id;
+        evacuations::evacuation_until(&cluster, &evacuation, |it| it.state.is_final()).await;
+        let id = start(&cluster, &["ash"], RolloutOptions::default()).await;
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+        let failed = FinishHost {
+            failure: Some("bad".into()),
+            worker: None,
+        };
+        client.finish_host(&id, &ash, &failed).await.unwrap();
+        client
+            .return_evacuation(&evacuation, &Default::default())
+            .await
+            .unwrap();
+        assert!(cluster.host("ash").await.cordoned);
+        until(async || cluster.alert(AlertKind::PatchFailed).await).await;
+
+        client.uncordon_host(&ash).await.unwrap();
+        client.cordon_host(&ash).await.unwrap();
+        until(async || {
+            cluster
+                .alert(AlertKind::PatchFailed)
+                .await
+                .is_none()
+                .then_some(())
+        })
+        .await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ready_host_is_offered_again_after_a_silence_and_is_cordoned_if_it_is_skipped() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        let id = start(&cluster, &["ash"], RolloutOptions::default()).await;
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+        cluster.stop_until_down("ash").await;
+        host_in(&cluster, &id, RolloutHostState::Down).await;
+        cluster.agent("ash").start();
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+        cluster.client.skip_host(&id, &name("ash")).await.unwrap();
+        assert!(cluster.host("ash").await.cordoned);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_rollout_resumes() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), false).await;
+        let options = RolloutOptions {
+            keep_standbys: true,
+            ..Default::default()
+        };
+        let id = start(&cluster, &["birch"], options).await;
+        until(async || take(&cluster, &id, "birch").await.ok()).await;
+        let backup = cluster.backup().await;
+        cluster.restore(Some(&backup)).await;
+        until(async || (!cluster.record("db").await.has_excused_standby()).then_some(())).await;
+        assert_refused(take(&cluster, &id, "birch").await, "paused");
+
+        cluster.client.resume_rollout(&id).await.unwrap();
+        let turn = host_in(&cluster, &id, RolloutHostState::Down).await;
+        assert_eq!(turn.worker.as_deref(), Some("test"));
     })
     .await;
 }

@@ -32,16 +32,18 @@ class Bridge:
         self._hosts: dict[str, Json] = {}
         self._ended: dict[str, str | None] = {}
         self._survey_due = 0.0
+        self._surveyed_after: Json | None = None
 
     def step(self) -> None:
         """Follows the latest orders, and reports. No report is made while Nova cannot be asked."""
         # Orders are used once, so none is followed that an outage has made old.
         orders, self._orders = self._orders or self._report({}, is_complete=False), None
         began, closed = time.monotonic(), set(orders["closed"])
-        if orders["migrations"] or began >= self._survey_due:
+        if orders["migrations"] or orders.get("is_survey_due") or began >= self._survey_due:
             self._api.close_only(closed)
             ended = self._migrations.advance(orders["migrations"], closed)
             self._hosts, self._ended = self._survey.take(closed, self._migrations.refusals()), ended
+            self._surveyed_after = orders.get("stamp")
             # A large cloud's API gets as much rest as work.
             self._survey_due = began + max(IDLE_SURVEY_SECONDS, 2 * (time.monotonic() - began))
         self._orders = self._report_changes(orders["digests"])
@@ -59,7 +61,7 @@ class Bridge:
 
     def _report(self, hosts: Json, is_complete: bool) -> Json:
         total = len(self._hosts) if is_complete else None
-        report = {"hosts": hosts, "hosts_in_all": total, "ended": self._ended}
+        report = {"hosts": hosts, "hosts_in_all": total, "ended": self._ended, "surveyed_after": self._surveyed_after}
         return self._client.call("POST", "bridge/report", report, patience=0, is_idempotent=True)
 
 

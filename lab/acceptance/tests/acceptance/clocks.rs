@@ -183,7 +183,7 @@ fn a_rollout_fills_hosts_that_were_evacuated_before_the_controllers_clock_was_se
             ))?;
         }
 
-        cluster.operate("rollout start --host ash --max-out 1 --return --exec true")?;
+        cluster.operate("rollout start --host ash --max-out 1 --return --no-reboot --exec true")?;
 
         for (disk, host) in HOMES {
             assert_eq!(

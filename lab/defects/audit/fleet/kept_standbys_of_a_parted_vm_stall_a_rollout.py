@@ -10,6 +10,6 @@ tw('vm protect web --to birch --sync')
 await_('the standbys', lambda: all((it := show(disk)['standby'])['can_promote'] and it['state'] == 'current' for disk in 'ab'))
 if not IS_CONTROL: tw('standby promote a'); time.sleep(1)
 dry = run('rollout start --all --max-out 2 --keep-standbys --dry-run').returncode
-real = run('rollout start --all --max-out 2 --keep-standbys --exec true', 30).returncode
+real = run('rollout start --all --max-out 2 --keep-standbys --no-reboot --exec true', 30).returncode
 say(f'rollout show {tw("rollout list")[0]["id"]}'); say('disk list')
 verdict(real and not dry, 'the dry run exits 0, but the rollout has stalled', f'the dry run exits {dry}, and the rollout {real}')

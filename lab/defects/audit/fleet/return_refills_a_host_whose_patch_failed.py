@@ -6,7 +6,7 @@ from fleet_rig import *
 add_host('ash', rack='south'); add_host('birch', rack='south'); add_host('cedar', rack='north')
 start_controller(); fill('db', 'ash', 4)
 evacuation = tw('evacuate --rack south --wait')['id']
-rollout = tw(f"""rollout start --rack south --max-out 2 --canary 0 --max-failures 1 --exec 'test $TIDEWATER_HOST != {"none" if IS_CONTROL else "ash"}'""")['id']
+rollout = tw(f"""rollout start --rack south --max-out 2 --canary 0 --max-failures 1 --no-reboot --exec 'test $TIDEWATER_HOST != {"none" if IS_CONTROL else "ash"}'""")['id']
 time.sleep(2); say('alerts'); say(f'evacuation return {evacuation} --wait', 15); time.sleep(2); say('alerts')
 state = turn(rollout, 'ash')['state']
 verdict(state == 'failed' and (owner('db') == 'ash' or not host('ash')['cordoned']), f'ash has failed its patch, but is uncordoned, and db is on {owner("db")}', f'ash is {state}, and db is on {owner("db")}')

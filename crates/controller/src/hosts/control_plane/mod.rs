@@ -14,6 +14,7 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Revision;
 
 pub(crate) use self::survey::run;
+use super::cordons::{Hold, may_be_held_for_patch};
 use super::power_off::{Obstacle, local_obstacles};
 use crate::clock;
 use crate::cluster::Cluster;
@@ -197,7 +198,7 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
         Some(other) if cluster.catalog.rollouts.is_patching(other) => {
             format!("{other} is being patched")
         }
-        Some(other) if has_failed(cluster, other) => format!("{other} has failed its patch, and is neither done nor skipped"),
+        Some(other) if has_failed(cluster, other) => format!("{other} has failed its patch or was skipped in it, and is neither done nor uncordoned"),
         Some(other) if seat.is_working && matches!(rank(cluster, other).0, Claim::Answer | Claim::Question) => format!(
             "{other} was called safe first (that holds for ten minutes, or until it is rebooted or uncordoned)"
         ),
@@ -234,12 +235,12 @@ fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> 
                 .stopped_without(name, |seat| seat.is_lost_with(&going))
                 .is_none()
         };
-        // A new leader may not have heard yet from a host that the last one has called safe.
-        let is_unheard = claim == Claim::Answer && cluster.host_status(name).is_none();
-        if claim == Claim::Place
+        // A host that was called safe may be shutting down, or may not have reported to this leader yet.
+        let is_silent = claim == Claim::Answer && !cluster.is_up(name);
+        if matches!(claim, Claim::Patch | Claim::Place)
             || (other < rank(cluster, host)
                 && can_be_spared()
-                && (is_unheard || could_go(cluster, name)))
+                && (is_silent || could_go(cluster, name)))
         {
             going.push(name);
         }
@@ -250,10 +251,12 @@ fn going_before<'a>(cluster: &'a Cluster, host: &HostName) -> Vec<&'a HostName> 
 /// How strong a host's claim is to be the one that goes down, from the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
-    /// A rollout has given it a place, which cannot be taken back.
-    Place,
+    /// It has been handed out, which cannot be taken back.
+    Patch,
     /// It has been called safe, and somebody may be acting on that. This is stored, so it outlasts the leader.
     Answer,
+    /// A rollout has given it a place, and is about to hand it out.
+    Place,
     /// Somebody has asked whether it is safe.
     Question,
     /// A host that stays cordoned for good must not hold the others up.
@@ -264,13 +267,12 @@ enum Claim {
 
 fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostName) {
     let claim = match cluster.catalog.rollouts.turn_of(host) {
+        Some(turn) if turn.may_be_patching() => Claim::Patch,
+        _ if has_failed(cluster, host) => Claim::Patch,
         Some(turn) if turn.stage.has_place() => Claim::Place,
+        _ if counts(cluster, host, answered(cluster, host)) => Claim::Answer,
         Some(_) => Claim::Draining,
-        None if has_failed(cluster, host) => Claim::Place,
-        None if counts(cluster, host, answered(cluster, host)) => Claim::Answer,
-        None if counts(cluster, host, cluster.fleet.power_off_questions.get(host)) => {
-            Claim::Question
-        }
+        None if is_asked_about(cluster, host) => Claim::Question,
         None if cluster
             .catalog
             .hosts
@@ -290,13 +292,35 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
     (claim, place.unwrap_or(usize::MAX), host)
 }
 
-/// Whether `host` has failed in a rollout that goes on. A command that has timed out may yet reboot it.
+/// Whether `host` is held for a patch that was given up. A command that has timed out may yet reboot it.
 fn has_failed(cluster: &Cluster, host: &HostName) -> bool {
-    cluster
-        .catalog
-        .rollouts
-        .active()
-        .any(|it| it.turn(host).stage == Stage::Failed)
+    let has_failed_turn =
+        || (cluster.catalog.rollouts.active()).any(|it| it.turn(host).stage == Stage::Failed);
+    (cluster.catalog.hosts.get(host)).is_some_and(|it| it.has(Hold::Patch))
+        || (may_be_held_for_patch(cluster, host) && has_failed_turn())
+}
+
+/// Whether `host` would be drained in vain, because `rollout` has yet to patch another host that stands before it.
+pub(crate) fn must_let_another_go(cluster: &Cluster, rollout: Stored, host: &HostName) -> bool {
+    let plane = &cluster.fleet.control_plane;
+    let counts_as_gone = |host| rank(cluster, host).0 <= Claim::Answer;
+    let is_next = |other| {
+        rollout.parts.roster.contains(other)
+            && rollout.turn(other).stage == Stage::Waiting
+            && cluster.is_up(other)
+            && counts_as_gone(other)
+    };
+    plane.has_seat(host) && !counts_as_gone(host) && plane.hosts().into_iter().any(is_next)
+}
+
+/// Whether somebody waits to hear that `host` is safe. That does not put it before the other hosts of its rollout.
+fn is_asked_about(cluster: &Cluster, host: &HostName) -> bool {
+    let is_due = |it: Stored| {
+        it.parts.roster.contains(host)
+            && matches!(it.turn(host).stage, Stage::Waiting | Stage::Done)
+    };
+    counts(cluster, host, cluster.fleet.power_off_questions.get(host))
+        && !cluster.catalog.rollouts.active().any(is_due)
 }
 
 /// That somebody has asked whether one host is safe to power off.
@@ -344,11 +368,11 @@ pub(crate) fn note_answer(cluster: &Cluster, host: &HostName) -> Option<Registry
     Some(cluster.new_update().replace(host, Some(entry), &noted))
 }
 
-/// Whether a question that was `asked` about `host` still counts. None does if rebooting the host is a rollout's job.
+/// Whether a question that was `asked` about `host` still counts. A rollout that has patched the host since has ended it.
 fn counts(cluster: &Cluster, host: &HostName, asked: Option<&Question>) -> bool {
-    let is_due = |it: Stored| {
-        it.parts.roster.contains(host)
-            && matches!(it.turn(host).stage, Stage::Waiting | Stage::Done)
+    let is_patched_since = |at| {
+        let mut turns = cluster.catalog.rollouts.all().map(|it| it.turn(host));
+        turns.any(|it| it.stage == Stage::Done && it.times.ended_at > Some(at))
     };
     asked
         .zip(cluster.catalog.hosts.get(host))
@@ -356,7 +380,7 @@ fn counts(cluster: &Cluster, host: &HostName, asked: Option<&Question>) -> bool 
             clock::age(then.at) < Question::LIFETIME
                 && (cluster.host_status(host)).is_none_or(|it| it.incarnation == then.incarnation)
                 && (entry.cordoned || !then.is_cordoned)
-                && !cluster.catalog.rollouts.active().any(is_due)
+                && !is_patched_since(then.at)
         })
 }
 

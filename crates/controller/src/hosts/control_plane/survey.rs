@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidewater_api::wire::base_url;
+use tidewater_api::wire::{base_url, http_client_with};
 use tidewater_ownership::HostName;
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +23,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) async fn run(controller: &Controller) {
     // Locating the seats takes a look at every host, so it is repeated only once some address has changed.
     let (mut located_for, mut seats) = (None, Vec::new());
+    // An open connection outlasts an expired certificate or a closed port, and no client could use such a controller.
+    let client = http_client_with(&controller.security, |it| it.pool_max_idle_per_host(0));
     loop {
         let changes = controller
             .read_briefly(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
@@ -42,7 +44,13 @@ pub(crate) async fn run(controller: &Controller) {
                 publish(controller, &plane);
             }
             plane.probed = Some(controller.read_briefly(|it| (it.now, it.catalog.revision)));
-            join_all(plane.seats.iter_mut().map(|seat| probe(controller, seat))).await;
+            join_all(
+                plane
+                    .seats
+                    .iter_mut()
+                    .map(|seat| probe(controller, &client, seat)),
+            )
+            .await;
             plane.line = controller.read(|cluster| line(cluster, &plane));
         }
         publish(controller, &plane);
@@ -145,7 +153,7 @@ fn addresses<'a>(cluster: &'a Cluster, host: &HostName) -> &'a [IpAddr] {
     reported.or_else(stored).map_or(&[], Vec::as_slice)
 }
 
-async fn probe(controller: &Controller, seat: &mut Seat) {
+async fn probe(controller: &Controller, client: &reqwest::Client, seat: &mut Seat) {
     let answers = async {
         match seat.service {
             Service::Etcd => {
@@ -158,8 +166,7 @@ async fn probe(controller: &Controller, seat: &mut Seat) {
             Service::Controller if seat.address == controller.address => true,
             Service::Controller => {
                 let url = format!("{}/healthz", base_url(&seat.address, &controller.security));
-                controller
-                    .peers
+                client
                     .get(url)
                     .send()
                     .await

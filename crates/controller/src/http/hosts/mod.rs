@@ -18,6 +18,7 @@ use utoipa_axum::routes;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::ApiError;
+use crate::hosts::Hold;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::{checks, hosts};
 
@@ -76,8 +77,14 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
     }
     let asked_at = controller.read(|cluster| cluster.now);
     let is_unsafe = |cluster: &Cluster| hosts::power_off_obstacles(cluster, &host).next().is_some();
+    let needs_nova = controller.read(|it| it.nova_host(&host).is_some() && !is_unsafe(it));
+    let nova_asked_at = match needs_nova {
+        true => controller.state.write().fleet.ask_nova(&host),
+        false => asked_at,
+    };
     let has_reported = |cluster: &Cluster| {
         cluster.has_reported_since(&host, asked_at)
+            && cluster.has_asked_nova_since(&host, nova_asked_at)
             && cluster.fleet.control_plane.is_probed_after(&host, asked_at)
     };
     let report =
@@ -89,7 +96,10 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
                 Ok(Ok(_))
             )
     };
-    let (_, is_surveyed) = tokio::join!(report, survey);
+    let (is_answered, is_surveyed) = tokio::join!(report, survey);
+    if needs_nova && is_answered {
+        controller.state.write().fleet.close_nova_question(&host);
+    }
     let note = |cluster: &Cluster| hosts::control_plane::note_answer(cluster, &host);
     if let Some(update) = controller.read(|cluster| note(cluster).filter(|_| !is_unsafe(cluster))) {
         controller.commit_all(vec![update], "power-off").await?;
@@ -100,7 +110,10 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
         let is_current =
             has_reported(cluster) && (is_surveyed || !hosts::has_libvirt(cluster, &host));
         if unsafe_reasons.is_empty() && (!is_current || note(cluster).is_some()) {
-            unsafe_reasons.push("its next report is late".to_owned());
+            unsafe_reasons.push(match cluster.has_asked_nova_since(&host, nova_asked_at) {
+                true => "its next report is late".to_owned(),
+                false => "tidewater-bridge has yet to ask Nova again what runs there".to_owned(),
+            });
         }
         Ok(Host {
             safe_to_power_off: unsafe_reasons.is_empty(),
@@ -130,6 +143,7 @@ async fn uncordon_host(
     Extension(caller): Extension<Caller>,
     Path(host): Path<HostName>,
 ) -> Reply<Host> {
+    (controller.state.write().fleet.power_off_questions).remove(&host);
     set_cordon(&controller, &caller, &host, false).await
 }
 
@@ -154,7 +168,7 @@ async fn set_cordon(
         }
         let changed = match cordoned {
             true => hosts::cordoned(cluster, host, entry),
-            false => hosts::uncordoned(entry),
+            false => hosts::lifted(entry, &[Hold::Operator, Hold::Patch]),
         };
         let note = format!(
             "{host} is {}",

@@ -44,7 +44,7 @@ impl Draft<'_> {
             (Stage::Down, Some(other)) if !is_free => Some(format!("{other} has taken it")),
             (Stage::Patched, _) => Some("it has been patched".to_owned()),
             (Stage::Ready | Stage::Down, _) if !facts.is_safe => Some(hindrance()),
-            (Stage::Ready | Stage::Down, _) => self.closure().filter(|_| !is_repeat),
+            (Stage::Ready | Stage::Down, _) => self.closure(),
             (stage, _) => Some(self.closure().unwrap_or(format!("it is {}", stage.shown()))),
         };
         if let Some(why) = refusal {
@@ -54,9 +54,9 @@ impl Draft<'_> {
         }
         if !is_repeat {
             let now = self.now;
-            let turn = self.enter(host, Stage::Down);
+            let turn = self.enter_unpatched(host, Stage::Down, &facts);
             turn.worker = Some(request.worker.clone());
-            (turn.times.down_at, turn.before) = (Some(now), Some(facts.baseline));
+            turn.times.down_at = Some(now);
         }
         Ok(())
     }
@@ -89,7 +89,8 @@ impl Draft<'_> {
             (Stage::Failed, None) => match facts.lack {
                 Some(lack) => {
                     return Err(ApiError::conflict(format!(
-                        "{host} has failed, and is not back: {lack}"
+                        "{host} has failed, and is not back: {lack}. If that is as you want it, run \
+                         `tidewater rollout skip {id} --host {host}` and `tidewater host uncordon {host}`"
                     )));
                 }
                 None => _ = self.enter(host, Stage::Done),
@@ -133,11 +134,13 @@ impl Draft<'_> {
                 )));
             }
             Stage::Failed | Stage::Skipped => _ = self.enter(host, Stage::Waiting),
-            Stage::Down | Stage::Patched => {
+            _ if self.turn(host).has_gone_down() => {
                 let turn = self.enter(host, Stage::Clearing);
                 (turn.worker, turn.times.down_at) = (None, None);
+                // An earlier try's reboot does not count for the next.
+                turn.before.iter_mut().for_each(|it| it.boot = 0);
             }
-            Stage::Waiting | Stage::Draining | Stage::Clearing | Stage::Ready => {}
+            _ => {}
         }
         Ok(())
     }

@@ -12,6 +12,7 @@
 //! - A host is handed out only while the rollout runs, a window is open, and nothing depends on the host.
 //! - A host that was ever ready keeps its place until it is back, has failed, or an operator says otherwise. An
 //!   orchestrator need not say that it has begun to patch it, so not even a cancellation opens it at once.
+//! - A host is done only if it has all that it had before its first patch. No step lowers that baseline.
 
 mod commands;
 #[cfg(test)]
@@ -24,7 +25,8 @@ use tidewater_api::units::show_seconds;
 use tidewater_api::{RolloutState, TurnTimes};
 use tidewater_ownership::HostName;
 
-use super::entries::{Baseline, RolloutEntry, Stage, Turn};
+use super::baseline::Baseline;
+use super::entries::{RolloutEntry, Stage, Turn};
 use super::stored::Stored;
 
 /// How many turns one step may change. Each takes up to four of a transaction's 127 operations.
@@ -49,7 +51,10 @@ pub(crate) struct Facts {
     pub is_off: bool,
     /// What the host lacks of what it had before it went down.
     pub lack: Option<&'static str>,
+    /// What works on it now.
     pub baseline: Baseline,
+    /// What it had before an earlier patch, for which it is still held.
+    pub before_failure: Option<Baseline>,
 }
 
 /// One step of a rollout, which is stored as a whole or not at all.
@@ -106,8 +111,16 @@ impl<'a> Draft<'a> {
             }
         }
         if !stage.has_place() {
-            (turn.ready_at, turn.worker, turn.before, turn.error) = (None, None, None, None);
+            (turn.ready_at, turn.worker, turn.error) = (None, None, None);
         }
+        turn
+    }
+
+    /// Like [`Self::enter`], for a host that has yet to be patched. Its baseline takes in what the host has now.
+    fn enter_unpatched(&mut self, host: &HostName, stage: Stage, facts: &Facts) -> &mut Turn {
+        let turn = self.enter(host, stage);
+        let first = turn.before.as_ref().or(facts.before_failure.as_ref());
+        turn.before = Some(first.unwrap_or(&facts.baseline).renewed(&facts.baseline));
         turn
     }
 
@@ -167,7 +180,9 @@ impl<'a> Draft<'a> {
         let options = &self.entry.options;
         let is_recent =
             |at| self.now.duration_since(at).as_secs_f64() <= options.host_timeout_seconds;
-        turn.may_be_patching() && !options.exec && self.entry.ended_at.is_some_and(is_recent)
+        turn.may_be_patching()
+            && (!options.exec || turn.worker.is_some())
+            && self.entry.ended_at.is_some_and(is_recent)
     }
 
     /// Ends the rollout if every host has had its turn. The caller must know that no move is still to come.
@@ -198,10 +213,19 @@ impl<'a> Draft<'a> {
         let since = |moment: Option<Timestamp>| moment.map(|at| self.now.duration_since(at));
         let timeout = self.entry.options.host_timeout_seconds;
         let is_late = facts.has_listened
-            && since(turn.times.down_at).is_some_and(|it| it.as_secs_f64() > timeout);
+            && since(turn.times.down_at.max(turn.ready_at))
+                .is_some_and(|it| it.as_secs_f64() > timeout);
+        let boot = turn.before.as_ref().map_or(0, |it| it.boot);
         let next = match turn.stage {
             _ if facts.is_removed => Stage::Skipped,
             Stage::Patched if facts.is_current && facts.lack.is_none() => Stage::Done,
+            // Only its silence had suggested a patch, and it has not rebooted.
+            Stage::Down
+                if turn.worker.is_none() && facts.is_safe && boot == facts.baseline.boot =>
+            {
+                self.enter(host, Stage::Clearing).times.down_at = None;
+                return;
+            }
             Stage::Down | Stage::Patched if is_late => {
                 let lack = facts.lack.unwrap_or(match turn.stage {
                     Stage::Down => "nobody has said that it was patched",
@@ -231,17 +255,31 @@ impl<'a> Draft<'a> {
                     "nobody has patched {host}, which was ready for {UNTAKEN_MAX:#}"
                 ));
             }
-            Stage::Clearing if facts.is_safe && facts.is_current && is_open() => Stage::Ready,
+            Stage::Clearing if facts.is_safe && facts.is_current && is_open() => {
+                return self.offer(host, turn, &facts);
+            }
             Stage::Clearing if !turn.may_be_patching() && facts.has_listened && !facts.is_empty => {
                 Stage::Draining
             }
             Stage::Draining if facts.is_empty && self.lack_of_place().is_none() && is_open() => {
-                self.enter(host, Stage::Clearing).before = Some(facts.baseline);
+                self.enter_unpatched(host, Stage::Clearing, &facts);
                 return;
             }
             _ => return,
         };
         self.enter(host, next);
+    }
+
+    /// Lets a host that has been cleared go down.
+    fn offer(&mut self, host: &HostName, turn: &Turn, facts: &Facts) {
+        if turn.worker.is_some() {
+            // The turn was in doubt. Its worker may still be at work, and gets the whole timeout again.
+            self.enter(host, Stage::Down).ready_at = Some(self.now);
+        } else if turn.may_be_patching() && turn.before.as_ref().is_some_and(|it| it.boot != 0) {
+            self.enter(host, Stage::Ready);
+        } else {
+            self.enter_unpatched(host, Stage::Ready, facts);
+        }
     }
 
     fn fail(&mut self, host: &HostName, why: String) {

@@ -70,11 +70,15 @@ pub(crate) struct Start {
     /// Bring every VM back to the host where it began
     #[arg(long = "return")]
     returns: bool,
-    // Off by default. A command may then return before its reboot has begun. It is off because not every patch needs
-    // a reboot. Turn it on for every one that does. See journal/rollout.md.
+    // Off by default, because not every patch reboots. With --exec, either this flag or the next must be given. See
+    // journal/bugs/host-is-done-before-its-delayed-reboot.md.
     /// Count a host as back only once its kernel has booted again
-    #[arg(long)]
+    #[arg(long, group = "reboot")]
     expect_reboot: bool,
+    // Off by default. It states a fact about the command, so there is no gain to measure.
+    /// Say that no reboot is still to come when the command of --exec ends
+    #[arg(long, group = "reboot")]
+    no_reboot: bool,
     // Off by default. One order then patches a cluster that has a single controller. It is off because no guest can
     // start, move or fail over during that host's reboot. Turn it on if you accept that. See
     // journal/rollout-quorum.md.
@@ -87,8 +91,8 @@ pub(crate) struct Start {
     /// Run this for each host that is ready. Exit 0 means that the host was patched
     ///
     /// It is run by `sh -c`, for several hosts at a time, with TIDEWATER_HOST and TIDEWATER_ROLLOUT set. It is never
-    /// interrupted, even if this command is. Implies --wait.
-    #[arg(long, value_name = "CMD", value_parser = shell_command)]
+    /// interrupted, even if this command is. Implies --wait, and needs --expect-reboot or --no-reboot.
+    #[arg(long, value_name = "CMD", value_parser = shell_command, requires = "reboot")]
     pub(super) exec: Option<String>,
     // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
     // because the command then patches nothing. Turn it on when planning maintenance. See journal/rollout.md.

@@ -80,6 +80,63 @@ fn only_one_of_three_hosts_with_etcd_is_ever_safe_or_down() -> Result<()> {
             until_blocked(cluster, "has failed its patch")?;
             steer(cluster, "cancel")?;
             ensure!(finish(worker)?.0 == Some(1) && patches.begun()?.len() == 4);
+
+            // That outlasts its rollout, and so the next one begins with that host.
+            let worker = patches.worker("start --all --max-out 1")?;
+            ensure!(patches.nth(4)? == patches.nth(3)?);
+            (4..7).try_for_each(|number| patches.end(&patches.nth(number)?, 0))?;
+            ensure!(finish(worker)?.0 == Some(0));
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn a_member_counts_as_gone_whichever_order_has_let_it_go() -> Result<()> {
+    run_scenario(
+        three_hosts()?.store(tidewater_rig::Store::Etcd { members: 3 }),
+        |cluster| {
+            MACHINES
+                .iter()
+                .try_for_each(|(host, member)| share_machine(cluster, host, member))?;
+            cluster.operate("rollout start --host ash --max-out 1")?;
+            until(cluster, "ash", |it| hosts_in(it, &["ready"]) == ["ash"])?;
+            steer(cluster, "skip --host ash")?;
+            cluster.operate("rollout start --host birch,cedar --max-out 1")?;
+            until_blocked(cluster, "ash has failed its patch or was skipped")?;
+
+            cluster.operate("host uncordon ash")?;
+            let shown = until(cluster, "a host", |it| hosts_in(it, &["ready"]).len() == 1)?;
+            let first = hosts_in(&shown, &["ready"])[0];
+            steer(cluster, "pause")?;
+            steer(cluster, &format!("done --host {first}"))?;
+            until(cluster, "its end", |it| hosts_in(it, &["done"]) == [first])?;
+            cluster.operate(&format!("host wait {first} --safe"))?;
+            steer(cluster, "resume")?;
+            until_blocked(cluster, &format!("{first} was called safe first")).map(drop)
+        },
+    )
+}
+
+#[test]
+fn a_canary_whose_member_stays_dead_fails_at_every_try() -> Result<()> {
+    run_scenario(
+        three_hosts()?.store(tidewater_rig::Store::Etcd { members: 3 }),
+        |cluster| {
+            share_machine(cluster, "ash", "etcd-0")?;
+            cluster.operate("rollout start --host ash --max-out 1 --host-timeout 3s")?;
+            for _ in 0..2 {
+                wait_for("its turn", TIMEOUT, || steer(cluster, "take --host ash"))?;
+                cluster.node("etcd-0").kill();
+                // The host may have timed out already.
+                steer(cluster, "done --host ash").ok();
+                let shown = until(cluster, "the end", |it| it["state"] != "running")?;
+                ensure!(shown["state"] == "halted", "{shown}");
+                let late = format!("rollout done {} --host ash", latest_id(cluster)?);
+                ensure!(cluster.refusal(&late)?.contains("member of etcd"));
+                steer(cluster, "retry --host ash")?;
+                steer(cluster, "resume")?;
+            }
             Ok(())
         },
     )
@@ -146,7 +203,7 @@ fn the_host_of_the_only_controller_is_patched_only_if_that_is_allowed_and_then_l
                 .refusal("rollout start --all --max-out 3 --dry-run")?
                 .contains("the only controller"))
         })?;
-        let worker = cluster.begin("rollout start --all --max-out 3 --exec true")?;
+        let worker = cluster.begin("rollout start --all --max-out 3 --no-reboot --exec true")?;
         until(cluster, "the others", |it| {
             hosts_in(it, &["done"]) == ["birch", "cedar"]
         })?;

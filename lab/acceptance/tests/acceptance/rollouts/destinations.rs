@@ -14,7 +14,8 @@ fn a_disk_goes_elsewhere_if_its_destination_dies_for_good() -> Result<()> {
         let guest = cluster.small_disk("db", "ash")?;
         // At this rate the move cannot end before the fault.
         cluster.operate("rack set north --uplink 100Kbit")?;
-        let order = cluster.begin("rollout start --host ash --max-out 1 --exec true --wait")?;
+        let order =
+            cluster.begin("rollout start --host ash --max-out 1 --no-reboot --exec true --wait")?;
         let first = active_move(cluster)?.to.context("no destination")?;
         cluster.node(&first).kill();
         cluster.operate("rack set north --uplink 10Gbit")?;

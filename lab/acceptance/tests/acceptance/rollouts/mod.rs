@@ -41,6 +41,7 @@ impl<'a> Patches<'a> {
         let mut worker = self.cluster.cli().command(&["rollout"]);
         worker
             .args(words(line))
+            .args(line.starts_with("start").then_some("--no-reboot"))
             .args(["--json", "--exec", &command]);
         Ok(worker.stdout(Stdio::piped()).spawn()?)
     }

@@ -127,7 +127,7 @@ fn a_host_runs_its_own_script_once_in_each_turn_and_never_for_an_operators_comma
             .arg(&state);
         let _patcher = cluster.sandbox().spawn("patcher", &mut patcher)?;
 
-        cluster.operate("rollout start --host ash --max-out 1 --exec true")?;
+        cluster.operate("rollout start --host ash --max-out 1 --no-reboot --exec true")?;
         let halt = cluster.refusal("rollout start --host ash --max-out 1 --wait")?;
         ensure!(halt.contains("patch ended with exit status: 1"), halt);
         steer(cluster, "retry --host ash")?;
@@ -159,5 +159,15 @@ fn a_rollout_that_has_expired_leaves_nothing_in_the_registry() -> Result<()> {
                 .keys()
                 .any(|key| key.contains(&id)))
         })
+    })
+}
+
+#[test]
+fn a_command_is_refused_unless_it_is_known_whether_a_reboot_follows() -> Result<()> {
+    with_cluster(|cluster| {
+        let line = words("rollout start --all --max-out 1 --exec true");
+        let output = cluster.cli().command(&line).output()?;
+        ensure!(output.status.code() == Some(2) && latest(cluster).is_err());
+        Ok(())
     })
 }

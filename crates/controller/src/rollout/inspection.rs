@@ -1,0 +1,147 @@
+//! Gathers new evidence about a host that is about to be handed out, or to be called done.
+//!
+//! No report shows that an empty host can be reached, because nobody connects to it. So the leader tries that itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ownership::HostName;
+use tidewater_registry::Revision;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::entries::Stage;
+use super::facts::are_witnesses_heard;
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::{Seconds, UP_SECONDS};
+
+/// A port that takes longer than this to answer is closed. It allows for one lost packet.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause between two tries of one port. It is a judgement.
+const INTERVAL_SECONDS: Seconds = 0.5;
+
+/// The latest look that this leader has had at a host.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Inspection {
+    /// The version of the host's turn.
+    pub(super) turn: Revision,
+    /// When the leader first looked at the host in that turn. Only later reports count.
+    pub(super) began: Seconds,
+    pub(super) is_port_open: bool,
+    ended: Seconds,
+}
+
+/// The inspections that are under way.
+#[derive(Debug, Default)]
+pub(super) struct Inspector {
+    hosts: BTreeSet<HostName>,
+    tasks: JoinSet<HostName>,
+}
+
+impl Inspector {
+    /// Begins to inspect each host whose turn waits for evidence.
+    pub(super) fn tend(&mut self, controller: &Arc<Controller>) {
+        while let Some(Ok(host)) = self.tasks.try_join_next() {
+            self.hosts.remove(&host);
+        }
+        for (host, turn) in controller.read_briefly(due) {
+            if self.hosts.insert(host.clone()) {
+                let controller = Arc::clone(controller);
+                self.tasks.spawn(async move {
+                    inspect(&controller, &host, turn).await;
+                    host
+                });
+            }
+        }
+    }
+}
+
+fn due(cluster: &Cluster) -> Vec<(HostName, Revision)> {
+    let rollouts = &cluster.catalog.rollouts;
+    let hosts = rollouts.active().flat_map(|it| it.hosts_in(Stage::PLACED));
+    let awaited = hosts.filter_map(|host| Some((host.clone(), rollouts.awaited_report(host)?)));
+    let is_due = |(host, turn): &(HostName, Revision)| {
+        (cluster.fleet.inspections.get(host))
+            .is_none_or(|it| it.turn != *turn || cluster.now - it.ended >= INTERVAL_SECONDS)
+    };
+    awaited.filter(is_due).collect()
+}
+
+async fn inspect(controller: &Controller, host: &HostName, turn: Revision) {
+    let (now, address) = controller.read_briefly(|cluster| {
+        let is_identified = cluster
+            .host_status(host)
+            .is_some_and(|it| it.agent.is_some());
+        let entry = cluster.catalog.hosts.get(host).filter(|_| is_identified);
+        let address = entry.map(|it| it.registration.peer_address.clone());
+        (cluster.is_up(host).then_some(cluster.now), address)
+    });
+    let Some(now) = now else { return };
+    let is_port_open = match address {
+        Some(address) => matches!(
+            timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await,
+            Ok(Ok(_))
+        ),
+        None => false,
+    };
+    let fleet = &mut controller.state.write().fleet;
+    let earlier = fleet
+        .inspections
+        .get(host)
+        .copied()
+        .filter(|it| it.turn == turn);
+    if earlier.is_none() {
+        fleet.close_nova_question(host);
+        fleet.ask_nova(host);
+    }
+    let inspection = Inspection {
+        turn,
+        // The fleet's clock may have started anew meanwhile.
+        began: earlier.map_or(now.min(fleet.now()), |it| it.began),
+        is_port_open,
+        ended: fleet.now(),
+    };
+    fleet.inspections.insert(host.clone(), inspection);
+    controller.rollouts.news.notify_one();
+}
+
+/// Renews the evidence about `host`, if it has failed in the rollout `id`. Such a host is called done by a request
+/// alone, and so must not be judged by what was known before that request.
+pub(crate) async fn inspect_if_failed(
+    controller: &Controller,
+    id: &str,
+    host: &HostName,
+) -> ApiResult<()> {
+    let failed = controller.read_briefly(|cluster| {
+        let turn = cluster
+            .catalog
+            .rollouts
+            .get(id)
+            .ok()?
+            .parts
+            .turns
+            .get(host)?;
+        (turn.stage == Stage::Failed).then_some(turn.version)
+    });
+    let Some(turn) = failed else {
+        return Ok(());
+    };
+    controller.await_hosts().await;
+    controller.state.write().fleet.inspections.remove(host);
+    inspect(controller, host, turn).await;
+    let since = controller.read_briefly(|cluster| cluster.now);
+    let patience = Duration::from_secs_f64(UP_SECONDS);
+    match controller
+        .wait_at_most(patience, |it| are_witnesses_heard(it, host, since))
+        .await
+    {
+        true => Ok(()),
+        false => Err(ApiError::unavailable(format!(
+            "the next report about {host} is late"
+        ))),
+    }
+}

@@ -1,0 +1,20 @@
+# A compute host was safe on an old survey of Nova
+
+Date: 2027-01-09. Found by: a review of the documented limits. Status: fixed, but for the moment named below.
+
+## How it showed
+
+For a minute after the bridge had died, a host was called safe whatever Nova had started there since.
+
+## Cause
+
+Any report of the last 60 s counted, and a report did not say when Nova had been asked.
+
+## Fix
+
+The orders carry the leader's time, and a report names the one after which its survey began. `host wait --safe` and a rollout need a survey that began after their question, and ask for one at once.
+Of a bridge of version 10, only a later report is demanded. The moment between the scheduler's choice of a host and its claim in Placement is still not covered, because Nova shows it to nobody.
+
+## Test
+
+`nova::a_compute_host_is_safe_only_by_a_survey_that_began_after_the_question`.

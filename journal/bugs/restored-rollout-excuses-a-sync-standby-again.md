@@ -1,0 +1,19 @@
+# A restored rollout excused a sync standby again
+
+Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: fixed.
+
+## How it showed
+
+A backup from within a turn was restored. A sound standby was excused, and a failover was refused.
+
+## Cause
+
+The restored turn said that its host was down, and was believed.
+
+## Fix
+
+A restore puts each such turn back to the stage before `ready`, with its worker and its place. No standby is excused until the rollout is resumed, and `blocked_by` says how to end the turn.
+
+## Test
+
+`rollouts::a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_rollout_resumes`.
