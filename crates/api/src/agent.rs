@@ -588,6 +588,10 @@ pub struct CopyReport {
     /// The kind of that error, if the copy is open. An agent of version 10 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fault_kind: Option<FaultKind>,
+    /// The blocks of 4 KiB that the copy cannot read, in order. Those that an earlier copy has lost are no fault of
+    /// this one's. An agent of version 10 does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreadable_blocks: Vec<std::ops::Range<u64>>,
     /// The latest of the [`Orders::examinations`] of this copy whose findings this report has, or the default
     /// timestamp before the first. It is absent if the copy is not open, and from an agent of version 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -595,6 +599,14 @@ pub struct CopyReport {
 }
 
 impl CopyReport {
+    /// Says how much the copy cannot read, and where that begins, if there is anything.
+    pub fn describe_unreadable(&self) -> Option<String> {
+        let offset = u128::from(self.unreadable_blocks.first()?.start) * 4096;
+        let blocks = (self.unreadable_blocks.iter()).map(|it| it.end.saturating_sub(it.start));
+        let bytes = blocks.map(u128::from).sum::<u128>() * 4096;
+        Some(format!("{bytes} bytes from byte {offset} on"))
+    }
+
     /// The kind and the text of the copy's error, if it has one.
     pub fn fault(&self) -> Option<(FaultKind, &str)> {
         let kind = self.fault_kind.unwrap_or(FaultKind::FailedWork);

@@ -87,6 +87,9 @@ impl Version {
     /// failed patch beside an operator's cordon.
     pub const PATCH_BASELINES: Self = Self(11);
 
+    /// The first version in which an image may have marks for lost sectors, and a replica asks for what it cannot read.
+    pub const LOST_BLOCKS: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

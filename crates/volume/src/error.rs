@@ -115,7 +115,16 @@ pub enum VolumeError {
     /// A standby has dropped damaged files, which held writes of the stream that is running.
     #[error("the standby's staged writes were damaged, so it must be compared with the owner")]
     StagingDropped,
-    /// A standby cannot read a block that it needs, and has not yet taken that for a bad sector.
+    /// A replica was sent the mark of a lost sector, for a block of which it has a version.
+    #[error(
+        "the owner has lost the block at byte {offset}, and this copy keeps what may be the last version of it. \
+         Have the guest write that block, or else abort this move or remove this standby"
+    )]
+    HasLostBlock {
+        /// Where the block starts in the disk.
+        offset: u64,
+    },
+    /// A copy cannot read a block that it needs, and has not yet taken that for a bad sector.
     #[error(
         "the drive cannot read the block at byte {offset} of one of the copy's files. Nothing is given up unless that lasts"
     )]
@@ -208,6 +217,7 @@ impl VolumeError {
             | Self::PointTooLarge { .. }
             | Self::Recovering
             | Self::StagingDropped
+            | Self::HasLostBlock { .. }
             | Self::UnreadableForNow { .. }
             | Self::SnapshotTooLarge { .. }
             | Self::SnapshotWithoutRoom

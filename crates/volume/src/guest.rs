@@ -439,6 +439,7 @@ impl Volume {
         for write in staged.iter().flatten() {
             write.overlay(&mut buffer, bytes.start);
         }
+        self.image().expect_none_lost(bytes.start, &buffer)?;
         Ok(buffer)
     }
 

@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod failed_reads;
+mod lost_blocks;
 mod thick;
 mod write_depth;
 
@@ -29,6 +30,7 @@ use crate::storage::{
     data_in, file_clock, is_media_error, is_out_of_space, may_have_lost_writes, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
+use crate::unreadable::UnreadableBlocks;
 use crate::volume::in_place::sync_counter::SyncCounter;
 use crate::write_op::{WriteOp, net_effect};
 
@@ -67,6 +69,7 @@ pub struct Image {
     /// Why a sync failed, if one has.
     failure: OnceLock<String>,
     failed_reads: Arc<FailedReads>,
+    unreadable: OnceLock<Arc<UnreadableBlocks>>,
     heat_map: WriteHeatMap,
     /// The state file of the copy whose image this is. A failure of either counts as a failure of
     /// both.
@@ -97,6 +100,7 @@ impl Image {
             synced: 0.into(),
             failure: OnceLock::new(),
             failed_reads: Arc::default(),
+            unreadable: OnceLock::new(),
             heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),

@@ -30,6 +30,7 @@ mod image;
 mod image_stamp;
 mod io_wait;
 pub mod log;
+mod lost_marks;
 mod new_image;
 mod notes;
 mod replica;
@@ -51,6 +52,7 @@ pub use extents::extents;
 pub use gate::Gate;
 pub use guest::Staging;
 pub use image::Image;
+pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{

@@ -50,6 +50,9 @@ impl NewImage {
     /// of its image. After an error, which is certain on a file system that cannot share, `bytes` may
     /// hold anything until [`NewImage::erase`].
     pub fn share(&self, snapshot: &SnapshotReader, bytes: ByteRange) -> io::Result<()> {
+        if snapshot.image().may_have_lost_blocks() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         self.share_from(snapshot.image().file(), bytes.clone())?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.

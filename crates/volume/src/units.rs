@@ -115,6 +115,12 @@ impl fmt::Debug for BlockRange {
 #[derive(Debug, Default)]
 pub struct BlockSet(RangeSet);
 
+impl FromIterator<BlockRange> for BlockSet {
+    fn from_iter<Ranges: IntoIterator<Item = BlockRange>>(runs: Ranges) -> Self {
+        Self(runs.into_iter().map(BlockRange::numbers).collect())
+    }
+}
+
 impl BlockSet {
     /// Returns the blocks that hold any of `bytes`.
     pub fn covering(bytes: &RangeSet) -> Self {

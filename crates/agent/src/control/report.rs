@@ -456,6 +456,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             is_retiring: false,
             is_on_probation: false,
             fault_kind: None,
+            unreadable_blocks: Vec::new(),
             examined_for: None,
             was_retired_whole: false,
             holds_instant: None,

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{CopyState, FaultKind, MonotonicTimestamp};
-use tidewater_ownership::Role;
+use tidewater_ownership::{CopyId, Role};
+use tidewater_version::Version;
 use tidewater_volume::storage::is_out_of_space;
-use tidewater_volume::unblock;
+use tidewater_volume::{BlockSet, unblock};
 
 use super::error::CopyError;
 use super::handle::LocalCopy;
@@ -75,20 +76,22 @@ impl LocalCopy {
 
     /// Starts the examination and the looks that are due, if the copy is in use.
     pub(super) fn watch_for_faults(self: &Arc<Self>, state: CopyState, now: Instant) {
+        let (volume, findings) = (Arc::clone(&self.volume), &self.findings);
+        // A stale copy that can read a block again may be the only one that has it.
+        if volume.unreadable().take_retry(now) {
+            let volume = Arc::clone(&volume);
+            tokio::task::spawn_blocking(move || volume.unreadable().retry(volume.image()));
+        }
         if !is_in_use(state) {
             return;
         }
+        (volume.unreadable()).allow_giving_up(state == CopyState::Serving && self.may_give_up());
         let question = self.context.examinations.lock().get(&self.id()).copied();
         if let Some(question) = question {
             self.examine(question);
         }
-        let (volume, findings) = (Arc::clone(&self.volume), &self.findings);
         if volume.unreadable().take_recheck(volume.image()) {
-            let volume = Arc::clone(&volume);
             tokio::task::spawn_blocking(move || volume.unreadable().recheck(volume.image()));
-        }
-        if volume.unreadable().take_retry(now) {
-            tokio::task::spawn_blocking(move || volume.unreadable().retry(volume.image()));
         }
         let mut next_look = findings.next_look.lock();
         let next_look = next_look.get_or_insert(now + LOOK_INTERVAL);
@@ -101,6 +104,23 @@ impl LocalCopy {
                 }
             }));
         }
+    }
+
+    /// Whether this owner may pass its bad sectors on as lost. It may not while its standby could have any of them.
+    fn may_give_up(&self) -> bool {
+        let Some(record) = self.record_cache.record() else {
+            return false;
+        };
+        let lacks_them = |standby: CopyId| {
+            self.mirror(standby).is_some_and(|mirror| {
+                let mut own = BlockSet::from_iter(self.volume.unreadable().get());
+                let is_any_known = !own.is_empty();
+                (mirror.peers_unreadable().into_iter()).for_each(|run| own.remove(run));
+                is_any_known && (own.is_empty() || mirror.stats().has_point == Some(false))
+            })
+        };
+        self.context.has_version(Version::LOST_BLOCKS)
+            && (record.standby.as_ref()).is_none_or(|it| lacks_them(it.location.copy))
     }
 
     /// The copy's worst fault, if it has any.
@@ -158,7 +178,7 @@ impl LocalCopy {
             );
             return Some((FaultKind::DeletedImage, text));
         }
-        let runs = self.volume.unreadable().get();
+        let runs = self.volume.unreadable().bad_sectors();
         let offset = runs.first()?.to_bytes(u64::MAX).start;
         let bytes: u64 = runs.iter().map(|run| run.len_bytes()).sum();
         let has_standby = (self.record_cache.record()).is_some_and(|it| it.standby.is_some());
@@ -167,8 +187,12 @@ impl LocalCopy {
                 "The standby may have the only copy of them, so run `tidewater standby promote {disk}`, \
                  and then `tidewater disk verify {disk} --repair`"
             ),
+            (true, false) if self.context.has_version(Version::LOST_BLOCKS) => format!(
+                "Move the disk off that drive. Those bytes stay errors until its guest writes them again. \
+                 A backup may have them, or an older copy that `tidewater disk show {disk}` lists"
+            ),
             (true, false) => format!(
-                "The disk cannot be moved until its guest has written them again. A backup may have \
+                "The disk cannot be moved before `tidewater upgrade finish`. A backup may have \
                  them, or an older copy that `tidewater disk show {disk}` lists"
             ),
             (false, _) => {

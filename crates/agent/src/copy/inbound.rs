@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, ThreadPool};
+use tidewater_version::Version;
 use tidewater_volume::{StandbyGroup, crash};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -168,6 +169,10 @@ impl Receiver {
 }
 
 impl HandoffTarget for Receiver {
+    async fn may_ask_for_blocks(&self) {
+        self.0.context.await_version(Version::LOST_BLOCKS).await;
+    }
+
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
         // The cutover checks this again. A refusal now spares the guest its pause.

@@ -28,7 +28,7 @@ use super::point_reader::{
     EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
     on_blocking_thread, read_bytes,
 };
-use crate::export::snapshot::SnapshotDevice;
+use crate::export::snapshot::SnapshotWithMarks;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 use crate::peer::socket_route::overhead;
@@ -314,7 +314,7 @@ async fn lend(
             );
             timeout(REPLY_TIMEOUT, frames.write(&runs, &[])).await??;
         }
-        let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
+        let device = PacedReads::new(SnapshotWithMarks(snapshot), pacer);
         let served = tidewater_nbd::transmit(connection, &device, revoked);
         tokio::select! {
             result = stopped.run_until_cancelled(served) => result.unwrap_or(Ok(())),

@@ -119,6 +119,9 @@ impl LocalCopy {
             kept: notes.kept,
             error,
             fault_kind,
+            unreadable_blocks: Vec::from_iter(
+                volume.unreadable().get().iter().map(|it| it.numbers()),
+            ),
             examined_for,
         });
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_volume::{SnapshotReader, unblock};
+use tidewater_volume::{ByteRange, SnapshotReader, unblock};
 
 /// A device that keeps showing the same recovery point while the standby receives newer ones.
 #[derive(Debug)]
@@ -19,17 +19,43 @@ impl BlockDevice for SnapshotDevice {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        let snapshot = Arc::clone(&self.0);
-        unblock(move || match request {
-            Request::Read { offset, length } => Ok(Reply::Data(
-                snapshot.read(offset..offset + u64::from(length))?.into(),
-            )),
-            Request::Extents { offset, length } => snapshot
-                .extents(offset..offset + length)
-                .map(Reply::Extents),
-            Request::Flush => Ok(Reply::Done),
-            Request::Write { .. } | Request::Zero { .. } => Err(Error::ReadOnly),
-        })
-        .await
+        execute(&self.0, request, SnapshotReader::read).await
     }
+}
+
+/// Like [`SnapshotDevice`], for another copy of the same disk. A lost sector is no error, but reads as its mark.
+#[derive(Debug)]
+pub(crate) struct SnapshotWithMarks(pub Arc<SnapshotReader>);
+
+impl BlockDevice for SnapshotWithMarks {
+    fn size_bytes(&self) -> u64 {
+        self.0.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        execute(&self.0, request, SnapshotReader::read_with_marks).await
+    }
+}
+
+async fn execute(
+    snapshot: &Arc<SnapshotReader>,
+    request: Request,
+    read: fn(&SnapshotReader, ByteRange) -> Result<Vec<u8>, Error>,
+) -> Result<Reply, Error> {
+    let snapshot = Arc::clone(snapshot);
+    unblock(move || match request {
+        Request::Read { offset, length } => Ok(Reply::Data(
+            read(&snapshot, offset..offset + u64::from(length))?.into(),
+        )),
+        Request::Extents { offset, length } => snapshot
+            .extents(offset..offset + length)
+            .map(Reply::Extents),
+        Request::Flush => Ok(Reply::Done),
+        Request::Write { .. } | Request::Zero { .. } => Err(Error::ReadOnly),
+    })
+    .await
 }

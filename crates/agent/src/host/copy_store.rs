@@ -10,7 +10,8 @@ use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
-    Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
+    BlockSet, Identity, LostMarks, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash,
+    pieces,
 };
 
 use crate::context::Context;
@@ -212,7 +213,9 @@ impl CopyStore {
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
             let name = entry.file_name();
-            if name != IMAGE_FILE && OVERWRITTEN_FILES.iter().all(|kept| name != *kept) {
+            let is_of_image =
+                name == IMAGE_FILE || name == tidewater_volume::UnreadableBlocks::FILE;
+            if !is_of_image && OVERWRITTEN_FILES.iter().all(|kept| name != *kept) {
                 fs::remove_file(entry.path())?;
             }
         }
@@ -383,7 +386,8 @@ impl CopyStore {
         if size_bytes > record.size_bytes {
             return Err(StoreError::SourceHasGrown);
         }
-        let mut offset = 0;
+        let (mut offset, mut lost) = (0, BlockSet::default());
+        let (marks, own_marks) = (source.unreadable().marks(), LostMarks(record.id));
         while offset < size_bytes {
             let extents = match &snapshot {
                 Some(snapshot) => snapshot.extents(offset..size_bytes)?,
@@ -393,10 +397,11 @@ impl CopyStore {
                 let bytes = offset..offset + extent.length;
                 offset = bytes.end;
                 for piece in pieces(bytes, RECOVERY_PIECE_BYTES).take_while(|_| !extent.hole) {
-                    let data = match &snapshot {
-                        Some(snapshot) => snapshot.read(piece.clone())?,
+                    let mut data = match &snapshot {
+                        Some(snapshot) => snapshot.read_with_marks(piece.clone())?,
                         None => source.image().read(piece.clone())?,
                     };
+                    marks.pass_on(own_marks, piece.start, &mut data, &mut lost);
                     let writes = Vec::from_iter(WriteOp::sparse(piece.start, &data.into()));
                     image.write(&writes).map_err(FillError::from)?;
                 }
@@ -406,7 +411,9 @@ impl CopyStore {
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
         drop(image);
-        self.create_filled(record, &filled)
+        let volume = self.create_filled(record, &filled)?;
+        volume.unreadable().note_lost(volume.image(), &lost);
+        Ok(volume)
     }
 
     /// Checks that the image could grow to `size_bytes`, and changes nothing. A file system refuses

@@ -44,7 +44,7 @@ pub(super) fn fate(
         return Fate::Goes;
     }
     if retired.kept.is_some()
-        || disks::owner_flaw(cluster, record).is_some()
+        || disks::owner_flaw_beside(cluster, record, copy.copy).is_some()
         || standbys::may_hold_last_common_point(cluster, record, retired)
     {
         return Fate::Stays;
@@ -81,10 +81,10 @@ pub(crate) fn expired_copies(
         // A move that is queued for that host will take the copy over.
         let destination = record.moving.as_ref().map(|job| &job.to.host);
         let mut expired = (record.retired.iter().filter(is_expired))
+            .filter(|it| disks::owner_flaw_beside(cluster, record, it.location.copy).is_none())
             .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired));
         let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
         let copy = unwanted.location.copy;
-        disks::owner_flaw(cluster, record).is_none().then_some(())?;
         let update = disks::revise(cluster, record, &[Change::Discard { copy }]).ok()?;
         disks.extend(update.why_held_back().map(|_| record.id));
         Some(update)

@@ -28,7 +28,9 @@ pub(crate) use kept::{
 pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use remains::{Condition, Remnant, default_source, remains, source_on};
 pub(crate) use revise::{revise, revise_within};
-pub(crate) use soundness::{ANSWER_SECONDS, Flaw, Soundness, flaws, owner_flaw, soundness};
+pub(crate) use soundness::{
+    ANSWER_SECONDS, Flaw, Soundness, flaws, owner_flaw, owner_flaw_beside, soundness,
+};
 pub(crate) use survivor::rely_on;
 pub(crate) use upkeep::{
     abandon_creation, has_left_import, reported_differences, why_creation_failed,

@@ -4,9 +4,12 @@
 //! [`soundness`] gives that answer. [`flaws`] lists what is known against a copy, and an empty list proves nothing,
 //! because a host that has just died still counts as up.
 
+use std::ops::Range;
+
 use tidewater_api::agent::{CopyReport, CopyState, FaultKind};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, KeepReason};
 
+use super::dropped::may_hold_data;
 use crate::cluster::Cluster;
 use crate::fleet::{HEARING_SECONDS, Seconds, UP_SECONDS};
 use crate::hosts;
@@ -47,6 +50,8 @@ pub(crate) enum Flaw<'a> {
     Drive(&'a str),
     #[error("was found to differ from another copy")]
     Differs,
+    #[error("has lost blocks that the other may have")]
+    LacksBlocks,
     #[error("has not been shown to work within {ANSWER_SECONDS} s")]
     Unproven,
 }
@@ -86,7 +91,7 @@ pub(crate) fn soundness<'a>(
     let is_overdue = cluster.now - question.asked_at >= ANSWER_SECONDS;
     // A flaw in an earlier report may have ended, as a replica's doubt does when it takes the disk.
     let is_current = is_examined || has_reported || is_overdue || cluster.is_known_down(host);
-    match flaws(cluster, record, survivor).next() {
+    match flaw_beside(cluster, record, survivor, given_up) {
         Some(flaw) if is_current => Soundness::Unsound(flaw),
         None if is_proven => Soundness::Sound,
         None if is_overdue => Soundness::Unsound(Flaw::Unproven),
@@ -97,6 +102,34 @@ pub(crate) fn soundness<'a>(
 /// The worst that is known against the disk's owner. While there is anything, any other copy may be the best that is left.
 pub(crate) fn owner_flaw<'a>(cluster: &'a Cluster, record: &DiskRecord) -> Option<Flaw<'a>> {
     flaws(cluster, record, &record.owner).next()
+}
+
+/// Like [`owner_flaw`], for a decision about the copy `other`, which may have blocks that the owner has lost.
+pub(crate) fn owner_flaw_beside<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    other: CopyId,
+) -> Option<Flaw<'a>> {
+    flaw_beside(cluster, record, &record.owner, other)
+}
+
+fn flaw_beside<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    at: &CopyLocation,
+    other: CopyId,
+) -> Option<Flaw<'a>> {
+    let unreadable = |at| (cluster.copy_report(at)).map_or(&[][..], |it| &it.unreadable_blocks);
+    let may_have_more = |other| {
+        let lacks = |run: &Range<u64>| {
+            (unreadable(other).iter()).any(|it| it.start <= run.start && run.end <= it.end)
+        };
+        !unreadable(at).iter().all(lacks) && may_hold_data(cluster, other)
+    };
+    flaws(cluster, record, at).next().or_else(|| {
+        let (other, _) = record.copies().find(|(it, _)| it.copy == other)?;
+        may_have_more(other).then_some(Flaw::LacksBlocks)
+    })
 }
 
 /// All that the record and the latest reports have against the owner or the replica `at`, the worst first.

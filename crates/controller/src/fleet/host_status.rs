@@ -148,6 +148,7 @@ impl HostStatus {
         // A stale copy stays in doubt for good once its host has rebooted, and that does not matter.
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
+                || (copy.state == CopyState::Serving && !copy.unreadable_blocks.is_empty())
                 || copy.in_place_problem.is_some()
                 || (copy.is_in_doubt && copy.state != CopyState::Stale)
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)

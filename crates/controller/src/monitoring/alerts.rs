@@ -545,6 +545,15 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
             let message = format!("the copy of {disk} on {host} has failed: {error}");
             return firing.about_disk(AlertKind::CopyError, record, host, message);
         }
+        _ if record.owner.copy == copy.copy
+            && let Some(loss) = copy.describe_unreadable() =>
+        {
+            let message = format!(
+                "{disk} has lost {loss}, which an earlier drive could not read. They are errors until its \
+                 guest writes them again. A backup may have them, or another copy that `tidewater disk show {disk}` lists"
+            );
+            return firing.about_disk(AlertKind::CopyError, record, host, message);
+        }
         _ => return,
     };
     let message = format!("the copy of {disk} on {host} {what}. {advice}");

@@ -75,7 +75,9 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .retired
             .iter()
             .filter(|retired| retired.is_expendable())
-            .filter(|_| crate::disks::owner_flaw(cluster, record).is_none())
+            .filter(|it| {
+                crate::disks::owner_flaw_beside(cluster, record, it.location.copy).is_none()
+            })
             .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired))
     };
     let seeds = reusable()

@@ -274,6 +274,9 @@ pub enum Reply {
     /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
     /// stream that has carried a [`Message::Cut`].
     CommonPoint(CutId),
+    /// The receiver cannot read these blocks, and wants them again. It replaces any earlier list, and is sent only
+    /// in a cluster of [`tidewater_version::Version::LOST_BLOCKS`].
+    Unreadable(Runs),
 }
 
 /// A message and its payload.

@@ -74,6 +74,11 @@ pub trait HandoffTarget {
         Duration::ZERO
     }
 
+    /// Waits until the sender is sure to understand [`Reply::Unreadable`].
+    fn may_ask_for_blocks(&self) -> impl Future<Output = ()> {
+        std::future::pending()
+    }
+
     /// Returns the standbys with which this one must keep a point in common, if they are all here.
     fn standby_group(&self) -> Option<StandbyGroup> {
         None
@@ -134,6 +139,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         background_work: Arc::default(),
         ordered_work: Arc::default(),
         cut_arrived: Notify::new(),
+        hello_sent: Notify::new(),
     };
     let (arrive, arrivals) = mpsc::unbounded_channel();
     let intake = Intake {
@@ -152,6 +158,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
+        Err(error) = receiver.keep_asking(target) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = intake.run(reader, target) => match never {},
     };
@@ -189,6 +196,7 @@ struct Receiver<'a, W> {
     ordered_work: Arc<Mutex<()>>,
     /// Notified when a recovery point has followed a cut.
     cut_arrived: Notify,
+    hello_sent: Notify,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -206,6 +214,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let (mut inbound, hello) = self.run_holding(&self.ordered_work, open).await?;
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
         self.reply(Reply::Hello(hello)).await?;
+        self.hello_sent.notify_one();
         let mut next = None;
         // The frame after `next`, if a batch has stopped waiting for it.
         let mut late = None;
@@ -482,6 +491,21 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             }
             retire.send_replace(());
         }
+    }
+
+    /// Tells the sender which blocks this copy cannot read, whenever that changes.
+    async fn keep_asking(&self, target: &impl HandoffTarget) -> io::Result<()> {
+        self.hello_sent.notified().await;
+        target.may_ask_for_blocks().await;
+        let mut unreadable = self.volume.unreadable().subscribe();
+        if !unreadable.borrow().is_empty() {
+            unreadable.mark_changed();
+        }
+        while unreadable.changed().await.is_ok() {
+            let blocks = unreadable.borrow_and_update().clone();
+            self.reply(Reply::Unreadable(blocks)).await?;
+        }
+        Ok(())
     }
 
     /// Runs `work` on another thread, which holds `lock` even if this future is dropped.

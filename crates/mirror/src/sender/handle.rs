@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_ownership::{
     Attempt, CopyId, CutId, DiskRecord, Epoch, HostName, MoveStats, Position,
 };
-use tidewater_volume::Volume;
+use tidewater_volume::{Runs, Volume};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -168,6 +168,8 @@ pub struct Mirror {
     pub(crate) has_failed: AtomicBool,
     /// Alive for as long as a [`crate::Cutter`] will take a cut whenever this stream is ready for one.
     pub(crate) cutter: Mutex<Weak<()>>,
+    /// The blocks that the peer has said on its latest stream that it cannot read.
+    pub(crate) peers_unreadable: Mutex<Runs>,
     /// Zero unless the peer is known to differ. It rises whenever a verification finds more.
     pub(crate) findings: AtomicU64,
     /// The running stream's latest idle state, from which an idle standby's lag is computed.
@@ -188,6 +190,11 @@ impl Mirror {
     /// Whether an instant should wait for the next cut of the disk's VM.
     pub(crate) fn is_cut_regularly(&self) -> bool {
         self.cutter.lock().strong_count() > 0
+    }
+
+    /// Returns the blocks that the peer is known to be unable to read.
+    pub fn peers_unreadable(&self) -> Runs {
+        self.peers_unreadable.lock().clone()
     }
 
     /// Creates the handle for `peer`. Nothing is sent before [`Mirror::send`] is called.
@@ -241,6 +248,7 @@ impl Mirror {
             guest_was_held: Notify::new(),
             has_failed: false.into(),
             cutter: Mutex::default(),
+            peers_unreadable: Mutex::default(),
             findings: 0.into(),
             idle_state: None.into(),
             commands: None.into(),

@@ -34,7 +34,7 @@ impl Image {
         }
     }
 
-    /// Reads `blocks`, with zeroes for those that the drive cannot read, which are added to `unreadable`.
+    /// Reads `blocks`, with zeroes for those that the drive cannot read. Those and the lost ones are added to `unreadable`.
     pub fn read_what_is_readable(
         &self,
         blocks: BlockRange,
@@ -49,6 +49,7 @@ impl Image {
             read => read?,
         };
         (bad.into_iter()).for_each(|block| unreadable.insert(BlockRange::single(block)));
+        (self.lost_in(bytes.start, &data)).for_each(|block| unreadable.insert(block));
         Ok(data)
     }
 

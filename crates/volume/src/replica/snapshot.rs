@@ -294,6 +294,13 @@ impl SnapshotReader {
 
     /// Reads `bytes` as they were at the recovery point. It blocks.
     pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
+        let data = self.read_with_marks(bytes.clone())?;
+        self.image.expect_none_lost(bytes.start, &data)?;
+        Ok(data)
+    }
+
+    /// Like [`Self::read`], for another copy of the disk. A lost sector is no error, but reads as its mark.
+    pub fn read_with_marks(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         // The image comes first. A block is saved before it changes, so one that had changed by
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesOrdered;
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
@@ -333,7 +334,10 @@ impl PeerTracker {
             if let WriteOp::Data { data, .. } = &mut write
                 && snapshot.saved_in(&bytes).next().is_some()
             {
-                *data = snapshot.read(bytes).map_err(io::Error::other)?.into();
+                *data = snapshot
+                    .read_with_marks(bytes)
+                    .map_err(io::Error::other)?
+                    .into();
             }
             writes.push(write);
         }
@@ -349,15 +353,23 @@ impl PeerTracker {
     ) -> io::Result<Vec<WriteOp>> {
         let request_bytes = turns.request_bytes(Access::Read);
         let read = |bytes: ByteRange| {
-            let offset = bytes.start;
-            turns.in_turn(Access::Read, bytes.end - offset, async move || {
-                let data = self.image.submit_read(bytes).await?.freeze();
-                Ok(WriteOp::Data { offset, data })
+            turns.in_turn(Access::Read, bytes.end - bytes.start, async move || {
+                io::Result::Ok((self.image.submit_read(bytes.clone()).await, bytes))
             })
         };
         let runs = copy_batch.data.iter().map(|run| self.bytes(*run));
         let reads = runs.flat_map(|run| pieces(run, request_bytes)).map(read);
-        reads.collect::<FuturesOrdered<_>>().try_collect().await
+        let reads: Vec<_> = reads.collect::<FuturesOrdered<_>>().try_collect().await?;
+        // Salvaging blocks, so it begins only when no other read holds a range of the image.
+        let to_write = |(read, bytes): (io::Result<Buffer>, ByteRange)| {
+            let offset = bytes.start;
+            let data = match read {
+                Ok(data) => data.freeze(),
+                Err(error) => (self.image.salvage(bytes, error)?).ok_or(rustix::io::Errno::IO)?,
+            };
+            Ok(WriteOp::Data { offset, data })
+        };
+        reads.into_iter().map(to_write).collect()
     }
 
     fn bytes(&self, blocks: BlockRange) -> ByteRange {

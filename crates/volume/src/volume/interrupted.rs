@@ -45,8 +45,18 @@ impl Volume {
     /// Puts `data` back at `offset`, unless the image has it. It must lie in [`Volume::interrupted_bytes_in`],
     /// and the gate must not have opened yet. Recovery has marked those blocks for every peer already.
     pub fn put_back(&self, offset: u64, data: &bytes::Bytes) -> io::Result<()> {
+        // The standby does not have a sector that it has lost.
+        let mut start = 0;
+        for lost in self.unreadable.marks().find(offset, data) {
+            self.put_back_data(offset + start as u64, &data.slice(start..lost.start))?;
+            start = lost.end;
+        }
+        self.put_back_data(offset + start as u64, &data.slice(start..))
+    }
+
+    fn put_back_data(&self, offset: u64, data: &bytes::Bytes) -> io::Result<()> {
         let bytes = offset..offset + data.len() as u64;
-        if self.image.read(bytes).is_ok_and(|held| held == data[..]) {
+        if bytes.is_empty() || self.image.read(bytes).is_ok_and(|held| held == data[..]) {
             return Ok(());
         }
         let writes = Vec::from_iter(WriteOp::sparse(offset, data));

@@ -8,6 +8,9 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
 
 use super::in_place::sync_counter;
 use crate::crash;
@@ -16,7 +19,7 @@ use crate::error::VolumeError;
 use crate::new_image::NewImage;
 use crate::state::{IDENTITY_FILE, Identity, StateFile};
 use crate::storage::{Directory, Slot, block_on};
-use crate::units::{BlockBitmap, ByteRange, block_count};
+use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
@@ -26,6 +29,8 @@ pub(super) const DRAFT_FILE: &str = "image.new";
 const STEP_BYTES_MAX: u64 = 8 << 20;
 const STEP_PIECES_MAX: usize = 1024;
 const PIECE_BYTES_MAX: u64 = 1 << 20;
+/// The pause before a bad sector is tried again.
+const REREAD_PAUSE: Duration = Duration::from_millis(500);
 
 /// A migration that is under way. Every method blocks, and so does dropping it, which gives it up.
 #[derive(Debug)]
@@ -211,20 +216,44 @@ impl Migration {
                 reads.push(data);
             }
         }
-        for (bytes, data) in reads.iter().zip(image.read_all(&reads)?) {
-            let offset = bytes.start;
+        if writes.is_empty() && reads.is_empty() {
+            return Ok(false);
+        }
+        for (offset, data) in self.read(&reads)? {
             match self.is_thick {
                 true => writes.push(WriteOp::Data { offset, data }),
                 // Some file systems call their holes data.
                 false => writes.extend(WriteOp::sparse(offset, &data)),
             }
         }
-        if writes.is_empty() {
-            return Ok(false);
-        }
         self.draft.write(&writes)?;
         crash::point("while-migrating");
         Ok(true)
+    }
+
+    /// Returns the offset and the data of each of `pieces`. One that may yet turn out to be readable is left for later.
+    fn read(&self, pieces: &[ByteRange]) -> io::Result<Vec<(u64, Bytes)>> {
+        let image = &self.volume.image;
+        if let Ok(data) = image.read_all(pieces) {
+            return Ok(pieces.iter().map(|it| it.start).zip(data).collect());
+        }
+        let mut found = Vec::new();
+        for piece in pieces {
+            let read = image.read_shared(piece.clone()).map(Some);
+            match read.or_else(|error| image.salvage(piece.clone(), error))? {
+                Some(data) => found.push((piece.start, data)),
+                // Once the copy is closed, its guest is waiting.
+                None if self.volume.state.check_open().is_err() => {
+                    let offset = piece.start;
+                    return Err(VolumeError::UnreadableForNow { offset }.into());
+                }
+                None => self.later.set(BlockRange::covering(piece.clone())),
+            }
+        }
+        if found.len() < pieces.len() {
+            std::thread::sleep(REREAD_PAUSE);
+        }
+        Ok(found)
     }
 }
 

@@ -74,7 +74,7 @@ pub struct Volume {
     state: Arc<StateFile>,
     doubt: DoubtFile,
     notes: NotesFile,
-    unreadable: UnreadableBlocks,
+    unreadable: Arc<UnreadableBlocks>,
     differences: DifferencesFile,
     pub(crate) last_write: LastWrite,
     pub(crate) image: Arc<Image>,
@@ -238,11 +238,13 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
+        let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
+        image.set_unreadable(&unreadable);
         Ok(Some(Self {
             open_id: directory.salt()?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
-            unreadable: UnreadableBlocks::open(&directory)?,
+            unreadable,
             differences: DifferencesFile::open(&directory)?,
             last_write: LastWrite::default(),
             lost_writes: (state.get().cache == Cache::Lost).into(),
@@ -491,7 +493,7 @@ impl Volume {
         &self.notes
     }
 
-    /// Returns the blocks of the image that verifications could not read.
+    /// Returns the blocks of the image that are known to be unreadable.
     pub fn unreadable(&self) -> &UnreadableBlocks {
         &self.unreadable
     }

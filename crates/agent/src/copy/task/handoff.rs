@@ -233,6 +233,11 @@ fn command_failed(error: CommandError) -> HandoffAbort {
 
 /// Checks that a controller can be reached and that guests can follow, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
+    // The destination gets any block that was passed on as lost, and that can be read by now.
+    if (copy.mirror(attempt.to)).is_some_and(|it| !it.peers_unreadable().is_empty()) {
+        let volume = Arc::clone(&copy.volume);
+        unblock(move || volume.unreadable().retry(volume.image())).await;
+    }
     check_registry(copy).await?;
     let checked_at = Instant::now();
     check_guests(copy, attempt).await?;

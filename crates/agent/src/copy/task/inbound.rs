@@ -12,7 +12,7 @@ use super::standby::is_current;
 use crate::copy::command::Refused;
 use crate::copy::error::CopyError;
 use crate::copy::inbound::{ArrivedCutover, Receiver};
-use crate::export::snapshot::SnapshotDevice;
+use crate::export::snapshot::SnapshotWithMarks;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
 use crate::peer::socket_route::overhead;
@@ -129,7 +129,7 @@ impl CopyTask {
         let pacer = Pacer::new(context, owner, overhead(&connection));
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
-            let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
+            let device = PacedReads::new(SnapshotWithMarks(snapshot), pacer);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };

@@ -142,7 +142,7 @@ async fn discard_copy(
             _ if force => Err(ApiError::not_found(format!(
                 "{host} has no stale copy of {disk}. Leave out --force to discard the one that is kept"
             ))),
-            Change::Discard { .. } if disks::owner_flaw(cluster, record).is_some() => {
+            Change::Discard { copy } if disks::owner_flaw_beside(cluster, record, copy).is_some() => {
                 disks::revise(cluster, record, &[change]).map_err(|mut refusal| {
                     refusal.0.message += ", or pass --force to give up what only that copy has";
                     refusal
@@ -317,7 +317,10 @@ fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<
     let is_owner_damaged = disks::flaws(cluster, record, &record.owner).any(disks::Flaw::is_damage);
     let is_needless = match is_being_filled(source) {
         true => !cluster.is_owner_lost(record) && !record.is_written_off() && !is_owner_damaged,
-        false => !source.is_kept && disks::owner_flaw(cluster, record).is_none(),
+        false => {
+            !source.is_kept
+                && disks::owner_flaw_beside(cluster, record, source.location.copy).is_none()
+        }
     };
     let why = match source.condition {
         _ if !source.is_reachable => return Some(format!("{host} is down")),

@@ -181,6 +181,7 @@ impl Mirror {
             stats.as_of = None;
         }
         stats.common_point = None;
+        self.peers_unreadable.lock().clear();
         stats.durable = hello.durable;
         stats.open_id = hello.open_id;
         stats.has_point = Some(hello.point.is_some());
@@ -313,6 +314,10 @@ impl Stream<'_> {
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::CommonPoint(cut) => self.mirror.stats.lock().common_point = Some(cut),
+                Reply::Unreadable(blocks) => {
+                    self.line.outbound().mend(&blocks)?;
+                    *self.mirror.peers_unreadable.lock() = blocks;
+                }
                 Reply::Busy => self.busy_at.set(Instant::now()),
                 Reply::ShortOfCpu => {
                     let outbound = self.line.outbound();

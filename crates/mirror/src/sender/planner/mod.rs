@@ -18,6 +18,7 @@ mod idle;
 mod in_flight;
 mod lateness;
 mod memory_share;
+mod mending;
 mod outrun;
 pub(crate) mod pre_sync;
 mod round;
@@ -34,8 +35,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, Sequence};
 use tidewater_volume::{
-    Backlog, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress, Tracker,
-    Volume,
+    Backlog, BlockSet, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
+    Tracker, Volume,
 };
 
 use self::checkpoints::{Checkpoints, highest_used_number};
@@ -167,6 +168,8 @@ pub struct Outbound {
     verification: Option<Verification>,
     /// Set while the peer is known to differ.
     sparing: Option<Sparing>,
+    /// The blocks that the peer has asked for, and that this copy cannot read either.
+    unmended: BlockSet,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
 }
@@ -308,6 +311,7 @@ impl Outbound {
             run_up: RunUp::default(),
             verification: None,
             sparing: None,
+            unmended: BlockSet::default(),
             heartbeat_at: now,
         };
         let resumes = shared.is_some();

@@ -227,6 +227,7 @@ impl Outbound {
         let as_of = self.tracker.applied_until();
         let peer_tracker = Arc::clone(&self.peer_tracker);
         let backlog = &mut *peer_tracker.backlog();
+        self.mark_unmended(backlog);
         let is_consistent = backlog.is_consistent();
         if let Some(standby) = self
             .standby

@@ -4,6 +4,7 @@ mod changes;
 mod cuts;
 mod filling;
 mod fold;
+mod lost_blocks;
 mod old_journal;
 mod points;
 mod promoted;
@@ -335,7 +336,11 @@ impl Replica {
     /// turn, because a guest may be waiting for them.
     pub fn apply_in_turns(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
         let bytes = writes.iter().map(WriteOp::cost_bytes).sum();
+        let lost = self.admit_marks(&writes)?;
+        // No crash may leave a mark unlisted. But the list forgets a block that it finds sound before the mark has landed.
+        self.image.note_lost(&lost);
         self.or_start_over(bytes, self.stage(writes, turns))?;
+        self.image.note_lost(&lost);
         self.note_room_taken();
         Ok(())
     }
