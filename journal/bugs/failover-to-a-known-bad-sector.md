@@ -6,7 +6,7 @@ Date: 2027-01-09. Found by: independent testing of the core. Status: fixed.
 
 **Cause.** Only an operator's `disk verify --repair` rewrote the block.
 
-**Fix.** A replica tells its owner which blocks it cannot read, and the owner sends them again at once. That takes a new reply on the stream, and the cluster's version 11.
+**Fix.** A replica tells its owner which blocks it cannot read, and the owner sends them again at once. That takes a new reply on the stream, which both agents must know.
 An owner that dies before it has done so is still kept, because it has the only copy.
 
 **Test.** `handoff_to_the_standby_forgets_a_bad_sector.py failover` in lab/defects.

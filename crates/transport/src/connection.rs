@@ -40,6 +40,8 @@ pub struct Connection {
     revocations: Option<watch::Receiver<Revocations>>,
     /// A duplicate of the socket for its [`Gauge`], which is closed with the connection.
     gauged: Option<Arc<OwnedFd>>,
+    /// The version of the protocol between agents on which the two ends have agreed, or else 0.
+    pub agreed_version: u32,
 }
 
 #[derive(Debug)]
@@ -130,6 +132,7 @@ impl Connection {
             cert_proof,
             revocations: Some(revocations),
             gauged: None,
+            agreed_version: 0,
         }
     }
 
@@ -194,6 +197,7 @@ impl From<TcpStream> for Connection {
             cert_proof: None,
             revocations: None,
             gauged: None,
+            agreed_version: 0,
         }
     }
 }
@@ -206,6 +210,7 @@ impl From<UnixStream> for Connection {
             cert_proof: None,
             revocations: None,
             gauged: None,
+            agreed_version: 0,
         }
     }
 }

@@ -90,6 +90,9 @@ impl Version {
     /// The first version in which an image may have marks for lost sectors, and a replica asks for what it cannot read.
     pub const LOST_BLOCKS: Self = Self(11);
 
+    /// The first version in which a replica tells a slow comparison from a drive that hangs.
+    pub const SLOW_COMPARISONS: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

@@ -109,13 +109,6 @@ impl Context {
         *self.cluster_version.borrow() >= Some(version)
     }
 
-    /// Waits until the cluster is known to have reached `version`.
-    pub(crate) async fn await_version(&self, version: Version) {
-        let mut known = self.cluster_version.subscribe();
-        let reached = known.wait_for(|it| *it >= Some(version)).await;
-        drop(reached.expect("the context has the sender"));
-    }
-
     pub(crate) fn new(
         config: Config,
         security: Security,

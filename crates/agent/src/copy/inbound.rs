@@ -133,7 +133,7 @@ pub(crate) async fn take_lane(
 }
 
 /// What a stream's thread may ask of the copy that it writes to.
-pub(super) struct Receiver(pub Arc<LocalCopy>);
+pub(super) struct Receiver(pub Arc<LocalCopy>, pub Version);
 
 impl Receiver {
     /// Receives one stream. If that ends with a cutover, it then waits for the task's answer.
@@ -169,8 +169,8 @@ impl Receiver {
 }
 
 impl HandoffTarget for Receiver {
-    async fn may_ask_for_blocks(&self) {
-        self.0.context.await_version(Version::LOST_BLOCKS).await;
+    fn version(&self) -> Version {
+        self.1
     }
 
     async fn prepare(&self, from: Epoch) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
 use tidewater_mirror::{SCRUB_PART_BYTES, VerifyMode};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
-use tidewater_volume::{block_count, unblock};
+use tidewater_volume::{BLOCK_BYTES, block_count, unblock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -33,6 +33,11 @@ pub(crate) enum VerifyError {
     Unsettled(HostName),
     #[error("{}", Verified::only_unreadable(*.0))]
     Unreadable(u64),
+    #[error(
+        "the owner cannot read the block at byte {1}, and the copy on {0} may be damaged there, so it cannot be \
+         repaired. Have the guest write that block. Or remove that copy, which is kept, and move the disk"
+    )]
+    BeyondRepair(HostName, u64),
     #[error("it has no standby, or it is being moved")]
     NotScrubbable,
 }
@@ -61,6 +66,9 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
             let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
             let comparison = compare(copy, replica, mode).await?;
             bytes_unreadable = bytes_unreadable.max(comparison.bytes_unreadable);
+            if comparison.bytes_unreadable > 0 && record.differs(replica.copy) {
+                expect_repairable(copy, replica)?;
+            }
             // A replica is called equal only if all of it was compared, or all that a repair could have sent.
             let is_repaired = (record.differences.iter())
                 .any(|it| it.replica == *replica && it.repaired_in.is_some());
@@ -86,6 +94,18 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
         bytes_unreadable: Some(bytes_unreadable).filter(|bytes| *bytes > 0),
         ..Verified::default()
     })
+}
+
+/// Fails if `replica` may differ in a block that the owner cannot read, and so can neither compare nor send.
+fn expect_repairable(copy: &LocalCopy, replica: &CopyLocation) -> Result<(), VerifyError> {
+    let unreadable = copy.volume.unreadable().get();
+    match (copy.volume.differences()).first_suspect_in(replica.copy, &unreadable) {
+        Some(run) => Err(VerifyError::BeyondRepair(
+            replica.host.clone(),
+            run.start * BLOCK_BYTES,
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Compares the standby with the owner, in small parts with pauses between them. It stops early at a
@@ -185,7 +205,7 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
     };
     let stored = copy.volume.differences().get();
     // Nearly every call changes nothing, and those need no thread.
-    if current(&stored) != stored {
+    if current(&stored) != stored || copy.volume.differences().has_new_blocks() {
         let volume = Arc::clone(&copy.volume);
         if let Err(error) = unblock(move || volume.differences().update(current)).await {
             tracing::warn!(%error, "cannot store which replicas differ");

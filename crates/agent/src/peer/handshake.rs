@@ -463,6 +463,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | RetiredBoot
         | RetiredHasHypervisor => false,
     };
+    connection.agreed_version = version.0;
     if carries_nbd && version >= Version::CHECKED_NBD {
         connection.add_checksums();
     }

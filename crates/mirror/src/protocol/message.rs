@@ -274,9 +274,12 @@ pub enum Reply {
     /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
     /// stream that has carried a [`Message::Cut`].
     CommonPoint(CutId),
-    /// The receiver cannot read these blocks, and wants them again. It replaces any earlier list, and is sent only
-    /// in a cluster of [`tidewater_version::Version::LOST_BLOCKS`].
+    /// The receiver cannot read these blocks, and wants them again. It replaces any earlier list, and needs
+    /// [`tidewater_version::Version::LOST_BLOCKS`].
     Unreadable(Runs),
+    /// Like [`Reply::Busy`], but the receiver has read more of a frame's blocks since. It needs
+    /// [`tidewater_version::Version::SLOW_COMPARISONS`].
+    Comparing,
 }
 
 /// A message and its payload.

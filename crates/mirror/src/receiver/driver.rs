@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
+use tidewater_version::Version;
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
@@ -74,9 +75,9 @@ pub trait HandoffTarget {
         Duration::ZERO
     }
 
-    /// Waits until the sender is sure to understand [`Reply::Unreadable`].
-    fn may_ask_for_blocks(&self) -> impl Future<Output = ()> {
-        std::future::pending()
+    /// Returns the version that the stream speaks.
+    fn version(&self) -> Version {
+        Version::FIRST
     }
 
     /// Returns the standbys with which this one must keep a point in common, if they are all here.
@@ -140,6 +141,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         ordered_work: Arc::default(),
         cut_arrived: Notify::new(),
         hello_sent: Notify::new(),
+        version: target.version(),
     };
     let (arrive, arrivals) = mpsc::unbounded_channel();
     let intake = Intake {
@@ -158,7 +160,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
-        Err(error) = receiver.keep_asking(target) => Err(error),
+        Err(error) = receiver.keep_asking(), if receiver.version >= Version::LOST_BLOCKS => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = intake.run(reader, target) => match never {},
     };
@@ -197,6 +199,7 @@ struct Receiver<'a, W> {
     /// Notified when a recovery point has followed a cut.
     cut_arrived: Notify,
     hello_sent: Notify,
+    version: Version,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -428,13 +431,18 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             .await?
     }
 
-    /// Waits for `work`, and tells the sender now and then that this end is busy.
+    /// Waits for `work`, and tells the sender now and then that this end is busy, and whether it is getting on.
     async fn while_busy<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
         let mut running = pin!(work);
         loop {
-            match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
-                Ok(result) => return Ok(result),
-                Err(_) => self.reply(Reply::Busy).await?,
+            let reads = self.volume.replica().read_count();
+            if let Ok(result) = tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
+                return Ok(result);
+            }
+            let has_advanced = self.volume.replica().read_count() > reads;
+            match has_advanced && self.version >= Version::SLOW_COMPARISONS {
+                true => self.reply(Reply::Comparing).await?,
+                false => self.reply(Reply::Busy).await?,
             }
         }
     }
@@ -494,9 +502,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     }
 
     /// Tells the sender which blocks this copy cannot read, whenever that changes.
-    async fn keep_asking(&self, target: &impl HandoffTarget) -> io::Result<()> {
+    async fn keep_asking(&self) -> io::Result<()> {
         self.hello_sent.notified().await;
-        target.may_ask_for_blocks().await;
         let mut unreadable = self.volume.unreadable().subscribe();
         if !unreadable.borrow().is_empty() {
             unreadable.mark_changed();

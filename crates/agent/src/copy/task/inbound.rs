@@ -61,7 +61,10 @@ impl CopyTask {
             });
         }
 
-        let receiver = Receiver(Arc::clone(&self.copy));
+        let receiver = Receiver(
+            Arc::clone(&self.copy),
+            tidewater_version::Version(connection.agreed_version),
+        );
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
         self.inbound.start(

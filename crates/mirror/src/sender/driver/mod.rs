@@ -298,6 +298,8 @@ impl Stream<'_> {
                     self.record_peer_position(durable);
                     self.line.outbound().applied(&differing, Instant::now())?;
                     if !differing.is_empty() && self.line.outbound().has_found_difference() {
+                        (self.mirror.volume.differences())
+                            .note_blocks(self.mirror.peer, &differing);
                         self.mirror.note_difference();
                     }
                 }
@@ -319,6 +321,13 @@ impl Stream<'_> {
                     *self.mirror.peers_unreadable.lock() = blocks;
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
+                Reply::Comparing => {
+                    self.busy_at.set(Instant::now());
+                    let mut stats = self.mirror.stats.lock();
+                    if self.is_established() && !stats.is_sync_overdue {
+                        stats.heard_at = Instant::now();
+                    }
+                }
                 Reply::ShortOfCpu => {
                     let outbound = self.line.outbound();
                     (outbound.reader().compressor).peer_is_short_of_cpu(Instant::now());

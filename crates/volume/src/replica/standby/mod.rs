@@ -19,7 +19,7 @@ pub use replaced::is_unreadable;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -86,6 +86,7 @@ pub struct Replica {
     /// Whether [`unproven::UNPROVEN_FILE`] exists.
     is_unproven: AtomicBool,
     overwritten: Arc<Overwritten>,
+    read_count: AtomicU64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -192,6 +193,7 @@ impl Replica {
             has_stored_tail: directory.open(Path::new(TAIL_FILE))?.is_some().into(),
             is_unproven: unproven.is_some().into(),
             overwritten: Overwritten::open(directory),
+            read_count: 0.into(),
         };
         replica.begin_stream()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
@@ -377,6 +379,7 @@ impl Replica {
     ///
     /// A failure to read the image changes nothing, so the stream may go on and rewrite the blocks.
     pub fn read(&self, bytes: ByteRange) -> io::Result<Bytes> {
+        self.read_count.fetch_add(1, SeqCst);
         if self.point().is_none() {
             // Nothing is staged, so several threads can read at once.
             return self
@@ -407,6 +410,11 @@ impl Replica {
             Ok(Ok(buffer.into()))
         });
         self.or_start_over(0, read)?
+    }
+
+    /// Returns how many calls of [`Replica::read`] have begun.
+    pub fn read_count(&self) -> u64 {
+        self.read_count.load(SeqCst)
     }
 
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
