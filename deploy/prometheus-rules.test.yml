@@ -7,8 +7,8 @@ tests:
     input_series:
       - series: tidewater_alerts{kind="rollout_halted"}
         values: 0 1 0 0
-      - series: tidewater_standby_lag_seconds{disk="db"}
-        values: 0.3 4 6 0.3
+      - series: tidewater_standby_lag_alert{disk="db"}
+        values: _ _ 1 stale
       - series: tidewater_controller_leader
         values: 1 1 1 1 0x30
       - series: tidewater_alerts{kind="host_space_low"}
@@ -66,3 +66,18 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No controller leads, so nothing watches the standbys or plans the moves.
+  # An election resolves nothing, and the next leader ends what is over.
+  - interval: 1s
+    input_series:
+      - series: tidewater_controller_leader
+        values: 1 0 0 1
+      - series: tidewater_alerts{kind="host_down"}
+        values: 1 stale _ 0
+      - series: tidewater_standby_lag_alert{disk="db"}
+        values: 1 stale
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 2s
+        exp_samples: [{ labels: "{}", value: 2 }]
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 3s

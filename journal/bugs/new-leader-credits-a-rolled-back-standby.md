@@ -6,9 +6,9 @@
 
 **Cause.** An owner repeats its last measurement while it has no stream. The leader checks that against the standby's own report, and took a missing report for agreement.
 
-**Partial fix.** `measured_lag` gives no figure unless this leader has heard the standby's host, or the owner's stream is caught up. A new leader already waits for hosts whose standbys have no figure. The cost is that a standby whose host has been down since before the election has an unknown lag, where it had a growing one.
+**A fix that failed.** `measured_lag` gave a figure if this leader had heard the standby's host, or the owner's stream was caught up. But an idle stream is caught up until it has timed out.
 
-**What remains.** The story still fails, for under a second. The likely reason is that an owner says that its stream is caught up until that has timed out. The next step is to demand the standby's own report in every case.
+**Fix.** It demands a report of the standby's host in every case. No lag alert begins while that host still has time to confirm a low figure. The cost is that a standby whose host has not reported since before the election has an unknown lag and its alert, even if its owner reaches it.
 
 **Test.** `a_new_leader_knows_no_lag_of_a_standby_that_nobody_hears`, in the controller's `standbys.rs`.
 

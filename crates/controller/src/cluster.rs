@@ -203,7 +203,7 @@ impl Cluster<'_> {
                 && self.roles_on(host).next().is_none()
         };
         let is_patching =
-            || self.catalog.rollouts.is_patching(host) && self.has_nothing_to_lose(host);
+            || self.catalog.rollouts.explain_silence(host) && self.has_nothing_to_lose(host);
         !self.is_up(host) && (is_emptied() || is_patching())
     }
 

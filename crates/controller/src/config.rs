@@ -80,8 +80,14 @@ pub struct Config {
     // off because there is no address to assume. Turn it on if you have an Alertmanager that does not get these
     // alerts already. See journal/clocks.md for the times that it sends.
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
-    #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',', value_parser = parse_url)]
     pub alertmanagers: Vec<reqwest::Url>,
+}
+
+/// Takes an address without a scheme to mean HTTP. As a URL, `localhost:9093` would have the scheme `localhost`.
+fn parse_url(text: &str) -> Result<reqwest::Url, String> {
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    reqwest::Url::parse(&format!("{scheme}{text}")).map_err(|error| error.to_string())
 }
 
 /// A time after which something happens, or `None` if the operator has written `never`.

@@ -74,7 +74,7 @@ pub(crate) struct Controller {
     /// Where the other controllers reach this one.
     pub address: String,
     pub store: Store,
-    /// The HTTP client for other controllers and for Alertmanagers.
+    /// The HTTP client for other controllers.
     pub peers: reqwest::Client,
     pub relay: Relay,
     /// The checks of [`Controller::catch_up_together`].
@@ -85,8 +85,6 @@ pub(crate) struct Controller {
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered, and was not full.
     pub confirmed_at: Mutex<Option<Instant>>,
-    /// What is wrong with the store, as this controller last found while it led.
-    pub registry_troubles: Mutex<Vec<String>>,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
@@ -228,7 +226,6 @@ impl Controller {
             store,
             cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
-            registry_troubles: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
             stranded_hosts: StrandedHosts::default(),

@@ -67,10 +67,10 @@ pub(crate) fn end_wait(
     Ok(chosen)
 }
 
-/// The command in the `disk_waiting` alert about `disk`, if there is such an alert.
+/// The command in the `disk_waiting` alert about `disk`, if there is such an alert and the leader has checked it.
 pub(crate) fn alerted_command(harness: &Harness, disk: &str) -> Result<Option<String>> {
     let mut alerts = harness.ask(|cli| cli.alerts()).value?.into_iter();
     let alert =
         alerts.find(|alert| alert.kind == "disk_waiting" && alert.disk.as_deref() == Some(disk));
-    Ok(alert.map(|alert| alert.command.unwrap_or_default()))
+    Ok(alert.and_then(|alert| alert.command))
 }

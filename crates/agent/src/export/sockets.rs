@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -26,12 +26,13 @@ use crate::host::Host;
 
 const EXTENSION: &str = "sock";
 pub(super) const NBD_EXTENSION: &str = "nbd";
-/// The pause after a socket could not be made, or a connection accepted. It is a judgement.
+/// The pause after a socket could not be made or a connection accepted, and between two looks at the files. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One disk's listening sockets. Dropping it closes the listeners. The files stay.
 struct Socket {
     disk: DiskName,
+    files: [PathBuf; 2],
     listening: [AbortHandle; 2],
 }
 
@@ -58,6 +59,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let mut sockets = HashMap::<DiskId, Socket>::new();
     host.await_first_orders().await;
     loop {
+        close_unlinked(&mut sockets).await;
         let attached = host.attached.lock().clone().into_iter();
         let known = attached.filter_map(|(id, cache)| Some((id, cache.cached_record()?)));
         let wanted = BTreeMap::from_iter(known);
@@ -86,7 +88,6 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             }
             states.insert(record.name.clone(), state);
         }
-        let is_retrying = states.values().any(Result::is_err);
         let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
         (host.found_sockets.lock()).retain(|disk| !states.contains_key(disk));
         for (disk, state) in &before {
@@ -104,8 +105,28 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
         }
         tokio::select! {
             _ = orders.changed() => {}
-            () = sleep(RETRY_INTERVAL), if is_retrying => {}
+            () = sleep(RETRY_INTERVAL), if !states.is_empty() => {}
         }
+    }
+}
+
+/// Drops the sockets whose files another program has removed, so that they are made again. Connections stay open.
+async fn close_unlinked(sockets: &mut HashMap<DiskId, Socket>) {
+    if sockets.is_empty() {
+        return;
+    }
+    let mut all = Vec::from_iter(sockets.iter().map(|(id, it)| (*id, it.files.clone())));
+    let unlinked = unblock(move || {
+        all.retain(|(_, files)| files.iter().any(|it| matches!(it.try_exists(), Ok(false))));
+        // The other file of a pair would be taken for another program's, since its listener closes a moment later.
+        for file in all.iter().flat_map(|(_, files)| files) {
+            fs::remove_file(file).ok();
+        }
+        all
+    });
+    for (id, [path, _]) in unlinked.await {
+        tracing::warn!(path = %path.display(), "a socket was removed, and is made again");
+        sockets.remove(&id);
     }
 }
 
@@ -147,6 +168,7 @@ fn open(disk: Arc<AttachedDisk>, name: DiskName, path: &Path) -> io::Result<Sock
     });
     Ok(Socket {
         disk: name,
+        files: [path.to_owned(), path.with_extension(NBD_EXTENSION)],
         listening: [listening.abort_handle(), serving_nbd.abort_handle()],
     })
 }

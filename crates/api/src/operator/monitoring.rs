@@ -24,6 +24,9 @@ pub struct Alert {
     /// For `disk_waiting`, the command that ends the wait.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub command: Option<String>,
+    /// Whether a rollout has caused it on purpose, so that nobody need be paged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_planned: bool,
 }
 
 /// What an alert is about. Lists of alerts follow the order of these kinds, in which a cause

@@ -2,11 +2,10 @@
 //! to store.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use tidewater_api::{Event, EventKind, Events};
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_ownership::HostName;
 
 use crate::store::Catalog;
 
@@ -18,8 +17,6 @@ const EVENTS_PER_ANSWER: usize = 1000;
 const BATCH_BYTES_MAX: usize = 32 << 10;
 /// How many events may wait to be stored. It is enough for 2,000 hosts to go down at once, each with an alert.
 const UNSTORED_MAX: usize = 5000;
-/// A new leader has raised the alerts of the last one again within this time. Some wait for a minute.
-const REPEATS_WITHIN: Duration = Duration::from_secs(90);
 /// How much of a message is stored. An alert's may quote whatever a host has said.
 const MESSAGE_CHARS_MAX: usize = 1000;
 
@@ -35,14 +32,9 @@ pub(crate) struct EventLog {
     events: VecDeque<Event>,
     /// The events that are to be stored, oldest first.
     unstored: VecDeque<Event>,
-    /// What was last said of each host, and of each alert that is firing. A new leader says it all again, and
-    /// that is not stored.
-    conditions: HashMap<Subject, String>,
-    begun: Instant,
+    /// What was last said of each host. A new leader says it all again, and that is not stored.
+    conditions: HashMap<Option<HostName>, String>,
 }
-
-/// A host, or an alert's kind, disk and host.
-type Subject = (String, Option<DiskName>, Option<HostName>);
 
 /// An event that happens now, and is not yet about any particular disk, host or move.
 pub(crate) fn event(kind: EventKind, state: impl ToString, message: String) -> Event {
@@ -79,7 +71,6 @@ impl EventLog {
             events: VecDeque::new(),
             unstored: VecDeque::new(),
             conditions: HashMap::new(),
-            begun: Instant::now(),
         };
         for event in catalog.log.during(..) {
             log.note_condition(event);
@@ -121,26 +112,13 @@ impl EventLog {
         }
     }
 
-    /// Returns false if `event` only repeats the condition of a host or an alert.
+    /// Returns false if `event` only repeats the condition of a host.
     fn note_condition(&mut self, event: &Event) -> bool {
-        let subject = |name: &str| (name.to_owned(), event.disk.clone(), event.host.clone());
-        let alert = || subject(event.message.split(':').next().unwrap_or_default());
-        match (event.kind, &*event.state) {
-            (EventKind::Host, _) => {
-                let former = self.conditions.insert(subject(""), event.message.clone());
-                former.as_ref() != Some(&event.message)
-            }
-            (EventKind::Alert, "firing") => {
-                // An alert that ended between two leaders was never said to be resolved, and may fire anew.
-                self.conditions.insert(alert(), String::new()).is_none()
-                    || self.begun.elapsed() > REPEATS_WITHIN
-            }
-            (EventKind::Alert, _) => {
-                self.conditions.remove(&alert());
-                true
-            }
-            _ => true,
-        }
+        event.kind != EventKind::Host
+            || (self
+                .conditions
+                .insert(event.host.clone(), event.message.clone()))
+            .is_none_or(|former| former != event.message)
     }
 
     pub(super) fn unstored(&self) -> impl DoubleEndedIterator<Item = &Event> {

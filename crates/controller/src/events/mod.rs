@@ -13,4 +13,4 @@ pub(crate) mod storing;
 
 pub(crate) use live::{EventLog, event};
 pub(crate) use orders::Order;
-pub(crate) use past::{move_event, recent, since};
+pub(crate) use past::{move_event, open_alerts, recent, since};

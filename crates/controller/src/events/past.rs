@@ -1,14 +1,16 @@
 //! Lists the events of the past, whichever leader saw them.
 
+use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Unbounded};
 
 use jiff::Timestamp;
-use tidewater_api::{Event, EventFilter, EventKind, MoveState};
+use tidewater_api::{Alert, Event, EventFilter, EventKind, MoveState};
 use tidewater_ownership::{DiskName, HostName};
 
-use super::event;
+use super::{EventLog, event};
 use crate::cluster::Cluster;
-use crate::store::MoveEntry;
+use crate::fleet::AlertKey;
+use crate::store::{Catalog, MoveEntry};
 
 /// The most events in a list of recent ones, which a person reads.
 const RECENT_EVENTS_MAX: usize = 200;
@@ -49,6 +51,38 @@ pub(crate) fn recent(cluster: &Cluster, filter: &EventFilter) -> Vec<Event> {
     events.dedup();
     events.truncate(count);
     events
+}
+
+/// The alerts that have begun and have not been resolved. Their advice is left out, because it may be out of date.
+pub(crate) fn open_alerts(catalog: &Catalog, live: &EventLog) -> BTreeMap<AlertKey, Alert> {
+    let events = catalog.log.during(..).chain(live.unstored());
+    let mut events = Vec::from_iter(events.filter(|it| it.kind == EventKind::Alert));
+    events.sort_by_key(|event| event.at);
+    let mut open = BTreeMap::<AlertKey, Alert>::new();
+    for event in events {
+        let (kind, message) = event.message.split_once(": ").unwrap_or_default();
+        let Ok(kind) = serde_json::from_value(kind.into()) else {
+            continue;
+        };
+        let key = (kind, event.disk.clone(), event.host.clone());
+        let planned = open.remove(&key).filter(|it| it.is_planned);
+        if event.state != "resolved" {
+            let problem = message.split(". ").next().unwrap_or_default();
+            let alert = Alert {
+                kind,
+                disk: event.disk.clone(),
+                host: event.host.clone(),
+                since: planned.map_or(event.at, |it| it.since),
+                message: format!(
+                    "{problem}. An earlier leader found that, and this one cannot check it yet"
+                ),
+                command: None,
+                is_planned: event.state == "planned",
+            };
+            open.insert(key, alert);
+        }
+    }
+    open
 }
 
 /// The event that says that the move of this `entry`, whose destination is `to`, is now in `state`.

@@ -42,6 +42,8 @@ pub(crate) struct HostStatus {
     pub measured: Option<Seconds>,
     /// Since when the host has been up with only such reports, if this is one.
     pub undated_since: Option<Seconds>,
+    /// Since when this leader has heard this run of the agent without interruption.
+    pub up_since: Seconds,
     pub agent: Option<AgentId>,
     pub addresses: Vec<IpAddr>,
     pub is_shutting_down: bool,
@@ -126,6 +128,9 @@ impl HostStatus {
         let undated_since = (previous.as_ref())
             .filter(|previous| previous.is_up(received))
             .and_then(|previous| previous.undated_since);
+        let up_since = (previous.as_ref())
+            .filter(|it| it.is_up(received) && it.incarnation == report.incarnation)
+            .map_or(received, |it| it.up_since);
         let since = |disk: &DiskName| {
             let previous = previous.as_ref()?;
             let is_new = report.attachments.get(disk) > previous.attachments.get(disk);
@@ -159,6 +164,7 @@ impl HostStatus {
             undated_since: measured
                 .is_none()
                 .then(|| undated_since.unwrap_or(received)),
+            up_since,
             agent: report.agent,
             addresses,
             is_shutting_down: report.is_shutting_down,

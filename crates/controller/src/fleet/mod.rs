@@ -147,6 +147,12 @@ pub(crate) struct Fleet {
     pub waiting_machines: HashMap<String, String>,
     /// The alerts that are firing.
     pub alerts: BTreeMap<AlertKey, Alert>,
+    /// Those of them that began before this leader was listening, and that it has yet to judge.
+    pub unchecked_alerts: BTreeSet<AlertKey>,
+    /// What is wrong with the store, once this leader has found that out.
+    pub registry_troubles: Option<Vec<String>>,
+    /// Whether the last push to each Alertmanager has succeeded.
+    pub pushes_succeed: HashMap<reqwest::Url, bool>,
     pub events: EventLog,
     /// The hosts whose last event says that they are up.
     pub announced_up: BTreeSet<HostName>,
@@ -281,16 +287,22 @@ impl Fleet {
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
+            unchecked_alerts: BTreeSet::new(),
+            registry_troubles: None,
+            pushes_succeed: HashMap::new(),
             events: EventLog::new(clock, catalog),
             announced_up: BTreeSet::new(),
         }
     }
 
     /// A new fleet for `catalog`, which replaces `old`. It keeps only what must never fall: the moves'
-    /// statistics, and the high-water marks, which the registry may have lost in a rollback.
+    /// statistics, and the high-water marks, which the registry may have lost in a rollback. Its alerts are
+    /// those that the history leaves open.
     pub(crate) fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         fleet.events.inherit(&self.events, catalog);
+        fleet.alerts = crate::events::open_alerts(catalog, &fleet.events);
+        fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
         fleet.control_plane = self.control_plane.unprobed();
         fleet.health = Judge::new(self.health.patience);
         let copies = catalog.disks.values().flat_map(|record| record.copies());
@@ -339,6 +351,7 @@ impl Fleet {
         let paused_at = std::mem::replace(&mut self.last_awake, now);
         if now - paused_at > FRESH_SECONDS {
             let since = std::mem::replace(&mut self.listening_since, now);
+            self.unchecked_alerts = self.alerts.keys().cloned().collect();
             if paused_at - since >= HEARING_SECONDS {
                 self.listened.push_front(since..paused_at);
                 self.listened.truncate(LISTENING_PERIODS_KEPT);

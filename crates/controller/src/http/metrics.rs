@@ -42,6 +42,7 @@ pub(super) fn render(
             missed,
         );
         fleet(cluster, &mut scrape);
+        alerts(cluster, &mut scrape);
         space.add_to(&mut scrape);
         kernels(cluster, &mut scrape);
         moves(cluster, &mut scrape);
@@ -69,13 +70,32 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
             .filter(|it| it.is_operators())
             .count() as f64,
     );
-    let kinds = cluster.fleet.alerts.values().map(|alert| alert.kind);
+}
+
+/// The shipped rules read only these, so that they agree with `tidewater alerts`.
+fn alerts(cluster: &Cluster, scrape: &mut Scrape) {
+    const DISKS_MAX: usize = 100;
+    let all = || cluster.fleet.alerts.values();
+    let kinds = || AlertKind::ALL.iter().copied();
+    let firing = count(kinds(), all().map(|it| it.kind));
+    scrape.family("alerts", "Alerts that are firing", "kind", firing);
+    let planned = all().filter(|it| it.is_planned).count();
+    let help = "Those of the alerts that a rollout has caused on purpose";
+    scrape.gauge("planned_alerts", help, planned as f64);
+    let lagging = all().filter(|it| it.kind == AlertKind::StandbyLag && !it.is_planned);
+    let mut lagging = Vec::from_iter(lagging);
+    lagging.sort_by_key(|it| it.since);
+    let disks = lagging.iter().flat_map(|it| &it.disk).take(DISKS_MAX);
+    let help = "The disks with the oldest lag alerts that are not planned";
     scrape.family(
-        "alerts",
-        "Alerts that are firing",
-        "kind",
-        count(AlertKind::ALL.iter().copied(), kinds),
+        "standby_lag_alert",
+        help,
+        "disk",
+        disks.map(|disk| (disk, 1.0)),
     );
+    let failing = cluster.fleet.pushes_succeed.values().filter(|it| !**it);
+    let help = "Alertmanagers that the last push has not reached";
+    scrape.gauge("alertmanagers_failing", help, failing.count() as f64);
 }
 
 /// Shows how far a patch has got. Each agent's own metrics have its host's kernel and time of boot.

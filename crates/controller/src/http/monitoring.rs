@@ -78,14 +78,17 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
 async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
-    // alerts for them. But a lag alert is promised sooner than that.
+    // alerts for them. But a lag alert is promised sooner than that. It waits only for the command
+    // of a disk that the last leader has left waiting.
     let has_heard = async {
         controller.await_hosts().await;
         controller.await_figures().await;
     };
     let has_lag_alert = controller.until(|cluster| {
         let mut kinds = cluster.fleet.alerts.keys().map(|(kind, ..)| *kind);
-        let has_listened = cluster.seconds_listening() >= HEARING_SECONDS;
+        let mut unchecked = cluster.fleet.unchecked_alerts.iter();
+        let has_listened = cluster.seconds_listening() >= HEARING_SECONDS
+            && !unchecked.any(|(kind, ..)| *kind == AlertKind::DiskWaiting);
         (has_listened && kinds.any(|kind| kind == AlertKind::StandbyLag)).then_some(())
     });
     tokio::select! {

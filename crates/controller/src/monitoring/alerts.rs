@@ -1,8 +1,8 @@
 //! Works out which alerts are firing. Each message says what needs an operator's attention, and
 //! what to do about it.
 //!
-//! The alerts are computed afresh in each check. `tasks::alerting` runs the checks, and
-//! `tasks::events` compares the result with the previous one.
+//! The alerts are computed afresh in each check. `alerting` runs the checks, and
+//! `events` compares the result with the previous one.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use tidewater_api::{AlertKind, Revocation, Waiting};
 use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Move, Role};
 
 use super::guest_alerts::{check_guests, check_machines};
+use super::planned;
 use crate::cluster::Cluster;
 use crate::disks::{self, explain, explain_wait};
 use crate::failover::held_back_alert;
@@ -60,7 +61,7 @@ impl Firing {
     }
 
     /// Adds an alert if the store has any `troubles`.
-    pub(crate) fn about_registry(&mut self, troubles: &[String]) {
+    fn about_registry(&mut self, troubles: &[String]) {
         if !troubles.is_empty() {
             let message = format!(
                 "the registry's store needs repair ({}). While it is unavailable, no handoff can be \
@@ -176,6 +177,13 @@ fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     let mut firing = Firing::default();
     firing.about_certificate(None, own_expiry);
+    firing.about_registry(
+        cluster
+            .fleet
+            .registry_troubles
+            .as_deref()
+            .unwrap_or_default(),
+    );
     for (record, job) in cluster.streaming_moves() {
         if let Some(message) = moves::why_stuck(cluster, record, job) {
             firing.about_disk(AlertKind::MoveStuck, record, &job.to.host, message);
@@ -242,9 +250,7 @@ pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut F
     let has_several_racks = cluster.catalog.has_several_racks();
     for record in cluster.catalog.records(disks) {
         if let Some(standby) = &record.standby {
-            if !standby.is_excused || cluster.is_owner_lost(record) {
-                check_standby(cluster, record, &standby.location, firing);
-            }
+            check_standby(cluster, record, &standby.location, firing);
             if has_several_racks {
                 check_standby_rack(cluster, record, &standby.location, firing);
             }
@@ -593,7 +599,9 @@ fn check_standby(
         return;
     }
     let lacks_common_point = standbys::lacks_common_point(cluster, record, standby);
-    let awaits_siblings = lacks_common_point && standbys::is_unit_seeding(cluster, record);
+    // A standby with a measured lag has a point, which grows old while a new disk of its VM is seeded.
+    let awaits_siblings =
+        lacks_common_point && measured.is_none() && standbys::is_unit_seeding(cluster, record);
     let is_seeded = !standbys::is_seeding(cluster, record, standby) && !awaits_siblings;
     let has_lost_point = standbys::has_lost_point(cluster, record, standby);
     // A copy on a missing drive raises `copy_error`, and has its point again once that is back.
@@ -608,9 +616,10 @@ fn check_standby(
     let counts =
         is_seeded || has_lost_point || cluster.is_known_down(owner) || cluster.is_known_down(host);
     // An alert that is firing ends only when a lower lag is measured, and not because this leader
-    // has yet to receive new reports.
+    // has yet to receive new reports. Nor does one begin for that reason.
     let could_tell = is_firing
-        || cluster.seconds_listening() >= HEARING_SECONDS
+        || (cluster.seconds_listening() >= HEARING_SECONDS
+            && !standbys::awaits_confirmation(cluster, record, standby))
         || standbys::is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > limit;
@@ -625,17 +634,26 @@ fn check_standby(
             None if is_seeded => format!("is behind {owner} by an unknown time"),
             None => format!("has no point of the disk on {owner}"),
         };
-        let message = format!(
-            "the standby of {disk} on {host} {how_far}. Check both hosts and the link between \
-             them{also}"
-        );
+        let advice = match planned::is_planned(cluster, &key) {
+            true => {
+                format!("That is planned, because a rollout keeps it through the patch of {host}")
+            }
+            false => format!("Check both hosts and the link between them{also}"),
+        };
+        let message = format!("the standby of {disk} on {host} {how_far}. {advice}");
         firing.about_disk(AlertKind::StandbyLag, record, host, message);
     }
     // A connection that breaks for a moment deserves no alert, but an error of the standby itself
     // does.
     let is_lasting =
         has_error || is_late || !(is_seeded || standbys::awaits_successor(cluster, record));
-    if let Some(error) = standbys::standby_error(cluster, record, standby).filter(|_| is_lasting) {
+    let key = (AlertKind::StandbyError, key.1, key.2);
+    let is_expected =
+        planned::is_standby_away(cluster, record) && !cluster.fleet.alerts.contains_key(&key);
+    if let Some(error) = standbys::standby_error(cluster, record, standby)
+        && is_lasting
+        && !is_expected
+    {
         let message = format!("the standby of {disk} on {host} cannot advance: {error}");
         firing.about_disk(AlertKind::StandbyError, record, host, message);
     }

@@ -10,9 +10,11 @@ use tidewater_api::{Alert, Event, EventKind, MoveState};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
 
 use super::alerts::Firing;
+use super::planned::is_planned;
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::events::{event, move_event};
+use crate::fleet::AlertKey;
 use crate::moves;
 use crate::rollout::{self, RolloutChange};
 use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
@@ -277,35 +279,50 @@ fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
     state.fleet.events.push(event);
 }
 
-/// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an
-/// alert that starts or ends is recorded as an event.
-pub(crate) fn set_alerts(state: &mut State, mut firing: Firing) {
+/// Replaces the current alerts with `firing`, and with the unchecked ones that are not among the `judged`. An alert
+/// that continues keeps its start time. One that starts, ends or ceases to be planned is recorded as an event.
+pub(crate) fn set_alerts(state: &mut State, mut firing: Firing, judged: &BTreeSet<AlertKey>) {
+    let cluster = state.current();
+    let planned = Vec::from_iter(firing.messages.keys().map(|key| is_planned(&cluster, key)));
     let mut former = std::mem::take(&mut state.fleet.alerts);
-    for (key, message) in firing.messages {
-        let since = former.remove(&key).map(|alert| alert.since);
+    for ((key, message), is_planned) in firing.messages.into_iter().zip(planned) {
+        let before = former.remove(&key);
         let (kind, disk, host) = key.clone();
+        let now = Timestamp::now();
         let alert = Alert {
             kind,
             disk,
             host,
-            since: since.unwrap_or_else(Timestamp::now),
+            since: before.as_ref().map_or(now, |it| it.since),
             message,
             command: firing.commands.remove(&key),
+            is_planned,
         };
-        if since.is_none() {
-            announce_alert(state, &alert, "firing");
+        if before.is_none_or(|it| it.is_planned != is_planned) {
+            announce_alert(
+                state,
+                &alert,
+                if is_planned { "planned" } else { "firing" },
+                now,
+            );
         }
         state.fleet.alerts.insert(key, alert);
     }
-    for alert in former.values() {
-        announce_alert(state, alert, "resolved");
+    (state.fleet.unchecked_alerts).retain(|key| former.contains_key(key) && !judged.contains(key));
+    for (key, alert) in former {
+        if state.fleet.unchecked_alerts.contains(&key) {
+            state.fleet.alerts.insert(key, alert);
+        } else {
+            announce_alert(state, &alert, "resolved", Timestamp::now());
+        }
     }
 }
 
-fn announce_alert(state: &mut State, alert: &Alert, what: &str) {
+fn announce_alert(state: &mut State, alert: &Alert, what: &str, at: Timestamp) {
     tracing::warn!(kind = %alert.kind, state = what, "{}", alert.message);
     let message = format!("{}: {}", alert.kind, alert.message);
     state.fleet.events.push(Event {
+        at,
         disk: alert.disk.clone(),
         host: alert.host.clone(),
         ..event(EventKind::Alert, what, message)

@@ -1,6 +1,6 @@
 //! Chooses the hosts whose alerts are checked, each with the standbys and the VMs that it has a part in.
 //!
-//! Those are the hosts that have news or are overdue, those that the last check has left in doubt, and a slice of
+//! Those are the hosts that have news, an alert or an overdue report, those that the last check has left in doubt, and a slice of
 //! the others in turn. The turns find what only time brings about, such as the end of a certificate.
 
 use std::collections::BTreeSet;
@@ -30,6 +30,10 @@ pub(super) fn take_hosts(state: &mut State, number: usize) -> Vec<HostName> {
     let mut hosts = std::mem::take(&mut attention.for_alerts);
     hosts.extend(attention.unheard_since(overdue).cloned());
     hosts.extend(in_turn(state.catalog.index.hosts.all(), ITEMS_PER_HOLD, number).cloned());
+    for (_, disk, host) in state.fleet.alerts.keys() {
+        let record = disk.as_ref().and_then(|it| state.catalog.named(it));
+        hosts.extend(host.iter().chain(record.map(|it| &it.owner.host)).cloned());
+    }
     Vec::from_iter(hosts)
 }
 
@@ -53,14 +57,10 @@ impl Watchlist {
         }
     }
 
-    /// Has the next check look at what is still in doubt, and at whatever is `firing`.
+    /// Has the next check look at what is still in doubt, and at the hosts that have raised what is `firing`.
     pub(super) fn carry_over(self, state: &mut State, firing: &Firing) {
         let next = &mut state.fleet.attention.for_alerts;
         next.extend(self.doubtful);
         next.extend(firing.raised_by.iter().cloned());
-        for (_, disk, host) in firing.messages.keys() {
-            let record = disk.as_ref().and_then(|it| state.catalog.named(it));
-            next.extend(host.iter().chain(record.map(|it| &it.owner.host)).cloned());
-        }
     }
 }

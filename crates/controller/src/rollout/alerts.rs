@@ -1,6 +1,7 @@
 //! The alerts and events of rollouts.
 
 use tidewater_api::{AlertKind, Event, EventKind, RolloutState};
+use tidewater_ownership::HostName;
 
 use super::entries::Stage;
 use super::machine::UNTAKEN_MAX;
@@ -89,6 +90,16 @@ fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
         );
         firing.about_host(AlertKind::RolloutStuck, Some(host), message);
     }
+}
+
+/// Whether a running rollout may be unable to get on with `host`, for however short a time.
+pub(crate) fn is_hindered(cluster: &Cluster, host: &HostName) -> bool {
+    let all = cluster.catalog.rollouts.all();
+    all.filter(|it| it.entry.state == RolloutState::Running)
+        .any(|rollout| {
+            (cluster.fleet.rollouts.get(rollout.id()))
+                .is_none_or(|it| it.hindered(cluster, rollout).any(|(it, _)| it == host))
+        })
 }
 
 /// The event for `change`, unless operators cannot see that change.

@@ -32,7 +32,7 @@ mod task;
 mod update;
 mod view;
 
-pub(crate) use alerts::{announce, check_rollouts};
+pub(crate) use alerts::{announce, check_rollouts, is_hindered};
 pub(crate) use baseline::Baseline;
 pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
 pub(crate) use facts::facts;

@@ -164,6 +164,11 @@ impl Rollouts {
         self.holding(host)?.parts.turns.get(host)
     }
 
+    /// Whether `host`, if it is silent, is probably down for its patch.
+    pub(crate) fn explain_silence(&self, host: &HostName) -> bool {
+        (self.holding(host)).is_some_and(|it| it.explains_silence(it.turn(host), Timestamp::now()))
+    }
+
     /// Whether a rollout has handed `host` out, and it is not back.
     pub(crate) fn is_patching(&self, host: &HostName) -> bool {
         self.turn_of(host)
@@ -205,6 +210,18 @@ impl Parts {
 }
 
 impl<'a> Stored<'a> {
+    /// Whether a patch would explain the silence of the host of `turn`. Workers always take a host first. An
+    /// orchestrator need not, and gets as long as a patch may take even if the host has ceased to be ready.
+    pub(crate) fn explains_silence(self, turn: &Turn, now: Timestamp) -> bool {
+        let options = &self.entry.options;
+        let is_recent = |at| now.duration_since(at).as_secs_f64() <= options.host_timeout_seconds;
+        match turn.stage {
+            Stage::Ready => !options.exec,
+            Stage::Clearing => !options.exec && turn.ready_at.is_some_and(is_recent),
+            _ => turn.may_be_patching(),
+        }
+    }
+
     pub(crate) fn id(self) -> &'a str {
         &self.entry.id
     }

@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_api::AlertKind;
 use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName, UNIT_DISKS_MAX};
 
 use super::protection::active_replacement;
@@ -119,10 +120,22 @@ pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     let delay = cluster.replace_standby_after.map(|it| it.as_secs_f64());
     let slow_host =
         |disk: &DiskId| Some(&slow_standby(cluster, cluster.catalog.disks.get(disk)?)?.host);
+    // An earlier leader has waited out the delay if it has raised the alert.
+    let was_due = |disk: &DiskId| {
+        let record = cluster.catalog.disks.get(disk)?;
+        let host = record.standby.as_ref()?.location.host.clone();
+        (cluster.fleet.alerts).get(&(
+            AlertKind::StandbyLost,
+            Some(record.name.clone()),
+            Some(host),
+        ))
+    };
     let due = cluster.fleet.unprotected.iter().filter(|(disk, known)| {
         let seconds = cluster.now - known.since;
         delay.is_some_and(|delay| {
-            seconds >= delay || (seconds >= SLOW_SECONDS && slow_host(disk).is_some())
+            seconds >= delay
+                || was_due(disk).is_some()
+                || (seconds >= SLOW_SECONDS && slow_host(disk).is_some())
         })
     });
     let mut groups = BTreeMap::<_, Group>::new();

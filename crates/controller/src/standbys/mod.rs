@@ -19,10 +19,10 @@ pub(crate) use protection::{
     standby_changes,
 };
 pub(crate) use state::{
-    awaits_first_point, awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point,
-    is_caught_up, is_lag_reported, is_limping, is_out_of_service, is_seeded, is_seeding,
-    measured_lag, point_taken_at, promotable_standby_lacks, standby_error, standby_report,
-    why_unreadable,
+    awaits_confirmation, awaits_first_point, awaits_successor, bytes_lacking, has_lost_point,
+    has_unrecorded_point, is_caught_up, is_lag_reported, is_limping, is_out_of_service, is_seeded,
+    is_seeding, measured_lag, point_taken_at, promotable_standby_lacks, standby_error,
+    standby_report, why_unreadable,
 };
 pub(crate) use units::{
     has_no_point_to_lose, is_unit_apart, is_unit_seeding, lacks_common_point,

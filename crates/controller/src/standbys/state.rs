@@ -255,9 +255,9 @@ pub(crate) fn measured_lag(
     record: &DiskRecord,
     standby: &CopyLocation,
 ) -> Option<f64> {
-    // The standby may have gone back since it was measured. Only its own host, or a stream to it, can tell.
-    let is_followed = standby_report(cluster, record, standby).is_some_and(|it| it.caught_up);
-    (is_followed || cluster.host_status(&standby.host).is_some()).then_some(())?;
+    // The standby may have gone back since it was measured. Only its own host can tell, because an idle stream is
+    // caught up until it has timed out.
+    cluster.host_status(&standby.host)?;
     let own = cluster.copy_report(standby);
     let own = own.map(|copy| ReportedPosition {
         open_id: copy.open_id,
@@ -269,6 +269,19 @@ pub(crate) fn measured_lag(
         .get(&standby.copy)?
         .seconds(cluster.now, own)?;
     is_seeded(cluster, record, standby).then_some(seconds)
+}
+
+/// Whether the owner reports a low lag, and the standby's host still has time to confirm that
+/// in its first report to this leader.
+pub(crate) fn awaits_confirmation(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> bool {
+    cluster.host_status(&standby.host).is_none()
+        && !cluster.is_known_down(&standby.host)
+        && standby_report(cluster, record, standby)
+            .is_some_and(|it| it.lag_seconds.is_some_and(|lag| lag <= LAG_SECONDS_MAX))
 }
 
 /// Whether this leader has had reports from the hosts that can tell it the lag of the record's

@@ -17,7 +17,7 @@ pub(crate) async fn past(cluster: &Cluster) -> Vec<Event> {
         .unwrap()
 }
 
-async fn stored(cluster: &Cluster, prefix: &str) -> String {
+pub(crate) async fn stored(cluster: &Cluster, prefix: &str) -> String {
     let entries = cluster.registry.list(prefix).await.unwrap().entries;
     entries
         .iter()

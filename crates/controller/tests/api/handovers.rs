@@ -57,7 +57,7 @@ async fn start_guest(cluster: &Cluster, disk: &str, host: &str, mode: AttachMode
 }
 
 /// Makes a disk on ash, whose guest is migrating from birch to beech. Returns the handover that would end that.
-async fn migrating(cluster: &Cluster, disk: &str) -> DiskHandover {
+pub(crate) async fn migrating(cluster: &Cluster, disk: &str) -> DiskHandover {
     cluster.create(disk, "ash").await;
     start_guest(cluster, disk, "birch", AttachMode::Exclusive).await;
     start_guest(cluster, disk, "beech", AttachMode::Successor).await;

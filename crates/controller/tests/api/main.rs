@@ -20,6 +20,7 @@ macro_rules! on_both_registries {
 mod access;
 mod adoptions;
 mod agent;
+mod alerts;
 mod attachments;
 mod bad_patches;
 mod batches;
@@ -43,6 +44,7 @@ mod monitoring;
 mod moves;
 mod namesakes;
 mod nova;
+mod outlets;
 mod placement;
 mod power_off;
 mod precedence;

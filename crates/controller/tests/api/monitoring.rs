@@ -205,7 +205,7 @@ fn every_kind_of_alert_has_a_rule_and_an_entry_in_the_runbook() {
         let kind = kind.to_string();
         // The rule for lag reads the gauge, which also names the disk.
         let has_rule = match kind.as_str() {
-            "standby_lag" => rules.contains("tidewater_standby_lag_seconds"),
+            "standby_lag" => rules.contains("tidewater_standby_lag_alert"),
             kind => in_rules
                 .iter()
                 .any(|pattern| match pattern.strip_suffix(".*") {

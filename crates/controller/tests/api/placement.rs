@@ -40,7 +40,12 @@ async fn require(cluster: &Cluster, vm: &str, zone: &str) -> Result<Vm, ClientEr
 }
 
 /// Makes a VM of the group `db` with one disk of its own name.
-async fn member(cluster: &Cluster, vm: &str, host: &str, scope: Option<ApartScope>) -> Vm {
+pub(crate) async fn member(
+    cluster: &Cluster,
+    vm: &str,
+    host: &str,
+    scope: Option<ApartScope>,
+) -> Vm {
     cluster.create_for(Some(vm), vm, host).await;
     let request = SetRules {
         apart: Some("db".to_owned()),

@@ -26,6 +26,19 @@ struct Racing {
     doomed: Mutex<Option<Entry>>,
     /// The name of the run, if that is not the store's own.
     run: Mutex<Option<String>>,
+    /// What is said to be wrong with the store.
+    troubles: Vec<String>,
+}
+
+/// A registry that works, but needs repair.
+pub(crate) fn troubled(inner: Arc<dyn Registry>) -> Arc<dyn Registry> {
+    Arc::new(Racing {
+        inner,
+        key: Mutex::default(),
+        doomed: Mutex::default(),
+        run: Mutex::default(),
+        troubles: vec!["a member is down".to_owned()],
+    })
 }
 
 #[async_trait]
@@ -77,7 +90,7 @@ impl Registry for Racing {
     }
 
     async fn troubles(&self) -> Vec<String> {
-        self.inner.troubles().await
+        self.troubles.clone()
     }
 }
 
@@ -87,6 +100,7 @@ async fn a_return_is_repeated_if_its_host_changes_while_it_is_being_uncordoned(
     cluster.kill_controllers().await;
     let registry = Arc::new(Racing {
         inner: Arc::clone(&cluster.registry),
+        troubles: Vec::new(),
         key: Mutex::default(),
         doomed: Mutex::default(),
         run: Mutex::default(),
@@ -116,6 +130,7 @@ async fn a_controller_forgets_a_lost_commit_although_another_has_begun_the_next_
         ..store.get("host/ash").await.unwrap().unwrap()
     };
     let registry = Arc::new(Racing {
+        troubles: Vec::new(),
         inner: Arc::clone(&store),
         key: Mutex::default(),
         doomed: Mutex::new(Some(lost)),

@@ -232,15 +232,6 @@ async fn a_new_leader_knows_no_lag_of_a_standby_that_nobody_hears(mut cluster: C
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
     cluster.agent("birch").stop().await;
-    cluster.agents["ash"].script(|report| {
-        (
-            report.standbys[0].caught_up,
-            report.standbys[0].bytes_remaining,
-        ) = (false, 1)
-    });
-    cluster
-        .standby_until("db", |it| it.bytes_remaining == 1)
-        .await;
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
     let standby = cluster.standby_until("db", |_| true).await;

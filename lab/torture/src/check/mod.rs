@@ -69,7 +69,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         ownership::check(disk, &owners, &handoffs, &mut findings);
         moves::check(disk, history, &owners, &handoffs, &mut findings);
         evacuations::check_safe_hosts(history, &owners, &restores, &mut findings);
-        standby::check_alerts(disk, history, &restores, &mut findings);
+        standby::check_alerts(disk, &restores, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         backups::check(disk, &mut findings);

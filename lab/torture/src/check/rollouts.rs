@@ -2,11 +2,11 @@
 //!
 //! A host counts as down by what its orchestrator was told and has said, whatever `rollout show` claims.
 
-use tidewater_rig::{CopyRole, Disk, Move, StandbyState};
+use tidewater_rig::{CopyRole, Move};
 
 use super::evacuations::{evacuation_id, has_begun, is_background};
 use super::verdict::{Breach, Findings};
-use crate::history::{Answer, DiskHistory, History, NEVER, SECOND, Seen, Span};
+use crate::history::{Answer, History, NEVER, SECOND, Seen, Span};
 use crate::rollouts::history::{Limits, Patch, RolloutHistory};
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
@@ -116,32 +116,6 @@ fn guest_on(history: &History, rollout: &RolloutHistory, patch: &Patch) -> Optio
         "a guest, which was connected during {:?}",
         guest.span
     ))
-}
-
-/// Whether the standby in `view` may have been kept through its host's patch, and had yet to catch up `during`
-/// this time. It raises no alert then.
-pub(super) fn may_be_kept(
-    history: &History,
-    disk: &DiskHistory,
-    view: &Seen<Disk>,
-    during: Span,
-) -> bool {
-    let host = view.value.standby.as_ref().map_or("", |it| &it.host);
-    history.rollouts.values().any(|rollout| {
-        let sightings = || rollout.sightings.iter();
-        let waiting =
-            sightings().rfind(|it| !it.value.has_ended() && it.value.shows(host, &["waiting"]));
-        let back = sightings().find(|it| it.value.is_over() || it.value.shows(host, &["done"]));
-        let has_caught_up = disk.views.iter().any(|it| {
-            back.is_some_and(|back| back.span.end < it.span.start)
-                && it.span.end < during.start
-                && (it.value.standby.as_ref())
-                    .is_none_or(|it| it.host != host || it.state == StandbyState::Current)
-        });
-        sightings().any(|it| it.value.options.keep_standbys)
-            && waiting.map_or(rollout.absent_at, |it| it.span.start) < during.end
-            && !has_caught_up
-    })
 }
 
 /// Whether `job`, which was aborted during `life`, names a cause that a rollout or a rebalancing can have given.

@@ -154,12 +154,7 @@ fn reported_point<'a>(
 
 /// Reports each run of `alerts` that lacked the lag alert, though the lag had been over 5 s for at
 /// least 2 s.
-pub(super) fn check_alerts(
-    disk: &DiskHistory,
-    history: &crate::history::History,
-    restores: &Restores,
-    findings: &mut Findings,
-) {
+pub(super) fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
     let is_lagging = |view: &Seen<Disk>| {
         let standby = view.value.standby.as_ref();
         standby.is_some_and(|standby| {
@@ -182,7 +177,6 @@ pub(super) fn check_alerts(
             && let since = silence.span.start - 2 * SECOND
             && (around.windows(2)).all(|pair| has_stayed_late(&pair[0], &pair[1], since))
             && let [first, .., last] = around
-            && !super::rollouts::may_be_kept(history, disk, first, silence.span)
             && !restores.overlap(Span {
                 start: first.span.start,
                 end: last.span.end,

@@ -12,12 +12,15 @@ use tidewater_api::{Disk, DiskLoad, DiskStats, GuestStats, LimitDisk};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::disks::{self, load};
 use crate::failure::ApiError;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Routes, Shared};
 
+/// How long the owner has to confirm new limits. A host that is silent for this long counts as down.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the hosts of guests have to answer, once the owner has. It is a judgement.
 const GUESTS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,8 +31,8 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(disk_load))
 }
 
-/// Changes the limits on a disk's I/O. They apply to running guests as soon as the owner hears of
-/// them, and stay with the disk wherever it goes.
+/// Changes the limits on a disk's I/O, and waits until the owner has heard of them. They apply to
+/// running guests, and stay with the disk wherever it goes.
 #[utoipa::path(post, path = "/v1/disks/{disk}/limits", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn limit_disk(
@@ -45,6 +48,20 @@ async fn limit_disk(
         Ok((disks::revise(cluster, record, &[change])?, ()))
     });
     decision.await?;
+    // Orders that carry a task from after the decision carry the limits too.
+    let owner = controller.read(|cluster| cluster.record(&disk).map(|it| it.owner.clone()))?;
+    let unconfirmed = || {
+        ApiError::unavailable(format!(
+            "the limits of {disk} are stored, and apply once {} hears of them",
+            owner.host
+        ))
+    };
+    let task = HostTaskHandle::new(&controller, &owner.host, HostTask::IoStats(owner.copy));
+    let task = task.ok_or_else(unconfirmed)?;
+    let has_heard = |cluster: &Cluster| matches!(task.state(cluster), HostTaskState::Done(_));
+    if !controller.wait_at_most(OWNER_TIMEOUT, has_heard).await {
+        return Err(unconfirmed());
+    }
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
 }
 

@@ -236,7 +236,11 @@ impl<'a> Draft<'a> {
                     format!("it was not back within {}: {lack}", show_seconds(timeout)),
                 );
             }
-            Stage::Clearing | Stage::Ready if turn.may_be_patching() && facts.is_off => Stage::Down,
+            Stage::Clearing | Stage::Ready
+                if self.stored.explains_silence(turn, self.now) && facts.is_off =>
+            {
+                Stage::Down
+            }
             Stage::Draining | Stage::Clearing | Stage::Ready if self.entry.state.is_final() => {
                 if self.awaits_report(turn) && turn.stage == Stage::Clearing {
                     return;

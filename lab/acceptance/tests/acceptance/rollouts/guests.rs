@@ -132,8 +132,15 @@ fn a_kept_standby_is_released_ahead_and_its_absence_pages_nobody() -> Result<()>
                 .lag_seconds
                 > 12.0)
         })?;
-        let alerts = cluster.operate("alerts")?.to_string();
-        ensure!(!alerts.contains("cedar"), "{alerts}");
+        let alerts = cluster.operate("alerts")?;
+        let all = alerts.as_array().context("no list")?.iter();
+        let of_cedar = Vec::from_iter(all.filter(|it| it.to_string().contains("cedar")));
+        ensure!(
+            of_cedar.iter().any(|it| it["disk"] == "db")
+                && (of_cedar.iter())
+                    .all(|it| it["kind"] == "standby_lag" && it["is_planned"] == true),
+            "{alerts}"
+        );
         ensure!(
             cluster.cli().disk("db")?.copies.len() == 2,
             "the standby was mended"
