@@ -23,9 +23,10 @@ and [saved memory on TCP outlived another guest](bugs/saved-memory-on-tcp-is-res
 
 `ownership/guests.rs` has them, and the agent and the model both run it.
 
-- A hypervisor keeps the attachment that it has. It gets another through the vhost-user socket only if it had hung up before the first one ended, and the disk has no label that it lacked meanwhile. An NBD export names its attachment, so whoever names a new one was given it.
+- A hypervisor keeps the attachment that it has. It gets another through the vhost-user socket only while it makes a new device, which shows in its read of the disk's configuration, and only if it was not seen to keep the disk beyond its fence. An NBD export names its attachment, so whoever names a new one was given it.
 - Clients on TCP have left only if each of their connections has said goodbye. A run that the host does not remember has not.
-- A client on TCP that comes after a goodbye begins a new run.
+- A client on TCP that comes after a goodbye begins a new run, unless a tool has only looked at the disk's header while a guest may be idle.
+- A run that was seen to write nothing leaves saved memory valid.
 
 The list is in `runs.json`, which is written before a client is answered. It is not synced, because no local process outlasts a power cut. A client waits at most a second for that write, so that a failed drive keeps no guest from a disk elsewhere.
 A fence is then forgotten only if the agent also restarts before the write succeeds. Older agents ignore the file.
@@ -34,9 +35,10 @@ A fence is then forgotten only if the agent also restarts before the write succe
 
 A hang-up was first compared with the last record that the host had received. But a host that is detached, or whose disk is deleted, gets no record that says so. The story's case with a namesake showed that.
 
-## Sound guests that the rules refuse
+## Sound guests that the first rules refused
 
-Independent testing of the rules found these, which are open. Each refuses a guest, and loses nothing. The options were judged from the code, and none was built.
+A hypervisor first got another attachment if it had hung up in time, and the disk had no new label. Independent testing found the cases below. These options were judged from the code, and none was built.
+The last two cases ended when the agent [looked for the plug](bugs/unplugged-disk-cannot-be-plugged-again.md) instead of the unplugging. The first is [a limit](bugs/disk-filled-over-tcp-refuses-its-first-boot.md).
 
 | case | option | why not |
 | --- | --- | --- |
@@ -46,7 +48,7 @@ Independent testing of the rules found these, which are open. Each refuses a gue
 
 ## Two failed attempts to let an idle guest back in
 
-A guest on TCP is idle as its agent restarts, and `qemu-img info` then looks at its export. After that goodbye the guest's reconnection is a new run, which a successor forbids and which needs a controller. This is open too.
+A guest on TCP is idle as its agent restarts, and `qemu-img info` then looks at its export. After that goodbye the guest's reconnection was a new run, which a successor forbids and which needs a controller. [The fix](bugs/look-beside-an-idle-guest-on-tcp-locks-it-out.md) came after these.
 
 1. The client continued the old run if a successor forbade a new one, and some connection had said no goodbye. The story passed, but the model lost a write: the source reconnected, migrated and said goodbye, and a second boot wrote before the handover.
 2. It did so only if the successor was also newer than the last goodbye. The model lost a write again: the guest was saved, and a second boot wrote during its restore.

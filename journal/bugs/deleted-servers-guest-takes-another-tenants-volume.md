@@ -16,7 +16,7 @@ Each agent [remembers its guests](../guests-that-may-still-be-there.md) until th
 
 ## Cost
 
-A fenced VM needs a new hypervisor, where a reboot of its guest used to do. That includes the guests that `disk force-start` fences, and a disk that was unplugged while its agent was down and then detached.
+A fenced VM needs a new hypervisor, where a reboot of its guest used to do. That includes the guests that `disk force-start` fences.
 A process that an agent of version 10 had fenced already is not known to the new agent.
 
 ## Tests

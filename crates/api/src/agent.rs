@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, Cut, DiskId, DiskName,
     DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position,
-    Provisioning, ReplicaNotes,
+    Provisioning, ReplicaNotes, RunId,
 };
 use tidewater_version::Version;
 
@@ -254,6 +254,9 @@ pub struct Report {
     /// version 10 does not know.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fenced_guests: Option<BTreeSet<DiskName>>,
+    /// Pairs of runs of an attachment. The second has ended, and no run after the first has written.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unwritten_runs: BTreeMap<DiskId, (RunId, RunId)>,
     /// The disks whose sockets an earlier agent has left since the host booted, and that no orders have attached since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub found_sockets: BTreeSet<DiskName>,

@@ -274,6 +274,8 @@ pub enum Change {
 
     /// Sets [`crate::Standby::is_excused`].
     ExcuseStandby(bool),
+    /// Sets [`crate::DiskRecord::abandoned`].
+    SetAbandoned(Vec<HostName>),
 }
 
 impl Change {

@@ -4,16 +4,14 @@
 //! connection has not thereby left, since it may be idle, or be trying a socket that has gone. So the host keeps each
 //! guest until it is known to have left, and two rules follow:
 //!
-//! 1. A hypervisor that was fenced while it had the disk never gets another attachment through the vhost-user socket,
-//!    whose path is the same for all of them. One that had unplugged the disk may plug it in again.
+//! 1. The vhost-user socket has the same path for all attachments. So a hypervisor gets another one there only for a
+//!    device that has just been plugged in, and never if it was seen to keep the disk beyond its fence.
 //! 2. The clients on TCP have left only if each of their connections has said goodbye.
-
-use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachmentNumber, Entry};
-use crate::ids::{DiskId, DiskName, HostName};
+use crate::ids::{DiskId, DiskName, Epoch, HostName};
 use crate::record::DiskRecord;
 use crate::refusal::Refusal;
 use crate::runs::{Process, RunId};
@@ -28,15 +26,39 @@ pub struct Guest {
     /// The hypervisor, or all the clients on TCP.
     pub process: Process,
     run: RunId,
-    /// The labels that the disk has had during the run.
-    vms: BTreeSet<String>,
     /// How many of its connections are open, or have ended with no goodbye.
     unclosed: u32,
-    /// Whether it has no connection, and the last one has ended with a goodbye.
+    /// Whether it has no connection, and has ended its use with a goodbye.
     has_closed: bool,
+    /// Whether it has had a connection since the agent started. If not, it may have unplugged the disk unseen.
+    #[serde(skip)]
+    is_seen: bool,
+    /// Whether it was seen to keep the disk when its attachment had ended.
+    #[serde(default)]
+    is_fenced: bool,
+    /// The start of the write session in which its guest may have made writes that are not durable.
+    #[serde(default)]
+    relies_since: Option<Epoch>,
     /// Whether a guest in it has used the disk over vhost-user. Any memory that comes later is from the past.
     #[serde(default)]
     has_begun: bool,
+    /// The run after which nothing has written, up to now. Only the agent that has seen this run begin knows that.
+    #[serde(skip)]
+    unwritten_since: Option<RunId>,
+    /// The same, once this run has ended.
+    #[serde(default)]
+    left_as_after: Option<RunId>,
+}
+
+/// How a connection that has said goodbye relates to the others of its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goodbye {
+    /// Another one is open.
+    NotLast,
+    /// It was the last.
+    Last,
+    /// It was the last, but only a tool has left, which had looked at the disk's header. A guest may still be idle.
+    OfLook,
 }
 
 impl Guest {
@@ -54,12 +76,46 @@ impl Guest {
         self.process == process && (self.disk == record.id || self.name == record.name)
     }
 
-    /// A guest can make its hypervisor hang up and try again, which looks like an unplugged disk. So that is believed
-    /// only as long as the disk is not another VM's.
-    fn may_plug_again(&self, record: &DiskRecord) -> bool {
-        let is_own = |vm| self.vms.is_empty() || self.vms.contains(vm);
-        self.has_left() && record.vm.as_ref().is_none_or(is_own)
+    /// Whether `record` has a run of the guest's attachment that is later than the next.
+    pub fn is_superseded(&self, record: &DiskRecord) -> bool {
+        let attachment = record.attachments.get(self.run.attachment);
+        attachment.is_some_and(|it| it.run().count.saturating_sub(1) > self.run.count)
     }
+
+    /// If its run has ended and has written nothing, this is the last run that may have written, and then its own.
+    pub fn unwritten_runs(&self) -> Option<(RunId, RunId)> {
+        Some((self.left_as_after?, self.run))
+    }
+
+    /// Notes that its attachment has ended.
+    pub fn note_fence(&mut self) {
+        self.is_fenced = self.has_kept_disk();
+    }
+
+    /// Notes what its run has left, if that has ended. `has_exited` says whether a local process has gone for good.
+    pub fn note_end(&mut self, has_exited: impl Fn(Process) -> bool) {
+        if self.unwritten_since.is_some()
+            && self.has_left()
+            && (self.process == Process::Remote || has_exited(self.process))
+        {
+            self.left_as_after = self.unwritten_since.take();
+        }
+    }
+
+    fn has_kept_disk(&self) -> bool {
+        self.is_fenced || (self.is_seen && !self.has_left())
+    }
+}
+
+/// How a client has come to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// It has named the NBD export of this attachment.
+    Export(AttachmentNumber),
+    /// It has connected to the vhost-user socket, or its guest has rebooted. A guest can bring either about.
+    Socket,
+    /// It is making a new device for that socket, which only its operator can order.
+    NewDevice,
 }
 
 /// The guests of one host.
@@ -72,6 +128,11 @@ impl Guests {
         &self.0
     }
 
+    /// The same, in order to note what has become of them.
+    pub fn all_mut(&mut self) -> &mut [Guest] {
+        &mut self.0
+    }
+
     /// Forgets the guests that can never come back.
     pub fn forget(&mut self, has_gone: impl Fn(&Guest) -> bool) {
         self.0.retain(|guest| !has_gone(guest));
@@ -81,23 +142,24 @@ impl Guests {
         (self.0.iter()).position(|it| (it.disk, it.run, it.process) == (record.id, run, process))
     }
 
-    /// Decides what becomes of a `process` that has connected on `host`, to the NBD `export` of an attachment or else
-    /// to the disk's vhost-user socket. `has_exited` says whether another local process has gone for good.
+    /// Decides what becomes of a `process` that has come to `host` in this `way`. `has_exited` says whether another
+    /// local process has gone for good.
     pub fn entry(
         &self,
         record: &DiskRecord,
         host: &HostName,
-        export: Option<AttachmentNumber>,
+        way: Way,
         process: Process,
         has_exited: impl Fn(Process) -> bool,
     ) -> Entry {
-        let export = match (export, self.0.iter().find(|it| it.is(record, process))) {
+        let export = match (way, self.0.iter().find(|it| it.is(record, process))) {
+            (Way::Export(number), _) => Some(number),
             // A process keeps to the attachment that it has, even if the host has a newer one.
-            (None, Some(own)) if own.is_attached(record) => Some(own.run.attachment),
-            (None, Some(own)) if !own.may_plug_again(record) => {
+            (_, Some(own)) if own.is_attached(record) => Some(own.run.attachment),
+            (_, Some(own)) if way == Way::Socket || own.has_kept_disk() => {
                 return Entry::Refused(Refusal::Fenced(own.run.attachment));
             }
-            _ => export,
+            _ => None,
         };
         let list = &record.attachments;
         let remote = |run| Some(&self.0[self.place(record, run, Process::Remote)?]);
@@ -132,20 +194,68 @@ impl Guests {
         }
     }
 
+    /// Notes that `process` has just been granted `run`, and has yet to connect under it.
+    pub fn note_grant(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+        let before = RunId {
+            count: run.count.saturating_sub(1),
+            ..run
+        };
+        let of_run = |run| (self.0.iter()).rfind(|it| (it.disk, it.run) == (record.id, run));
+        // A registry that was restored may grant a run again.
+        if of_run(run).is_none_or(|it| it.unclosed == 0 && !it.has_closed) {
+            let since = of_run(before).and_then(|it| it.left_as_after.or(it.unwritten_since));
+            self.replace(record, run, process).unwritten_since = since.or(Some(before));
+        }
+    }
+
+    /// Notes that `process` may write from now on.
+    pub fn note_write(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+        if let Some(place) = self.place(record, run, process) {
+            self.0[place].unwritten_since = None;
+        }
+    }
+
+    /// Notes that a guest in `process` runs on the disk's vhost-user socket, and has been refused there.
+    pub fn note_refusal(&mut self, record: &DiskRecord, process: Process) {
+        for guest in self.0.iter_mut().filter(|it| it.is(record, process)) {
+            guest.is_seen = true;
+        }
+    }
+
     /// Notes a new connection of `process`, which has `run`.
     pub fn connect(&mut self, record: &DiskRecord, run: RunId, process: Process) {
         let guest = self.replace(record, run, process);
-        guest.has_closed = false;
+        (guest.has_closed, guest.is_seen, guest.left_as_after) = (false, true, None);
         guest.unclosed = match process {
             Process::Remote => guest.unclosed.saturating_add(1),
             Process::Local { .. } => 1,
         };
     }
 
-    /// Notes that a guest in `process` has booted, or has arrived with its memory.
-    pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+    /// Notes that a guest in `process` has booted, or has arrived with its memory, in the write session from `since`.
+    pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process, since: Epoch) {
         if let Some(place) = self.place(record, run, process) {
             self.0[place].has_begun = true;
+            self.0[place].relies_since.get_or_insert(since);
+        }
+    }
+
+    /// The start of the oldest write session on which a guest in `process` may rely. That outlasts a reset of its
+    /// device, since a guest that sleeps resets it too.
+    pub fn relies_since(&self, record: &DiskRecord, run: RunId, process: Process) -> Option<Epoch> {
+        self.0[self.place(record, run, process)?].relies_since
+    }
+
+    /// Replaces what [`Guests::relies_since`] returns.
+    pub fn rely(
+        &mut self,
+        record: &DiskRecord,
+        run: RunId,
+        process: Process,
+        since: Option<Epoch>,
+    ) {
+        if let Some(place) = self.place(record, run, process) {
+            self.0[place].relies_since = since;
         }
     }
 
@@ -154,15 +264,21 @@ impl Guests {
         (self.place(record, run, process)).is_some_and(|place| self.0[place].has_begun)
     }
 
-    /// Notes that a connection has said goodbye. `is_last` says that its process has no other.
-    pub fn close(&mut self, record: &DiskRecord, run: RunId, process: Process, is_last: bool) {
+    /// Notes that a connection has said goodbye.
+    pub fn close(&mut self, record: &DiskRecord, run: RunId, process: Process, goodbye: Goodbye) {
         let Some(place) = self.place(record, run, process) else {
             return;
         };
         let guest = &mut self.0[place];
-        if process == Process::Remote || (is_last && guest.is_attached(record)) {
+        if process == Process::Remote || (goodbye != Goodbye::NotLast && guest.is_attached(record))
+        {
             guest.unclosed = guest.unclosed.saturating_sub(1);
-            guest.has_closed = is_last;
+            guest.is_fenced = false;
+            guest.has_closed = match goodbye {
+                Goodbye::NotLast => false,
+                Goodbye::Last => true,
+                Goodbye::OfLook => guest.unclosed == 0,
+            };
         }
     }
 
@@ -179,7 +295,6 @@ impl Guests {
         // A run that this host has not seen begin may have a guest that is idle.
         let guest = self.add(record, run, process, 1);
         guest.unclosed = guest.unclosed.saturating_add(lost);
-        guest.vms.extend(record.vm.clone());
         guest
     }
 
@@ -196,10 +311,14 @@ impl Guests {
                 name: record.name.clone(),
                 process,
                 run,
-                vms: BTreeSet::new(),
                 unclosed,
                 has_closed: false,
+                is_seen: false,
+                is_fenced: false,
+                relies_since: None,
                 has_begun: false,
+                unwritten_since: None,
+                left_as_after: None,
             });
             self.0.len() - 1
         });

@@ -175,9 +175,13 @@ fn entry(changes: &[Change], name: &str, pid: u32) -> Entry {
         attachments: list_after(changes),
         ..disk()
     };
-    Guests::default().entry(&record, &host(name), None, process(pid), |it| {
-        it != process(10)
-    })
+    Guests::default().entry(
+        &record,
+        &host(name),
+        tidewater_ownership::Way::Socket,
+        process(pid),
+        |it| it != process(10),
+    )
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{
     AttachMode, AttachmentNumber, Change, CopyId, CopyLocation, DiskId, DiskRecord, Entry, Epoch,
-    Guests, HostName, Origin, Process, Refusal, RunId,
+    Goodbye, Guest, Guests, HostName, Origin, Process, Refusal, RunId, Way,
 };
 
 const FENCED: Result<RunId, Refusal> = Err(Refusal::Fenced(AttachmentNumber(1)));
@@ -28,7 +28,6 @@ impl Host {
         let (id, name) = (DiskId::from_u128(disk), "db".parse().unwrap());
         let record = DiskRecord {
             epoch: Epoch(1),
-            vm: Some("first".to_owned()),
             ..DiskRecord::new(id, name, 512, Origin::Zeroes, CopyLocation { host, copy })
         };
         let guests = Guests::default();
@@ -46,16 +45,28 @@ impl Host {
         self.apply(&Change::Attach(ash(), AttachMode::Exclusive));
     }
 
+    /// Connects over TCP, or plugs the disk in.
     fn connect(&mut self, process: Process) -> Result<RunId, Refusal> {
+        match process {
+            Process::Remote => self.come(process, Way::Export(self.record.attachments.issued())),
+            Process::Local { .. } => self.come(process, Way::NewDevice),
+        }
+    }
+
+    fn restart_agent(&mut self) {
+        self.guests = serde_json::from_value(serde_json::to_value(&self.guests).unwrap()).unwrap();
+    }
+
+    fn come(&mut self, process: Process, way: Way) -> Result<RunId, Refusal> {
         let host = ash();
-        let export = (process == Process::Remote).then(|| self.record.attachments.issued());
-        let run = match (self.guests).entry(&self.record, &host, export, process, |_| false) {
+        let run = match (self.guests).entry(&self.record, &host, way, process, |_| false) {
             Entry::Bound(run) => run,
             Entry::Bind(run) => {
                 if process == Process::Remote {
                     self.guests.expect_remote(&self.record, run);
                 }
                 self.apply(&Change::Bind { host, run, process });
+                self.guests.note_grant(&self.record, run, process);
                 run
             }
             Entry::Refused(refusal) => return Err(refusal),
@@ -67,7 +78,7 @@ impl Host {
     /// Connects, and says goodbye.
     fn visit(&mut self, process: Process) -> RunId {
         let run = self.connect(process).unwrap();
-        self.guests.close(&self.record, run, process, true);
+        self.guests.close(&self.record, run, process, Goodbye::Last);
         run
     }
 }
@@ -78,7 +89,10 @@ fn a_fenced_hypervisor_gets_no_later_attachment_even_if_it_hangs_up() {
     let run = host.connect(QEMU).unwrap();
     host.attach_anew();
     assert_eq!(host.connect(QEMU), FENCED);
-    host.guests.close(&host.record, run, QEMU, true);
+    host.guests.close(&host.record, run, QEMU, Goodbye::Last);
+    assert_eq!(host.connect(QEMU), FENCED);
+    host.guests.all_mut().iter_mut().for_each(Guest::note_fence);
+    host.restart_agent();
     assert_eq!(host.connect(QEMU), FENCED);
 }
 
@@ -97,18 +111,69 @@ fn a_hypervisor_that_only_the_record_has_named_stays_fenced() {
     host.guests = Guests::default();
     host.guests.learn(&host.record, &ash());
     host.attach_anew();
+    assert_eq!(host.come(QEMU, Way::Socket), FENCED);
+    host.guests.note_refusal(&host.record, QEMU);
     assert_eq!(host.connect(QEMU), FENCED);
 }
 
 #[test]
-fn an_unplugged_disk_can_be_plugged_in_again_unless_it_has_gone_to_another_vm() {
-    for (vm, is_let_in) in [("first", true), ("second", false)] {
+fn an_unplugged_disk_comes_back_only_as_a_new_device() {
+    for is_unplugging_seen in [true, false] {
         let mut host = Host::new(1);
-        host.visit(QEMU);
+        if is_unplugging_seen {
+            host.visit(QEMU);
+        } else {
+            host.connect(QEMU).unwrap();
+            host.restart_agent();
+        }
         host.attach_anew();
-        host.record.vm = Some(vm.to_owned());
-        assert_eq!(host.connect(QEMU).is_ok(), is_let_in);
+        host.guests.all_mut().iter_mut().for_each(Guest::note_fence);
+        host.record.vm = Some("another".to_owned());
+        assert_eq!(host.come(QEMU, Way::Socket), FENCED);
+        host.come(QEMU, Way::NewDevice).unwrap();
     }
+}
+
+#[test]
+fn a_look_beside_an_idle_guest_on_tcp_does_not_end_its_run() {
+    let mut host = Host::new(1);
+    let run = host.connect(Process::Remote).unwrap();
+    host.restart_agent();
+    host.connect(Process::Remote).unwrap();
+    (host.guests).close(&host.record, run, Process::Remote, Goodbye::OfLook);
+    host.apply(&Change::Attach(
+        "birch".parse().unwrap(),
+        AttachMode::Successor,
+    ));
+    assert_eq!(
+        host.come(Process::Remote, Way::Export(run.attachment)),
+        Ok(run)
+    );
+}
+
+#[test]
+fn runs_count_as_unwritten_only_if_one_agent_has_seen_each_from_its_start_to_its_end() {
+    let unwritten = |host: &mut Host| {
+        let latest = host.guests.all_mut().last_mut().unwrap();
+        latest.note_end(|_| true);
+        latest.unwritten_runs()
+    };
+    let mut host = Host::new(1);
+    let saved = host.connect(Process::Remote).unwrap();
+    (host.guests).note_write(&host.record, saved, Process::Remote);
+    (host.guests).close(&host.record, saved, Process::Remote, Goodbye::Last);
+    assert_eq!(unwritten(&mut host), None);
+    for _ in 0..2 {
+        let look = host.visit(Process::Remote);
+        assert_eq!(unwritten(&mut host), Some((saved, look)));
+        host.restart_agent();
+    }
+
+    let run = host.connect(QEMU).unwrap();
+    assert_eq!(unwritten(&mut host), None);
+    host.restart_agent();
+    assert_eq!(host.visit(QEMU), run);
+    assert_eq!(unwritten(&mut host), None);
 }
 
 #[test]
@@ -142,7 +207,7 @@ fn a_hypervisor_whose_guest_has_begun_is_known_for_that_when_it_connects_again()
     let mut host = Host::new(1);
     let run = host.connect(QEMU).unwrap();
     assert!(!host.guests.has_begun(&host.record, run, QEMU));
-    host.guests.begin(&host.record, run, QEMU);
+    host.guests.begin(&host.record, run, QEMU, Epoch(1));
     host.guests.learn(&host.record, &ash());
     host.connect(QEMU).unwrap();
     assert!(host.guests.has_begun(&host.record, run, QEMU));

@@ -93,6 +93,9 @@ impl Version {
     /// The first version in which a replica tells a slow comparison from a drive that hangs.
     pub const SLOW_COMPARISONS: Self = Self(11);
 
+    /// The first version in which a disk's record names the detached hosts that may still have a guest of it.
+    pub const ABANDONED_HOSTS: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

@@ -48,6 +48,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes an open device accept requests up to a size that [`Disk::grown_beyond`] has returned.
     fn grow(&self, _device: &Self::Device, _size_bytes: u64) {}
 
+    /// Tells the disk that the hypervisor is making a device for it, as when it is plugged in. A hypervisor that only
+    /// reconnects keeps the configuration that it has, so a guest cannot cause this. The server may drop this future.
+    fn note_new_device(&self) -> impl Future<Output = ()> {
+        async {}
+    }
+
     /// Waits until the disk is being served, and returns its current write session. The server may
     /// drop this future and call again.
     ///
@@ -55,6 +61,16 @@ pub trait Disk: Send + Sync + 'static {
     /// handed over to it, or never will be. Until then its memory stays as it came, and it can be stopped or served
     /// by a later server.
     fn current_write_session(&self, has_arrived: bool) -> impl Future<Output = WriteSessionId>;
+
+    /// Whether a guest that has just been bound to `write_session` may make its first request. A guest that sleeps resets
+    /// its device too, and may still rely on an earlier session. `is_boot` says that the request reads the first sector,
+    /// as every boot does.
+    fn may_begin(&self, _write_session: WriteSessionId, _is_boot: bool) -> bool {
+        true
+    }
+
+    /// Tells the disk that the guest has stopped with all its writes durable, or has had an error for their loss.
+    fn note_no_reliance(&self) {}
 
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be
     /// out of date, and it gets nothing but errors until it reboots.

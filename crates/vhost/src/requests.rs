@@ -50,6 +50,8 @@ pub(crate) struct Requests<D: Disk> {
     last_ring: usize,
     polling: Polling,
     pub load: Load,
+    /// Whether the guest has been bound to a write session, and has made no request of the disk since.
+    pub is_beginning: bool,
     /// How many threads share the limits on running requests.
     threads: usize,
 }
@@ -96,6 +98,7 @@ impl<D: Disk> Requests<D> {
             last_ring: 0,
             polling: Polling::default(),
             load: Load::new(Instant::now()),
+            is_beginning: false,
             threads: 1,
         }
     }
@@ -213,16 +216,25 @@ impl<D: Disk> Requests<D> {
             writable: chain.writable,
             held_bytes,
         };
+        if let Ok(Command::Disk(request)) = &command
+            && std::mem::take(&mut self.is_beginning)
+            && let SessionState::Bound(id) = setup.session_state()
+            && !(self.disk).may_begin(id, matches!(request, Request::Read { offset: 0, .. }))
+        {
+            let why = "it has reset its device without a boot, and may rely on lost writes";
+            mark_writes_lost(setup, &WritesLost(why.to_owned()));
+        }
         let outcome = match (command, self.device(setup.session_state())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 let outcome = async move { execute(&*device, request).await }.boxed();
                 return self.running.push(Running { job, outcome });
             }
-            (Ok(Command::Identify), _) => Outcome::Done(block::serial(&self.disk.serial())),
-            (Ok(Command::Unsupported), _) => Outcome::Unsupported,
-            (Ok(Command::Disk(_)), None) | (Err(_), _) => Outcome::Failed,
+            (Ok(Command::Disk(_)), None) => Err(WritesLost("it has no write session".to_owned())),
+            (Ok(Command::Identify), _) => Ok(Outcome::Done(block::serial(&self.disk.serial()))),
+            (Ok(Command::Unsupported), _) => Ok(Outcome::Unsupported),
+            (Err(_), _) => Ok(Outcome::Failed),
         };
-        let outcome = std::future::ready(Ok(outcome)).boxed();
+        let outcome = std::future::ready(outcome).boxed();
         self.running.push(Running { job, outcome });
     }
 
@@ -248,7 +260,10 @@ impl<D: Disk> Requests<D> {
             .chain(others)
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
-            let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
+            let outcome = outcome.unwrap_or_else(|lost| {
+                self.disk.note_no_reliance();
+                mark_writes_lost(setup, &lost)
+            });
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let mark = setup.mark();

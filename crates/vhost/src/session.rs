@@ -41,6 +41,7 @@ pub async fn serve(socket: UnixStream, disk: &Arc<impl Disk>) -> io::Result<()> 
         loans: Loans::new(),
         guest_state: GuestState::Stopped,
         size_notifier: SizeNotifier::default(),
+        is_making_device: true,
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.recall_rings();
@@ -66,6 +67,8 @@ struct Session<'a, D: Disk> {
     /// The state that the disk was last told of.
     guest_state: GuestState,
     size_notifier: SizeNotifier,
+    /// Whether no ring has started since the hypervisor took the connection, so that it has been told of no change.
+    is_making_device: bool,
 }
 
 impl<'a, D: Disk> Session<'a, D> {
@@ -121,7 +124,15 @@ impl<'a, D: Disk> Session<'a, D> {
                     match message {
                         Some(FrontendReq::GET_CONFIG) => {
                             self.size_notifier.note_configuration_read(self.guest_state);
+                            if self.is_making_device {
+                                tokio::select! {
+                                    () = self.disk.note_new_device() => {}
+                                    () = until_closed(watched.get_ref()) => return Ok(()),
+                                }
+                            }
                         }
+                        Some(FrontendReq::SET_OWNER) => self.is_making_device = true,
+                        Some(FrontendReq::SET_VRING_KICK) => self.is_making_device = false,
                         Some(FrontendReq::SET_BACKEND_REQ_FD) => {
                             self.size_notifier.set_channel(peek_descriptor(watched.get_ref())?);
                         }
@@ -190,6 +201,7 @@ impl<'a, D: Disk> Session<'a, D> {
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
         }
+        self.requests.is_beginning = true;
     }
 
     /// Lets the guest use a disk that has grown. The device grows before the hypervisor can hear of it.
@@ -273,7 +285,14 @@ impl<'a, D: Disk> Session<'a, D> {
             }
         };
         let outcome = flushed.unwrap_or_else(|lost| mark_writes_lost(&self.setup(), &lost));
-        Some(matches!(outcome, Outcome::Done(_)))
+        let is_durable = matches!(outcome, Outcome::Done(_));
+        let started = (self.setup().rings.iter())
+            .filter(|it| it.is_started())
+            .count();
+        if is_durable && started <= 1 && !self.requests.is_beginning {
+            self.disk.note_no_reliance();
+        }
+        Some(is_durable)
     }
 }
 

@@ -369,6 +369,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
         if ring.size == 0 {
             return Err(HypervisorError::RingWithoutSize { ring: index }.into());
         }
+        // Without that feature there is no message that enables a ring.
+        ring.is_enabled |= self.features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
         ring.start(kick, &self.memory, self.origin).map_err(failed)
     }
 

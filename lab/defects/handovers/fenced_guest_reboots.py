@@ -19,12 +19,16 @@ def boot(path: str, value: int) -> vguest.Guest:
     return guest
 
 
-def plug(hypervisor: vguest.Guest, path: str) -> vguest.Guest:
-    """Connects the same process with new rings, as after a reboot, or when the disk is plugged in again."""
+def plug(hypervisor: vguest.Guest, path: str, is_new_device: bool) -> vguest.Guest:
+    """Connects the same process with new rings, as after a reboot. For a new device it first reads the disk's size."""
     hypervisor.close()
     guest = vguest.Guest()
     guest.process = hypervisor.process
-    return guest.connect(path)
+    guest.connect(path, start=False)
+    if is_new_device:
+        guest.capacity()
+    guest.start()
+    return guest
 
 
 def reset(before: vguest.Guest) -> vguest.Guest:
@@ -68,7 +72,7 @@ def fenced(twist: str) -> None:
     path = attach("ash")["socket"]
     rightful = boot(path, 2)
     if twist != "connected":
-        old = plug(old, path)
+        old = plug(old, path, is_new_device=twist != "relabelled")
         assert old.write(3) == vguest.IOERR, "the fenced guest gets no error"
     rightful.quit()
     hypervisors.await_end_of_run()
@@ -85,7 +89,7 @@ def plugged_again() -> None:
     guest = boot(attach("ash")["socket"], 1)
     unplug(guest)
     detach("ash", "--force")
-    if plug(guest, attach("ash")["socket"]).write(2) != vguest.OK:
+    if plug(guest, attach("ash")["socket"], is_new_device=True).write(2) != vguest.OK:
         verdict(True, "a disk cannot be plugged in again", "")
 
 

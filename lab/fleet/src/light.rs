@@ -300,6 +300,7 @@ impl Agent {
             mute_guests: Default::default(),
             absent_guests: Default::default(),
             fenced_guests: Some(Default::default()),
+            unwritten_runs: Default::default(),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
             orders_generation: Some(state.seen.generation),

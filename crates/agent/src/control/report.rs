@@ -321,7 +321,7 @@ impl Reporter {
             (*generation, turn.map(|turn| lost[turn].clone()))
         };
         let known = host.known_disks();
-        host.guest_list.forget_gone(host);
+        host.guest_list.refresh(host);
         // A guest that returns meanwhile is then in both lists, and never in neither.
         let absent_guests = host.old_list.absent(host);
         let (guests, foreign_disks) = host.guests(&known);
@@ -357,6 +357,7 @@ impl Reporter {
             failing_guests: context.guests.failing(&known),
             absent_guests,
             fenced_guests: Some(host.guest_list.fenced(host)),
+            unwritten_runs: host.guest_list.unwritten_runs(host),
             found_sockets: host.found_sockets.lock().clone(),
             mute_guests: context.guests.mute(&known),
             forwarders: context.sessions.forwarders(),

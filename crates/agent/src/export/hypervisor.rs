@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Request};
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, RunId,
+    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, RunId, Way,
     WriteSession,
 };
 use tidewater_transport::check_open;
@@ -80,7 +80,7 @@ pub(super) async fn serve(
     let entered = tokio::select! {
         biased;
         () = hung_up => return Ok(()),
-        entered = disk.runs.enter(&disk.host, None, process) => entered,
+        entered = disk.runs.enter(&disk.host, Way::Socket, process) => entered,
     };
     let presence = match entered {
         Ok(presence) => Some(presence),
@@ -158,10 +158,10 @@ impl Hypervisor {
         self.disk.record().attachments.get(number).cloned()
     }
 
-    /// Asks for the host's present attachment, for a guest that boots without one. A fenced guest is refused.
-    async fn enter_again(&self) {
+    /// Asks for the host's present attachment, for a hypervisor that has none. A fenced one is refused.
+    async fn enter_again(&self, way: Way) {
         let (disk, process) = (Arc::clone(&self.disk), self.process);
-        let entering = async move { disk.runs.enter(&disk.host, None, process).await };
+        let entering = async move { disk.runs.enter(&disk.host, way, process).await };
         let entering = self.disk.host.context.runtime.spawn(entering);
         if let Ok(Ok(presence)) = AbortOnDropHandle::new(entering).await {
             *self.presence.lock() = Some(presence);
@@ -218,11 +218,17 @@ impl tidewater_vhost::Disk for Hypervisor {
         device.inner().grow(size_bytes);
     }
 
+    async fn note_new_device(&self) {
+        if self.attachment().is_none() {
+            self.enter_again(Way::NewDevice).await;
+        }
+    }
+
     /// The hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
     /// hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_write_session(&self, has_arrived: bool) -> WriteSessionId {
         match self.attachment() {
-            None if !has_arrived => self.enter_again().await,
+            None if !has_arrived => self.enter_again(Way::Socket).await,
             Some(attachment) if has_arrived && !attachment.is_holder() => {
                 let reader = self.disk.proxy(self.requester()).relying_on_nothing();
                 Follower::new(reader).read_apart(HOLDERS_READ).await;
@@ -233,8 +239,26 @@ impl tidewater_vhost::Disk for Hypervisor {
         (self.stated_size_bytes).send_modify(|known| *known = stated.size_bytes.max(*known));
         if let Some(presence) = &*self.presence.lock() {
             presence.note_new_guest();
+            presence.note_write();
         }
         encode(stated.write_session, self.run())
+    }
+
+    fn may_begin(&self, [since, _]: WriteSessionId, is_boot: bool) -> bool {
+        let presence = self.presence.lock();
+        let Some(presence) = &*presence else {
+            return true;
+        };
+        if is_boot {
+            presence.rely(Some(Epoch(since)));
+        }
+        presence.relies_since().is_none_or(|it| it >= Epoch(since))
+    }
+
+    fn note_no_reliance(&self) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.rely(None);
+        }
     }
 
     fn expects_arrival(&self) -> bool {
@@ -288,8 +312,17 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn guest_changed(&self, state: GuestState) {
-        if let (GuestState::Running(Some(_)), Some(presence)) = (state, &*self.presence.lock()) {
-            presence.note_running();
+        if let (GuestState::Running(Some([since, _])), Some(presence)) =
+            (state, &*self.presence.lock())
+        {
+            presence.note_running(Epoch(since));
+        }
+        if state != GuestState::Stopped
+            && self.presence.lock().is_none()
+            && let Some(process) = self.process
+        {
+            let record = self.disk.record();
+            (self.disk.host.guest_list).change(|guests| guests.note_refusal(&record, process));
         }
         *self.guest.lock() = match state {
             GuestState::Stopped | GuestState::Running(_) => GuestActivity::Served,

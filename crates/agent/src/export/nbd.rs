@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Process, Requester, Role,
+    AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Process, Requester, Role, Way,
     WriteSession,
 };
 use tidewater_volume::READERS_BYTES_MAX;
@@ -231,7 +231,7 @@ impl Exports {
             _ => None,
         };
         let mut presence = None;
-        if attachment.is_some() {
+        if let Some(number) = attachment {
             let process = match peer {
                 Peer::Unix(pid) => identify(*pid),
                 Peer::Anonymous | Peer::Authenticated(..) => Some(Process::Remote),
@@ -239,7 +239,7 @@ impl Exports {
             let runs = Runs::of(&self.0, cached_record.clone());
             let refuse = |why: Turned| Refusal::Forbidden(format!("cannot open {name}: {why}"));
             presence = Some(
-                runs.enter(&self.0, attachment, process)
+                runs.enter(&self.0, Way::Export(number), process)
                     .await
                     .map_err(refuse)?,
             );
@@ -415,6 +415,9 @@ impl BlockDevice for Export {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        if let Some(presence) = &self.presence {
+            presence.note_request(&request);
+        }
         // The source of a migration flushes as it ends, which may be after it has been fenced.
         let is_flush = request == Request::Flush;
         let reply = on_any!(self, device => device.execute(request).await);

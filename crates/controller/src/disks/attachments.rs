@@ -4,19 +4,28 @@
 use tidewater_api::{AttachOptions, Handover};
 use tidewater_ownership::{AttachMode, Attachment, Change, DiskRecord, HostName, Refusal};
 
-use super::guests::{has_guest, host_of_fenced_guest};
+use super::guests::{has_guest, host_of_fenced_guest, resuming};
 use super::revise::revise_within;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::RegistryUpdate;
 
 /// The changes that a request to attach a disk to `host` asks for.
-pub(crate) fn attaching(host: &HostName, options: &AttachOptions) -> ApiResult<Vec<Change>> {
+pub(crate) fn attaching(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    host: &HostName,
+    options: &AttachOptions,
+) -> ApiResult<Vec<Change>> {
     let attach = |mode| Change::Attach(host.clone(), mode);
     match (options.mode, options.resume, &options.from) {
         (AttachMode::Migrating, ..) => Err(ApiError::invalid(Refusal::Migrating)),
         (mode, None, None) | (mode @ AttachMode::Successor, None, _) => Ok(vec![attach(mode)]),
-        (AttachMode::Successor, Some(run), None) => Ok(vec![Change::Resume(host.clone(), run)]),
+        (AttachMode::Successor, Some(run), None) => {
+            // The record refuses outdated memory with its own words.
+            let as_asked = || vec![Change::Resume(host.clone(), run)];
+            Ok(resuming(cluster, record, host, run).unwrap_or_else(as_asked))
+        }
         (AttachMode::Force, Some(_), None) => Ok(vec![
             attach(AttachMode::Force),
             attach(AttachMode::Successor),

@@ -1,7 +1,8 @@
 //! Says whether a guest may still be there. One that has no connection has not thereby left: an idle guest on NBD
 //! does not connect again after its agent's restart, and a fenced one may live on for as long as it likes.
 
-use tidewater_ownership::{Attachment, DiskRecord, HostName};
+use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, RunName};
+use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 
@@ -28,8 +29,11 @@ pub(super) fn host_of_fenced_guest<'a>(
     let (disk, list) = (&record.name, &record.attachments);
     let has_fenced_any = usize::try_from(list.issued().0) != Ok(list.live().len());
     cluster.catalog.hosts.keys().find(|host| {
+        let is_unheard = !cluster.is_up(host)
+            && (record.abandoned.contains(host)
+                || (record.attached.contains(host) && list.on(host).is_none()));
         let Some(status) = cluster.host_status(host) else {
-            return has_fenced_any;
+            return is_unheard || (has_fenced_any && list.on(host).is_some());
         };
         let is_from_before_fence = (status.attachments.get(disk))
             .is_some_and(|number| list.get(*number).is_none_or(|it| it.host != **host));
@@ -38,8 +42,58 @@ pub(super) fn host_of_fenced_guest<'a>(
             None if list.on(host).is_some() => status.failing_guests.contains(disk),
             None => record.attached.contains(host) || status.failing_guests.contains(disk),
         };
-        let is_unheard =
-            !cluster.is_up(host) && record.attached.contains(host) && list.on(host).is_none();
         is_from_before_fence || is_reported || is_unheard
     })
+}
+
+/// The change that remembers the detached hosts which may still have a guest, for a leader that cannot ask them.
+pub(super) fn note_abandoned_hosts(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Option<Change> {
+    if before.attached == after.attached
+        || after.deleted
+        || cluster.catalog.cluster_version() < Version::ABANDONED_HOSTS
+    {
+        return None;
+    }
+    let is_vacant = |host: &HostName| {
+        let status = cluster.host_status(host);
+        let fenced = status.and_then(|it| it.fenced_guests.as_ref());
+        let is_from_before_fence = before.attachments.on(host).is_none()
+            && status.is_some_and(|it| it.attachments.contains_key(&before.name));
+        cluster.is_up(host)
+            && !is_from_before_fence
+            && !has_guest(cluster, before, host)
+            && (before.attachments.on(host)).is_none_or(|it| it.process().is_none())
+            && fenced.is_some_and(|it| !it.contains(&before.name))
+    };
+    let detached = (before.attached.iter())
+        .filter(|host| !after.attached.contains(host) && !before.abandoned.contains(host));
+    let abandoned = (before.abandoned.iter().chain(detached))
+        .filter(|host| cluster.catalog.hosts.contains_key(*host) && !is_vacant(host));
+    let abandoned = Vec::from_iter(abandoned.cloned());
+    (abandoned != before.abandoned).then_some(Change::SetAbandoned(abandoned))
+}
+
+/// The changes that make a successor on `host` for memory from the run `saved`. There are none if a later run may
+/// have written.
+pub(crate) fn resuming(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    host: &HostName,
+    saved: RunName,
+) -> Option<Vec<Change>> {
+    let holder = record.attachments.holder()?;
+    let latest = record.run_name(holder.run());
+    let resume = Change::Resume(host.clone(), latest);
+    if saved == latest {
+        return Some(vec![resume]);
+    }
+    let &(written, ended) = (cluster.host_status(&holder.host)?.unwritten_runs).get(&record.id)?;
+    let is_unchanged = ended == latest.run
+        && record.run_name(saved.run) == saved
+        && (written..ended).contains(&saved.run);
+    is_unchanged.then(|| vec![resume, Change::TrustMemory])
 }

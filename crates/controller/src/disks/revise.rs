@@ -3,6 +3,7 @@
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
 
 use super::dropped::{keep_dropped_replicas, spare_unused_seeds};
+use super::guests::note_abandoned_hosts;
 use super::survivor::expect_survivors;
 use crate::checks::{expect_no_patch, expect_settled};
 use crate::cluster::Cluster;
@@ -33,6 +34,7 @@ pub(crate) fn revise(
 /// - There are no successors and no runs until every daemon knows of them.
 /// - A disk of a VM that is being recovered is not attached before all are made.
 /// - No disk is attached to a host that is being patched.
+/// - A host that is detached is remembered while it may have a guest.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
@@ -61,6 +63,7 @@ pub(crate) fn revise_within(
     let after = outcome(&changes)?;
     changes.extend(spare_unused_seeds(cluster, record, &after));
     changes.extend(discard_prepared_copies(record, &after));
+    changes.extend(note_abandoned_hosts(cluster, record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {
         matches!(role, Role::Incoming | Role::Standby)

@@ -11,7 +11,7 @@ use tidewater_api::agent::{
 };
 use tidewater_api::drives::{DriveReport, SpaceReport};
 use tidewater_ownership::{
-    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId,
+    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, RunId,
 };
 
 use super::activities::Activities;
@@ -70,6 +70,8 @@ pub(crate) struct HostStatus {
     pub mute_guests: BTreeSet<DiskName>,
     pub absent_guests: BTreeSet<DiskName>,
     pub fenced_guests: Option<BTreeSet<DiskName>>,
+    /// Pairs of runs, of which the second has left the disk as the first did.
+    pub unwritten_runs: BTreeMap<DiskId, (RunId, RunId)>,
     pub found_sockets: BTreeSet<DiskName>,
     foreign_disks: BTreeMap<DiskName, BTreeSet<DiskId>>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
@@ -187,6 +189,7 @@ impl HostStatus {
             mute_guests: report.mute_guests,
             absent_guests: report.absent_guests,
             fenced_guests: report.fenced_guests,
+            unwritten_runs: report.unwritten_runs,
             found_sockets: report.found_sockets,
             foreign_disks: report.foreign_disks,
             awaiting_since,

@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tidewater_api::libvirt::{Admission, Admitted, Definition, Handover, Orders, Report, Task};
-use tidewater_ownership::{DiskName, HostName, RunId};
+use tidewater_ownership::{DiskName, HostName, RunId, RunName};
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
@@ -197,6 +197,9 @@ async fn admit_domain(
         Some(source) => survey(&controller, source).await,
         None => false,
     };
+    if request.is_restore {
+        await_end_of_looks(&controller, &host, &request).await;
+    }
 
     let caller = caller.without_request();
     let decision = controller.decide(&caller, |cluster| {
@@ -237,6 +240,20 @@ async fn hand_domain_over(
         Ok((vms::hand_over(cluster, &host, &request)?, ()))
     });
     decision.await.map(Json)
+}
+
+/// Waits for a report of `host` if saved memory seems outdated. A tool that has only read a disk may have just exited.
+async fn await_end_of_looks(controller: &Controller, host: &HostName, request: &Admission) {
+    let asked_at = controller.read(|cluster| cluster.now);
+    let is_decided = |cluster: &Cluster| {
+        let is_current = |(disk, saved): (&DiskName, &RunName)| {
+            (cluster.catalog.named(disk)).is_none_or(|record| {
+                crate::disks::resuming(cluster, record, host, *saved).is_some()
+            })
+        };
+        request.stamp.iter().all(is_current) || cluster.has_reported_since(host, asked_at)
+    };
+    controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
 }
 
 /// Has `host` list its domains afresh, and returns whether it has. It may have started or stopped one just now.

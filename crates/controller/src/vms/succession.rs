@@ -11,7 +11,7 @@ use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, Ru
 use super::{detach, revise_each, store};
 use crate::checks::expect_settled;
 use crate::cluster::Cluster;
-use crate::disks::revise_within;
+use crate::disks::{resuming, revise_within};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Migration, RegistryUpdate, Succession, Versioned, VmEntry};
 
@@ -224,12 +224,13 @@ pub(super) fn resume(
         return refuse(format!("{disk} is not attached to {host}"), "");
     };
     let latest = record.run_name(holder.run());
-    match (&request.memory, request.stamp.get(disk)) {
-        // An operator's word only makes up for what is not known.
-        (_, Some(saved)) if *saved != latest => {
-            let since = "has been used, attached elsewhere or started from an older copy since";
-            return refuse(format!("{disk} {since}"), "");
-        }
+    let saved = request.stamp.get(disk);
+    // An operator's word only makes up for what is not known.
+    let Some(mut changes) = resuming(cluster, record, host, *saved.unwrap_or(&latest)) else {
+        let since = "has been used, attached elsewhere or started from an older copy since";
+        return refuse(format!("{disk} {since}"), "");
+    };
+    match (&request.memory, saved) {
         (Some(SavedMemory::Trusted), _) => {}
         (_, None) => {
             return refuse(
@@ -256,7 +257,6 @@ pub(super) fn resume(
             record.owner.host
         )))
     } else {
-        let mut changes = vec![Change::Resume(host.clone(), latest)];
         let is_trusted = matches!(request.memory, Some(SavedMemory::Trusted));
         changes.extend(is_trusted.then_some(Change::TrustMemory));
         Ok(changes)

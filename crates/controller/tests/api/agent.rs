@@ -504,6 +504,7 @@ impl State {
             mute_guests: Default::default(),
             absent_guests: Default::default(),
             fenced_guests: Some(Default::default()),
+            unwritten_runs: Default::default(),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
             orders_generation: None,

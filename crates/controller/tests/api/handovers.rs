@@ -11,6 +11,7 @@ on_both_registries! {
     a_handover_is_not_confirmed_before_the_owner_enforces_it,
     a_detach_neither_hands_over_nor_fences_a_process_without_force,
     a_successor_needs_a_source_that_holds_the_disk_and_runs,
+    a_new_leader_suspects_a_silent_host_only_if_it_was_detached_with_a_guest,
     only_an_attachments_host_begins_its_runs,
     a_host_with_an_idle_process_is_not_safe_to_power_off,
     a_handover_that_does_not_come_raises_an_alert,
@@ -179,6 +180,34 @@ async fn a_successor_needs_a_source_that_holds_the_disk_and_runs(cluster: Cluste
         "has stopped",
     );
     assert_eq!(cluster.record("db").await.attachments.live().len(), 1);
+}
+
+async fn a_new_leader_suspects_a_silent_host_only_if_it_was_detached_with_a_guest(
+    mut cluster: Cluster,
+) {
+    cluster.agents["birch"].script(|report| report.fenced_guests = Some([name("db")].into()));
+    for (disk, host) in [("db", "birch"), ("other", "ash")] {
+        cluster.create(disk, "ash").await;
+        start_guest(&cluster, disk, host, AttachMode::Exclusive).await;
+        // This waits for a new report.
+        cluster.client.host(&name(host)).await.unwrap();
+        let confirm = async {
+            until(async || holder(&cluster, disk).await.is_none().then_some(())).await;
+            enforce(&cluster, disk).await;
+        };
+        let (disk_name, host) = (name(disk), name(host));
+        (tokio::join!(cluster.client.force_detach_disk(&disk_name, &host), confirm).0).unwrap();
+        start_guest(&cluster, disk, "ash", AttachMode::Exclusive).await;
+    }
+    cluster.agent("birch").stop().await;
+    cluster.replace_leader().await;
+
+    let (db, beech) = (name("db"), name("beech"));
+    let successor = cluster
+        .client
+        .attach_disk(&db, &beech, AttachMode::Successor);
+    assert_refused(successor.await, "may still run on birch");
+    start_guest(&cluster, "other", "beech", AttachMode::Successor).await;
 }
 
 async fn only_an_attachments_host_begins_its_runs(cluster: Cluster) {

@@ -115,6 +115,10 @@ pub struct DiskRecord {
     /// The registry's generation in which the disk was created, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_in: Option<u64>,
+    /// The hosts that were detached while they might still have a guest of the disk, unless they have since said that
+    /// they have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub abandoned: Vec<HostName>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -298,6 +302,7 @@ impl DiskRecord {
             protected_with: Vec::new(),
             lineage: Ignored,
             created_in: None,
+            abandoned: Vec::new(),
         }
     }
 

@@ -184,6 +184,7 @@ impl DiskRecord {
             }
             Change::EndRun { host, run } => self.attachments.end_run(host, *run),
             Change::Detach(host) => self.detach(host),
+            Change::SetAbandoned(hosts) => self.abandoned.clone_from(hosts),
             Change::Fence(host) => self.attachments.detach(host),
             Change::Newcomer {
                 copy,

@@ -29,6 +29,10 @@ pub(crate) struct State {
     pub arrivals: usize,
     /// Whether such a request is never answered.
     pub holds_arrivals: bool,
+    /// How often the server has said that the hypervisor makes a new device.
+    pub new_devices: usize,
+    /// The write session on which the guest may rely, even after a reset.
+    relies_on: Option<WriteSessionId>,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
     pub is_hung_up: bool,
@@ -105,6 +109,20 @@ impl Disk for Ram {
             std::future::pending::<()>().await;
         }
         self.state.lock().write_session
+    }
+
+    async fn note_new_device(&self) {
+        self.state.lock().new_devices += 1;
+    }
+
+    fn may_begin(&self, write_session: WriteSessionId, is_boot: bool) -> bool {
+        let relies_on = &mut self.state.lock().relies_on;
+        relies_on.take_if(|_| is_boot);
+        relies_on.get_or_insert(write_session)[0] == write_session[0]
+    }
+
+    fn note_no_reliance(&self) {
+        self.state.lock().relies_on = None;
     }
 
     fn expects_arrival(&self) -> bool {

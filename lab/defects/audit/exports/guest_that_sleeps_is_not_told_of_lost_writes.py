@@ -4,7 +4,8 @@ fsync succeeds, although the write is gone and it has never had an error. It mus
 
 It needs exports_rig.py and qemu_rig.py.
 
-    control   the guest does not sleep"""
+    control       the guest does not sleep
+    reads-first   it reads the first sector as soon as it has woken, as a boot does"""
 import fcntl
 import os
 import signal
@@ -33,6 +34,7 @@ if not rig.IS_CONTROL:
     rig.await_('the guest to sleep', lambda: vm.status('birch') == 'suspended'); vm.qmp('system_wakeup')
     rig.await_('the guest to wake', lambda: vm.run('true', 3) == 0)
 assert vm.console().count('booted') == 1
+if 'reads-first' in rig.sys.argv: vm.run('dd if=/dev/vda of=/dev/null count=1 iflag=direct status=none')
 status = fsync(); assert status is not None
 story = f'the guest\'s fsync exits {status}, the disk has {stored()} where it wrote new, and its kernel has logged {vm.console().count("I/O error")} errors'
 rig.verdict(status == 0, story, story)

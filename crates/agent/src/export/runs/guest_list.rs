@@ -3,12 +3,12 @@
 //! The file is not synced. No local process outlasts a power cut, and a client on TCP that is missing from the file is
 //! taken to be still there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process};
+use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process, RunId};
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -48,7 +48,7 @@ impl GuestList {
         self.guests.borrow()
     }
 
-    pub(super) fn change(&self, change: impl FnOnce(&mut Guests)) {
+    pub(in crate::export) fn change(&self, change: impl FnOnce(&mut Guests)) {
         self.guests.send_modify(change);
     }
 
@@ -80,16 +80,49 @@ impl GuestList {
         (guests.filter(|it| !it.has_left()).map(|it| it.name)).collect()
     }
 
-    /// Forgets the guests that have lost their attachments, and have gone.
-    pub(crate) fn forget_gone(&self, host: &Host) {
-        let mut gone = self.unattached(host);
-        gone.retain(|(guest, has_socket)| match guest.process {
-            // A detach is an operator's only way to say that a client on TCP has gone.
-            Process::Remote => *host.has_orders.borrow() && (guest.has_left() || !has_socket),
-            local @ Process::Local { .. } => has_exited(local),
+    /// For each attached disk whose latest run has ended and has written nothing, what [`Guest::unwritten_runs`] says.
+    pub(crate) fn unwritten_runs(&self, host: &Host) -> BTreeMap<DiskId, (RunId, RunId)> {
+        let guests = self.borrow().all().to_vec();
+        let of_latest = guests.iter().filter_map(|guest| {
+            let runs = guest.unwritten_runs()?;
+            let latest = attached_record(host, guest.disk)?
+                .attachments
+                .holder()?
+                .run();
+            (runs.1 == latest).then_some((guest.disk, runs))
         });
-        if !gone.is_empty() {
-            self.change(|guests| guests.forget(|guest| gone.iter().any(|(it, _)| it == guest)));
+        of_latest.collect()
+    }
+
+    /// Notes which guests have been fenced or have ended, and forgets those that have lost their runs and have gone.
+    pub(crate) fn refresh(&self, host: &Host) {
+        // Until its first orders, a host knows none of its attachments.
+        let has_orders = *host.has_orders.borrow();
+        let guests = self.borrow().all().to_vec();
+        for before in guests {
+            let (mut after, record) = (before.clone(), attached_record(host, before.disk));
+            let is_attached = record.as_ref().is_some_and(|it| before.is_attached(it));
+            if has_orders && !is_attached {
+                after.note_fence();
+            }
+            after.note_end(has_exited);
+            let has_lost_run = has_orders
+                && (!is_attached || record.as_ref().is_some_and(|it| before.is_superseded(it)));
+            let has_gone = has_lost_run
+                && match before.process {
+                    // A detach is an operator's only way to say that a client on TCP has gone.
+                    Process::Remote => before.has_left() || record.is_none(),
+                    local @ Process::Local { .. } => has_exited(local),
+                };
+            if has_gone {
+                self.change(|guests| guests.forget(|it| *it == before));
+            } else if after != before {
+                self.change(|guests| {
+                    if let Some(guest) = guests.all_mut().iter_mut().find(|it| **it == before) {
+                        *guest = after;
+                    }
+                });
+            }
         }
     }
 }

@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidewater_device::Request;
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Position, Process, Refusal,
-    Requester, RunId,
+    Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Epoch, Goodbye, Position,
+    Process, Refusal, Requester, RunId, Way,
 };
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -34,6 +35,8 @@ use crate::host::Host;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The longest pause between two looks at a process that has no connection.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(100);
+/// A tool that only asks what a disk holds reads no further than this. It has the headers of qcow2, LUKS and GPT.
+const HEADER_BYTES: u64 = 1 << 20;
 
 /// Why a client gets no run.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +80,8 @@ struct User {
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
     connections: AtomicUsize,
+    /// Whether the latest connection to end, of those that did more than look, has said goodbye.
+    has_said_goodbye: AtomicBool,
 }
 
 /// One connection of a process that has been let in. Its run does not end while this is held.
@@ -86,6 +91,9 @@ pub(super) struct Presence {
     runs: Arc<Runs>,
     user: Arc<User>,
     is_leaving: AtomicBool,
+    /// Whether it has done more than look at the disk's header.
+    is_guest: AtomicBool,
+    has_written: AtomicBool,
 }
 
 /// What keeps a process out for now.
@@ -149,16 +157,19 @@ impl Runs {
         Ok(outcome.won)
     }
 
-    /// Lets in a client of an attachment's NBD `export`, or else of the vhost-user socket. `process` is `None` if
+    /// Lets in a client that has come to an attachment in this `way`. `process` is `None` if
     /// the agent cannot see it. A new run waits for a controller. This must be called on the main runtime.
     pub(super) async fn enter(
         self: &Arc<Self>,
         host: &Arc<Host>,
-        export: Option<AttachmentNumber>,
+        way: Way,
         process: Option<Process>,
     ) -> Result<Presence, Turned> {
-        let entered = self.await_entry(host, export, process).await;
-        if let Err(why) = &entered {
+        let entered = self.await_entry(host, way, process).await;
+        // A hypervisor connects before it says that it is making a new device.
+        let may_be_plugging =
+            way == Way::Socket && matches!(entered, Err(Turned::Refused(Refusal::Fenced(_))));
+        if let (Err(why), false) = (&entered, may_be_plugging) {
             let disk = &self.cached_record(host).record.name;
             tracing::warn!(%disk, ?process, "a client is turned away: {why}");
         }
@@ -168,7 +179,7 @@ impl Runs {
     async fn await_entry(
         self: &Arc<Self>,
         host: &Arc<Host>,
-        export: Option<AttachmentNumber>,
+        way: Way,
         process: Option<Process>,
     ) -> Result<Presence, Turned> {
         let process = process.ok_or(Turned::Unseen)?;
@@ -176,7 +187,7 @@ impl Runs {
         let (mut is_fresh, mut is_follower) = (false, false);
         loop {
             let record = self.cached_record(host).record;
-            match self.try_entry(host, &record, export, process, is_follower) {
+            match self.try_entry(host, &record, way, process, is_follower) {
                 Ok(presence) => {
                     host.guest_list.await_stored(record.id).await;
                     return Ok(presence);
@@ -227,14 +238,14 @@ impl Runs {
         self: &Arc<Self>,
         host: &Arc<Host>,
         record: &DiskRecord,
-        export: Option<AttachmentNumber>,
+        way: Way,
         process: Process,
         is_follower: bool,
     ) -> Result<Presence, Obstacle> {
         let (here, list) = (host.context.name(), &record.attachments);
         let mut users = self.users.lock();
         let has_gone = |other| !is_connected(&users, other) && has_exited(other);
-        let entry = (host.guest_list.borrow()).entry(record, here, export, process, has_gone);
+        let entry = (host.guest_list.borrow()).entry(record, here, way, process, has_gone);
         let run = match entry {
             Entry::Bound(run) | Entry::Bind(run) => run,
             Entry::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
@@ -259,18 +270,26 @@ impl Runs {
                 oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
+                has_said_goodbye: false.into(),
             });
             users.push(Arc::clone(&user));
             user
         });
         user.connections.fetch_add(1, Ordering::SeqCst);
-        (host.guest_list).change(|guests| guests.connect(record, run, process));
+        host.guest_list.change(|guests| {
+            if is_follower {
+                guests.note_grant(record, run, process);
+            }
+            guests.connect(record, run, process);
+        });
         self.changed.notify_one();
         Ok(Presence {
             host: Arc::clone(host),
             runs: Arc::clone(self),
             user,
             is_leaving: false.into(),
+            is_guest: false.into(),
+            has_written: false.into(),
         })
     }
 }
@@ -303,10 +322,45 @@ impl Presence {
             && !(self.host.guest_list.borrow()).has_begun(&record, user.run, user.process)
     }
 
-    /// Notes that the guest in this process has a write session.
-    pub(super) fn note_running(&self) {
+    /// Call this before a request over NBD runs.
+    pub(super) fn note_request(&self, request: &Request) {
+        match *request {
+            Request::Read { offset, length } if offset + u64::from(length) <= HEADER_BYTES => {}
+            Request::Extents { .. } => {}
+            _ => self.is_guest.store(true, Ordering::Relaxed),
+        }
+        if request.is_write() {
+            self.note_write();
+        }
+    }
+
+    /// Call this before the connection writes.
+    pub(super) fn note_write(&self) {
+        if !self.has_written.load(Ordering::Relaxed) {
+            let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+            (self.host.guest_list).change(|it| it.note_write(&record, user.run, user.process));
+            self.has_written.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Notes that the guest in this process runs in the write session from `since`.
+    pub(super) fn note_running(&self, since: Epoch) {
         let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|guests| guests.begin(&record, user.run, user.process));
+        (self.host.guest_list).change(|it| it.begin(&record, user.run, user.process, since));
+    }
+
+    /// The start of the oldest write session on which the guest in this process may rely.
+    pub(super) fn relies_since(&self) -> Option<Epoch> {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list.borrow()).relies_since(&record, user.run, user.process)
+    }
+
+    /// Replaces what [`Presence::relies_since`] returns.
+    pub(super) fn rely(&self, since: Option<Epoch>) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        if self.relies_since() != since {
+            (self.host.guest_list).change(|it| it.rely(&record, user.run, user.process, since));
+        }
     }
 
     /// Notes that a guest in this process has begun to use the disk, and relies on nothing from before.
@@ -331,8 +385,16 @@ impl Drop for Presence {
         // No connection may begin between the count and its note.
         let _users = self.runs.users.lock();
         let is_last = user.connections.fetch_sub(1, Ordering::SeqCst) == 1;
+        if *self.is_guest.get_mut() {
+            (user.has_said_goodbye).store(left.is_some(), Ordering::SeqCst);
+        }
+        let goodbye = match (is_last, user.has_said_goodbye.load(Ordering::SeqCst)) {
+            (false, _) => Goodbye::NotLast,
+            (true, true) => Goodbye::Last,
+            (true, false) => Goodbye::OfLook,
+        };
         if let Some(record) = left {
-            (host.guest_list).change(|it| it.close(&record, user.run, user.process, is_last));
+            (host.guest_list).change(|it| it.close(&record, user.run, user.process, goodbye));
         }
         self.runs.changed.notify_one();
     }

@@ -44,8 +44,7 @@ async fn attach_disk(
     Path((disk, host)): Path<(DiskName, HostName)>,
     Query(options): Query<AttachOptions>,
 ) -> Reply<Attachment> {
-    let attach = attachments::attaching(&host, &options)?;
-    let attached = |record: &DiskRecord| {
+    let attached = |record: &DiskRecord, attach: &[Change]| {
         let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
         attach.iter().try_fold(record.clone(), apply)
     };
@@ -54,7 +53,16 @@ async fn attach_disk(
     // The record and the reports may not show yet that a process has just exited.
     let is_settled = |cluster: &Cluster| {
         cluster.record(&disk).ok().is_none_or(|record| {
-            !matches!(attached(record), Err(Refusal::Running(..)))
+            let Ok(attach) = attachments::attaching(cluster, record, &host, &options) else {
+                return true;
+            };
+            let is_due = match attached(record, &attach) {
+                Err(Refusal::Running(..)) => false,
+                Err(Refusal::OutdatedMemory) => (record.attachments.holder())
+                    .is_none_or(|it| cluster.has_reported_since(&it.host, asked_at)),
+                _ => true,
+            };
+            is_due
                 && (options.from.is_some()
                     || attachments::expect_source(cluster, record, &options).is_ok())
         })
@@ -67,10 +75,11 @@ async fn attach_disk(
         let record = cluster.record(&disk)?;
         openstack::expect_held(&caller, record, None)?;
         expect_socket_fits(cluster, &disk, &host)?;
+        let attach = attachments::attaching(cluster, record, &host, &options)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
         let edit = disks::revise_within(cluster, edit, record, &attach, None)?;
         attachments::expect_source(cluster, record, &options)?;
-        let after = attached(record).map_err(ApiError::conflict)?;
+        let after = attached(record, &attach).map_err(ApiError::conflict)?;
         let made = after.attachments.on(&host);
         let made = made.expect("a host that is attached has an attachment");
         let edit = match &record.vm {

@@ -4,6 +4,7 @@
 //! the last reply and resume. A handover may arrive at any later time, and any number of times. With faults,
 //! the registry may be restored once, the owner may be replaced, and the agents may forget their connections.
 //! On vhost-user and on TCP a guest may also lose its connection and stay idle, and may reboot after a fence.
+//! It can make its hypervisor hang up. A tool may look at an export on TCP, and a run may leave saved memory valid.
 //!
 //! The record's rules, the roll call, the agent's choice of a run and the owner's fence are those that ship.
 //! A write lands at once here, because the parent module checks those that take time.
@@ -13,8 +14,8 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 use tidewater_ownership::{
     Access, Admission, Answer, AttachMode, Attachment, AttachmentNumber, Attachments, Attendance,
-    Change, CopyId, DiskRecord, DurableEpochs, Entry, Epoch, GuestFence, Guests as GuestList,
-    HostName, Position, Process, Requester, RollCall, RunId,
+    Change, CopyId, DiskRecord, DurableEpochs, Entry, Epoch, Goodbye, GuestFence,
+    Guests as GuestList, HostName, Position, Process, Requester, RollCall, RunId, Way,
 };
 
 use crate::common::{ASH, BIRCH, SIZE_BYTES, location, uninitialized_disk};
@@ -76,6 +77,10 @@ pub(super) enum Weakness {
     GoneWhenIdle,
     /// A client on TCP that follows another continues its run.
     IgnoredGoodbye,
+    /// A hypervisor that has hung up is believed to have unplugged the disk.
+    BelievedHangUp,
+    /// A run's writes are not noted, so it seems to leave saved memory valid.
+    UnnotedWrite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -134,6 +139,7 @@ pub(super) enum Step {
     Connect(usize),
     Disconnect(usize),
     Reboot(usize),
+    Look(usize),
     Load(usize),
     Switch { from: usize, to: usize },
     Resume(usize),
@@ -271,7 +277,10 @@ impl World {
         if !search.is_on_tcp(id) {
             self.list(guest).forget(|it| it.process == process);
         } else if !search.has(Weakness::IgnoredGoodbye) {
-            (self.list(guest)).close(&record, guest.connection?, process, true);
+            (self.list(guest)).close(&record, guest.connection?, process, Goodbye::Last);
+        }
+        for ended in self.list(guest).all_mut() {
+            ended.note_end(|_| false);
         }
         Some(guest)
     }
@@ -285,8 +294,26 @@ impl World {
             .filter(|_| !guest.was_idle)?;
         self.guest(id).was_idle = search.is_on_tcp(id);
         if search.has(Weakness::GoneWhenIdle) {
-            self.list(guest).close(&record, run, Process::Remote, true);
+            self.list(guest)
+                .close(&record, run, Process::Remote, Goodbye::Last);
+        } else if search.route == Route::VhostUser {
+            (self.list(guest)).close(&record, run, search.process(id), Goodbye::Last);
         }
+        Some(())
+    }
+
+    /// A tool looks at the export of a guest on TCP that has no connection.
+    fn look(&mut self, id: usize) -> Option<()> {
+        let (guest, record) = (*self.guest(id), record_with(&self.registry));
+        let (host, way) = (location(guest.host).host, Way::Export(guest.export));
+        let list = self.list(guest);
+        let entry = |list: &GuestList| list.entry(&record, &host, way, Process::Remote, |_| false);
+        let Entry::Bound(run) = entry(list) else {
+            return None;
+        };
+        list.connect(&record, run, Process::Remote);
+        list.close(&record, run, Process::Remote, Goodbye::OfLook);
+        assert_eq!(entry(list), Entry::Bound(run), "the guest keeps its run");
         Some(())
     }
 
@@ -304,15 +331,22 @@ impl World {
         if !search.has(Weakness::SharedRun) && self.guests.iter().flatten().any(is_rival) {
             return None;
         }
-        let export = Some(guest.export).filter(|_| search.route != Route::VhostUser);
+        let way = match search.route {
+            Route::VhostUser if search.has(Weakness::BelievedHangUp) => Way::NewDevice,
+            Route::VhostUser => Way::Socket,
+            Route::Nbd | Route::Tcp(_) => Way::Export(guest.export),
+        };
         let mut list = self.list(guest).clone();
-        let run = match list.entry(&record, &host, export, process, |it| self.has_exited(it)) {
+        let run = match list.entry(&record, &host, way, process, |it| self.has_exited(it)) {
             Entry::Bound(run) => run,
             Entry::Bind(run) => {
                 if process == Process::Remote {
                     list.expect_remote(&record, run);
                 }
                 self.apply(&Change::Bind { host, run, process })?;
+                if process == Process::Remote && run.count > 1 {
+                    list.note_grant(&record, run, process);
+                }
                 run
             }
             Entry::Refused(_) => return None,
@@ -353,6 +387,13 @@ impl World {
         if search.has(Weakness::UncheckedMemory) {
             saved = holder.run();
         }
+        let list = &self.lists[usize::from(holder.host == location(BIRCH).host)];
+        let mut unwritten = list.all().iter().filter_map(|it| it.unwritten_runs());
+        if unwritten
+            .any(|(written, ended)| ended == holder.run() && (written..ended).contains(&saved))
+        {
+            saved = holder.run();
+        }
         let name = record_with(&self.registry).run_name(saved);
         self.apply(&Change::Resume(holder.host.clone(), name))?;
         self.start(export, Activity::Loading(saved), cache);
@@ -386,6 +427,7 @@ impl World {
             Step::Restore => self.restore(search)?,
             Step::Connect(id) => self.connect(search, id)?,
             Step::Disconnect(id) => self.disconnect(search, id)?,
+            Step::Look(id) => self.look(id)?,
             Step::Reboot(id) => {
                 let (guest, process) = (*self.guest(id), search.process(id));
                 self.registry.is_fenced(guest.export).then_some(())?;
@@ -430,6 +472,10 @@ impl World {
             }
             Step::Write(id) => {
                 self.serve(search, id, Access::Write)?;
+                let (guest, record) = (*self.guest(id), record_with(&self.registry));
+                if !search.has(Weakness::UnnotedWrite) {
+                    (self.list(guest)).note_write(&record, guest.connection?, search.process(id));
+                }
                 self.write(id);
             }
             Step::EndRun(run) => {
@@ -535,6 +581,7 @@ impl Model for Guests {
             steps.extend([Step::Connect(id), Step::Exit(id)]);
             steps.extend((self.route != Route::Nbd).then_some(Step::Disconnect(id)));
             steps.extend((self.route == Route::VhostUser).then_some(Step::Reboot(id)));
+            steps.extend((guest.was_idle && guest.connection.is_none()).then_some(Step::Look(id)));
             match guest.activity {
                 Activity::Running => {
                     steps.extend([Step::Write(id), Step::Save(id)]);

@@ -173,6 +173,8 @@ fn each_rule_about_guests_that_may_still_be_there_is_needed() {
         ..by(Route::VhostUser, true, Some(Weakness::UnstoredGuests))
     }
     .breaks(FENCED);
+    by(Route::VhostUser, false, Some(Weakness::BelievedHangUp)).breaks(FENCED);
+    by(Route::Tcp(0b111), false, Some(Weakness::UnnotedWrite)).breaks(CURRENT);
     by(Route::Tcp(0b001), false, Some(Weakness::GoneWhenIdle)).breaks(CURRENT);
     by(Route::Tcp(0b111), false, Some(Weakness::IgnoredGoodbye)).breaks(CURRENT);
 }

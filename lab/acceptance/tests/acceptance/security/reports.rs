@@ -58,6 +58,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         longest_socket_name: None,
         absent_guests: Default::default(),
         fenced_guests: Some(Default::default()),
+        unwritten_runs: Default::default(),
         found_sockets: Default::default(),
         foreign_disks: Default::default(),
         orders_generation: None,
