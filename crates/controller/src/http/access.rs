@@ -21,7 +21,7 @@ pub(super) enum RouteTo {
 }
 
 /// The first segments of a path. No route has more than six.
-fn segments(path: &str) -> Vec<&str> {
+pub(super) fn segments(path: &str) -> Vec<&str> {
     path.split('/').skip(1).take(7).collect()
 }
 
@@ -44,6 +44,15 @@ pub(super) fn is_for_agents(path: &str) -> bool {
         segments(path)[..],
         ["v1", "agents", ..] | ["v1", "disks", _, "location"]
     )
+}
+
+/// Whether the body is a daemon's word, whose texts may be shown to operators. A domain's XML is only passed on.
+pub(super) fn is_daemons_word(path: &str) -> bool {
+    match segments(path)[..] {
+        ["v1", "agents", _, "libvirt", "definitions", _] => false,
+        ["v1", "agents" | "bridge" | "relayed", ..] => true,
+        _ => false,
+    }
 }
 
 /// The host whose report the request is, if it is one.

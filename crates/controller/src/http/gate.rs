@@ -21,9 +21,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
 use super::compare_and_swap::needs_leader;
-use super::parameters;
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
+use super::{openstack, parameters, plain_text};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller, Leader};
 use crate::events::Order;
@@ -83,6 +83,10 @@ pub(super) async fn admit(
         return Err(early(ApiError::invalid(why), &caller));
     };
 
+    let body = match access::is_daemons_word(parts.uri.path()) {
+        true => plain_text::flatten(body),
+        false => body,
+    };
     parameters::expect_known(&parts, &body).map_err(|it| early(it, &caller))?;
     caller.digest = is_change.then(|| digest(&caller, &parts, &body));
     caller.order = is_change.then(|| order(&caller, &parts, &body)).flatten();
@@ -161,6 +165,11 @@ pub(super) async fn admit(
     // An earlier try may arrive after a later one was refused, and must then do nothing at all.
     if is_change && let Some(refusal) = stored_refusal(&controller, &caller) {
         return Err(refusal);
+    }
+    if is_change && openstack::is_service(&caller) {
+        let checked =
+            controller.read_briefly(|it| openstack::authorize(it, &caller, &parts, &body));
+        checked.map_err(|it| early(it, &caller))?;
     }
     parts.extensions.insert(caller.clone());
     // A leader's soft state is dropped when its term ends. A response is therefore valid only if
@@ -356,8 +365,10 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
             let (role, name) = match forwarded_for.and_then(|caller| caller.split_once(' ')) {
                 Some((role, name)) => {
                     let role = role.parse().map_err(ApiError::invalid)?;
-                    certificate = header(&parts.headers, CERTIFICATE_HEADER)
+                    let forwarded = header(&parts.headers, CERTIFICATE_HEADER)
                         .and_then(|text| parse_certificate(text, role, name));
+                    let missing = || ApiError::invalid(format!("cannot read {CERTIFICATE_HEADER}"));
+                    certificate = Some(forwarded.ok_or_else(missing)?);
                     (role, name)
                 }
                 None => (peer.role, peer.name.as_str()),

@@ -27,6 +27,7 @@ mod moves;
 mod openstack;
 mod parameters;
 mod placement;
+mod plain_text;
 mod rebalancings;
 mod relayed_reports;
 mod reply;

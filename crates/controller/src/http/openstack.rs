@@ -3,14 +3,23 @@
 //! Cinder manages volumes and can fence their guests, but it cannot know that a migration has succeeded, so it
 //! may not hand over. Nova runs beside tenants on every host, so it may change only the volumes that its host holds.
 
+use axum::extract::Query;
 use axum::http::Method;
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+use tidewater_api::{
+    AddStandby, AttachOptions, CreateDisk, DeleteOptions, DetachOptions, DiskHandover, Handover,
+    LimitDisk, ResizeDisk, SetVm,
+};
 use tidewater_ownership::{AttachmentNumber, Change, DiskName, DiskRecord};
 use tidewater_transport::{Role, is_volume_name};
 
+use super::access::segments;
+use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
 
-/// Whether the method and the path allow a request. Its handler checks the disks that its body names.
+/// Whether the method and the path allow a request. A change must also pass [`authorize`].
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> bool {
     let is_cinder = role == Role::Cinder;
     match (method.as_str(), path) {
@@ -33,7 +42,12 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> 
 
 /// The name in the caller's certificate, if that has this role.
 fn name_as(caller: &Caller, role: Role) -> Option<&str> {
-    caller.name.strip_prefix(role.as_str())?.strip_prefix(' ')
+    let certificate = caller.certificate.as_ref()?;
+    (certificate.role == role).then_some(&certificate.name)
+}
+
+pub(super) fn is_service(caller: &Caller) -> bool {
+    is_cinder(caller) || name_as(caller, Role::Nova).is_some()
 }
 
 pub(super) fn is_cinder(caller: &Caller) -> bool {
@@ -52,16 +66,106 @@ pub(super) fn make_way(caller: &Caller, record: &DiskRecord) -> Option<Change> {
     })
 }
 
-/// Refuses OpenStack's services a disk that is no volume.
-pub(super) fn expect_volume(caller: &Caller, disk: &DiskName) -> ApiResult<()> {
-    let service = name_as(caller, Role::Cinder).or(name_as(caller, Role::Nova));
-    if service.is_some() && !is_volume_name(disk.as_str()) {
-        return Err(ApiError::forbidden(format!(
-            "{} may not use {disk}, because its name is not the id of a volume",
+/// Refuses a service's change if any of its fields reaches beyond the volumes. Every field is named here, so a new one
+/// does not compile until somebody has decided whether the services may set it. A call that is not listed is refused.
+pub(super) fn authorize(
+    cluster: &Cluster,
+    caller: &Caller,
+    parts: &Parts,
+    body: &[u8],
+) -> ApiResult<()> {
+    let refuse = |what: String| {
+        Err(ApiError::forbidden(format!(
+            "{} may not {what}",
             caller.name
-        )));
+        )))
+    };
+    let expect_volume = |disk: &DiskName| match is_volume_name(disk.as_str()) {
+        true => Ok(()),
+        false => refuse(format!(
+            "use {disk}, because its name is not the id of a volume"
+        )),
+    };
+    // A VM's disks are moved and failed over together, so a volume can hold up all that have its label.
+    let expect_server = |vm: Option<String>| match vm.filter(|vm| !is_server(cluster, vm)) {
+        None => Ok(()),
+        Some(vm) => refuse(format!(
+            "add a disk to the VM {vm:?}, which is not a server of Nova's"
+        )),
+    };
+    match (parts.method.as_str(), &segments(parts.uri.path())[1..]) {
+        ("POST", ["disks"]) => {
+            let CreateDisk {
+                name,
+                from,
+                vm,
+                size_bytes: _,
+                host: _,
+                provisioning: _,
+            } = json(body)?;
+            from.iter().chain([&name]).try_for_each(expect_volume)?;
+            expect_server(vm)
+        }
+        ("POST", ["handovers"]) => {
+            let Handover { disks } = json(body)?;
+            (disks.iter()).try_for_each(
+                |DiskHandover {
+                     disk,
+                     from: _,
+                     to: _,
+                 }| expect_volume(disk),
+            )
+        }
+        ("PUT", ["disks", _, "vm"]) => json(body).and_then(|SetVm { vm }| expect_server(vm)),
+        ("DELETE", ["disks", _]) => query(parts).map(|DeleteOptions { force: _ }| ()),
+        ("PUT", ["disks", _, "attachments", _]) => query(parts).map(
+            |AttachOptions {
+                 mode: _,
+                 resume: _,
+                 from: _,
+             }| (),
+        ),
+        ("DELETE", ["disks", _, "attachments", _]) => {
+            query(parts).map(|DetachOptions { force: _ }| ())
+        }
+        ("PUT", ["disks", _, "size"]) => json(body).map(|ResizeDisk { size_bytes: _ }| ()),
+        ("POST", ["disks", _, "limits"]) => json(body).map(
+            |LimitDisk {
+                 iops: _,
+                 bytes_per_second: _,
+             }| (),
+        ),
+        ("POST" | "PUT", ["disks", _, "standby"]) => {
+            json(body).map(|AddStandby { to: _, sync: _ }| ())
+        }
+        ("DELETE", ["disks", _, "standby"]) | ("POST", ["disks", _, "standby", "promote"])
+            if parts.uri.query().is_none() =>
+        {
+            Ok(())
+        }
+        _ => refuse(format!("{} {}", parts.method, parts.uri)),
     }
-    Ok(())
+}
+
+/// Whether `vm` is a server of Nova's, or could become one.
+fn is_server(cluster: &Cluster, vm: &str) -> bool {
+    match cluster.catalog.machines.get(vm) {
+        Some(entry) => entry.is_novas(),
+        None => {
+            is_volume_name(vm)
+                && (cluster.catalog.of_vm(vm)).all(|it| is_volume_name(it.name.as_str()))
+        }
+    }
+}
+
+fn json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    serde_json::from_slice(body).map_err(ApiError::invalid)
+}
+
+fn query<T: DeserializeOwned>(parts: &Parts) -> ApiResult<T> {
+    Ok(Query::try_from_uri(&parts.uri)
+        .map_err(ApiError::invalid)?
+        .0)
 }
 
 /// Refuses Nova a disk that its host does not hold. A handover to the attachment `to` may be repeated, though.

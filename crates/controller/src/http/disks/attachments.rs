@@ -213,9 +213,6 @@ async fn hand_over(
             "a handover needs 1 to {HANDOVER_DISKS_MAX} different disks"
         )));
     }
-    for disk in &disks {
-        openstack::expect_volume(&caller, disk)?;
-    }
     controller.await_hosts().await;
     let decision = |cluster: &Cluster| {
         for part in &request.disks {

@@ -20,7 +20,6 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::disks::{self, NewDisk, new_record};
 use crate::failure::{ApiError, ApiResult};
-use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::placement;
 use crate::store::RegistryUpdate;
@@ -46,9 +45,6 @@ async fn create_disk(
     Extension(caller): Extension<Caller>,
     Json(request): Json<CreateDisk>,
 ) -> Reply<Disk> {
-    for disk in std::iter::once(&request.name).chain(&request.from) {
-        openstack::expect_volume(&caller, disk)?;
-    }
     request.size_bytes.map(check_size).transpose()?;
     controller.await_hosts().await;
     // Two disks of one VM that are made at once must not each be placed as if it were the first, and no two
