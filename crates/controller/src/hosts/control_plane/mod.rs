@@ -38,8 +38,8 @@ pub(crate) struct ControlPlane {
 struct Seat {
     service: Service,
     address: String,
-    /// The host on whose machine it runs, if there is one.
-    host: Option<HostName>,
+    /// The hosts on whose machines it may run. There is at most one, unless a host reports an address that is another's.
+    hosts: BTreeSet<HostName>,
     /// The hosts that were known to have its address.
     considered: BTreeSet<HostName>,
     /// Whether it has answered the last probe.
@@ -54,7 +54,7 @@ enum Service {
 
 impl Seat {
     fn is_lost_with(&self, hosts: &[&HostName]) -> bool {
-        !self.is_working || self.host.as_ref().is_some_and(|host| hosts.contains(&host))
+        !self.is_working || hosts.iter().any(|host| self.hosts.contains(*host))
     }
 }
 
@@ -74,13 +74,11 @@ impl ControlPlane {
     }
 
     fn has_seat(&self, host: &HostName) -> bool {
-        self.seats
-            .iter()
-            .any(|seat| seat.host.as_ref() == Some(host))
+        self.seats.iter().any(|seat| seat.hosts.contains(host))
     }
 
     fn hosts(&self) -> BTreeSet<&HostName> {
-        self.seats.iter().flat_map(|seat| &seat.host).collect()
+        self.seats.iter().flat_map(|seat| &seat.hosts).collect()
     }
 
     /// Whether `host` has no seat, or the seats were probed after the registry had reached `revision`.
@@ -103,7 +101,7 @@ impl ControlPlane {
 
     /// The service that runs on `host`, and that would stop without it and the seats that are `lost`.
     fn stopped_without(&self, host: &HostName, lost: impl Fn(&Seat) -> bool) -> Option<Service> {
-        let is_here = |seat: &Seat| seat.host.as_ref() == Some(host);
+        let is_here = |seat: &Seat| seat.hosts.contains(host);
         [Service::Etcd, Service::Controller]
             .into_iter()
             .find(|&service| {
@@ -125,7 +123,7 @@ impl ControlPlane {
     /// For each service, its hosts and how many of them can be down at once while all else works.
     pub(crate) fn quorums(&self) -> Vec<(Vec<HostName>, usize)> {
         let quorum = |service| {
-            let hosts = BTreeSet::from_iter(self.of(service).filter_map(|seat| seat.host.clone()));
+            let hosts = BTreeSet::from_iter(self.of(service).flat_map(|seat| seat.hosts.clone()));
             let spare = self
                 .of(service)
                 .count()
@@ -153,7 +151,7 @@ pub(crate) fn indispensable(
     };
     let Some(rollout) = rollout else {
         let has_other_members = plane.of(Service::Etcd).count() > 1
-            && (plane.of(Service::Etcd)).any(|seat| seat.host.as_ref() != Some(host));
+            && (plane.of(Service::Etcd)).any(|seat| !seat.hosts.contains(host));
         return has_other_members.then(|| format!("{what}. Add a member on another machine"));
     };
     if !rollout.entry.options.allow_controller_outage {
@@ -193,8 +191,8 @@ pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
     let service = plane.stopped_without(host, is_lost)?;
     let others = plane
         .of(service)
-        .filter(|seat| seat.host.as_ref() != Some(host) && is_lost(seat));
-    let causes = others.map(|seat| match &seat.host {
+        .filter(|seat| !seat.hosts.contains(host) && is_lost(seat));
+    let causes = others.map(|seat| match seat.hosts.iter().max_by_key(|it| before.contains(it)) {
         Some(other) if cluster.catalog.rollouts.is_patching(other) => {
             format!("{other} is being patched")
         }
@@ -394,9 +392,9 @@ pub(crate) fn is_planned_trouble(cluster: &Cluster, trouble: &str) -> bool {
         let rest = trouble.strip_prefix(&format!("etcd at {}", seat.address));
         rest.is_some_and(|rest| rest.starts_with([' ', ':']))
             && seat
-                .host
-                .as_ref()
-                .is_some_and(|host| cluster.catalog.rollouts.is_patching(host))
+                .hosts
+                .iter()
+                .any(|host| cluster.catalog.rollouts.is_patching(host))
     })
 }
 
@@ -404,6 +402,6 @@ pub(crate) fn is_planned_trouble(cluster: &Cluster, trouble: &str) -> bool {
 pub(crate) fn working_seats(cluster: &Cluster, host: &HostName) -> usize {
     let seats = cluster.fleet.control_plane.seats.iter();
     seats
-        .filter(|seat| seat.is_working && seat.host.as_ref() == Some(host))
+        .filter(|seat| seat.is_working && seat.hosts.contains(host))
         .count()
 }

@@ -1,6 +1,6 @@
 //! Finds the host of each controller and member of etcd, and asks each whether it works.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -81,8 +81,7 @@ fn services(controller: &Controller) -> Vec<(Service, String)> {
         .collect()
 }
 
-/// Every seat, with its host. That is the one whose agent listens at the seat's address, or else whose machine
-/// has that address too. Where several agents share a machine, none of them stands for it.
+/// Every seat, with the hosts whose agents listen at its address, or whose machines have that address too.
 fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat> {
     let seats = services.into_iter();
     let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
@@ -108,18 +107,41 @@ fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat
     });
     let seat = |((service, address), candidates): (_, [BTreeSet<HostName>; 2])| {
         let considered = candidates.iter().flatten().cloned().collect();
-        let best = candidates.into_iter().find(|hosts| !hosts.is_empty());
         Seat {
             considered,
             service,
             address,
-            host: best
-                .filter(|hosts| hosts.len() == 1)
-                .and_then(|mut it| it.pop_first()),
+            hosts: controller.read_briefly(|cluster| one_for_each_machine(cluster, candidates)),
             is_working: false,
         }
     };
     seats.into_iter().map(seat).collect()
+}
+
+/// Chooses the hosts that stand for a seat. Where several agents share a machine, only one that alone listens at the
+/// seat's address does. Any host can report any address, so none counts against a host on another machine. Only those
+/// on one machine know the id of its boot.
+fn one_for_each_machine(
+    cluster: &Cluster,
+    candidates: [BTreeSet<HostName>; 2],
+) -> BTreeSet<HostName> {
+    let mut machines = BTreeMap::<_, [Vec<_>; 2]>::new();
+    for (rank, hosts) in candidates.iter().enumerate() {
+        for host in hosts {
+            let reported = cluster
+                .host_status(host)
+                .and_then(|it| Some(it.agent.as_ref()?.boot));
+            let boot = reported.or_else(|| cluster.catalog.hosts.get(host)?.boot);
+            let machine = boot.filter(|it| *it != 0).ok_or(host);
+            machines.entry(machine).or_default()[rank].push(host);
+        }
+    }
+    let best =
+        (machines.into_values()).filter_map(|it| it.into_iter().find(|hosts| !hosts.is_empty()));
+    best.filter(|hosts| hosts.len() == 1)
+        .flatten()
+        .cloned()
+        .collect()
 }
 
 /// Whether `host` has the address of a seat, and the last survey did not know that. A new leader makes its first
