@@ -11,6 +11,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use async_trait::async_trait;
@@ -28,6 +29,11 @@ use crate::{
 /// The most transactions that wait for the writer, and so the most that share a sync. The value is
 /// a judgement.
 const GROUP_MAX: usize = 1024;
+/// The store counts as taking no changes while one write lasts this long. It is a judgement.
+const SLOW_WRITE: Duration = Duration::from_secs(1);
+/// A write that has lasted this long is said to hang, and nobody waits for it any more. It is twice what etcd is given.
+const HUNG_WRITE: Duration = Duration::from_secs(10);
+const HUNG: &str = "its drive has not finished a write for 10 seconds";
 
 type Request = (Transaction, oneshot::Sender<Result<Outcome, Error>>);
 
@@ -45,6 +51,8 @@ pub(crate) struct Embedded {
     file: Arc<ReopeningFile>,
     /// What the latest campaign advertised, and its channel, which closes when it is dropped.
     leader: Mutex<Option<(String, watch::Sender<bool>)>>,
+    /// When the writer began the write that it is in.
+    writing_since: Arc<Mutex<Option<Instant>>>,
     // The order of these two fields matters. The writer ends only when its queue is closed, so the
     // queue must be dropped before the writer is joined.
     requests: mpsc::Sender<Request>,
@@ -56,16 +64,43 @@ impl Embedded {
         let directory = directory.to_owned();
         let file = Arc::new(blocking(move || ReopeningFile::open(directory)).await?);
         let (requests, queue) = mpsc::channel(GROUP_MAX);
+        let writing_since = Arc::<Mutex<_>>::default();
         let writer = thread::Builder::new().name("registry".into()).spawn({
-            let file = file.clone();
-            move || write(&file, queue)
+            let (file, since) = (file.clone(), writing_since.clone());
+            move || write(&file, queue, &since)
         });
         Ok(Self {
             file,
             leader: Mutex::default(),
+            writing_since,
             requests,
             _writer: JoinOnDrop(Some(writer.expect("a starting process can spawn a thread"))),
         })
+    }
+
+    fn has_been_writing_for(&self, time: Duration) -> bool {
+        (self.writing_since.lock()).is_some_and(|since| since.elapsed() >= time)
+    }
+
+    /// Awaits `work`, unless a write hangs first. `failure` makes the error for work that has begun.
+    async fn unless_hung<T>(
+        &self,
+        failure: fn(String) -> Error,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let hangs = async {
+            loop {
+                tokio::time::sleep(SLOW_WRITE).await;
+                if self.has_been_writing_for(HUNG_WRITE) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = hangs => Err(failure(HUNG.into())),
+        }
     }
 
     async fn read<T: Send + 'static>(
@@ -73,7 +108,8 @@ impl Embedded {
         read: impl FnOnce(&StoreFile) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T, Error> {
         let file = self.file.clone();
-        blocking(move || file.run(read, Error::Unavailable)).await
+        let result = blocking(move || file.run(read, Error::Unavailable));
+        self.unless_hung(Error::Unavailable, result).await
     }
 }
 
@@ -92,13 +128,19 @@ impl Registry for Embedded {
     async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
         const STOPPED: &str = "its writer has stopped; restart the controller";
         transaction.validate()?;
+        if self.has_been_writing_for(HUNG_WRITE) {
+            return Err(Error::Unavailable(HUNG.into()));
+        }
         let (reply, outcome) = oneshot::channel();
-        // The channels close only when the writer has panicked.
-        let queued = self.requests.send((transaction, reply)).await;
-        queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
-        outcome
-            .await
-            .map_err(|_| Error::OutcomeUnknown(STOPPED.into()))?
+        let committed = async {
+            // The channels close only when the writer has panicked.
+            let queued = self.requests.send((transaction, reply)).await;
+            queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
+            outcome
+                .await
+                .map_err(|_| Error::OutcomeUnknown(STOPPED.into()))?
+        };
+        self.unless_hung(Error::OutcomeUnknown, committed).await
     }
 
     fn watch(&self, prefix: &str, after: Revision) -> Watch {
@@ -164,13 +206,22 @@ impl Registry for Embedded {
     async fn troubles(&self) -> Vec<String> {
         match self.status().await {
             Err(Error::Unavailable(reason)) => vec![reason],
+            _ if self.has_been_writing_for(HUNG_WRITE) => vec![HUNG.into()],
             _ => Vec::new(),
         }
+    }
+
+    async fn refuses_changes(&self) -> bool {
+        self.has_been_writing_for(SLOW_WRITE)
     }
 }
 
 /// The writer thread's loop.
-fn write(store: &ReopeningFile, mut queue: mpsc::Receiver<Request>) {
+fn write(
+    store: &ReopeningFile,
+    mut queue: mpsc::Receiver<Request>,
+    writing_since: &Mutex<Option<Instant>>,
+) {
     let mut requests = Vec::new();
     while queue.blocking_recv_many(&mut requests, GROUP_MAX) > 0 {
         let (group, replies): (Vec<_>, Vec<_>) = requests.drain(..).unzip();
@@ -179,7 +230,9 @@ fn write(store: &ReopeningFile, mut queue: mpsc::Receiver<Request>) {
             store.history.send_modify(|history| history.extend(changes));
             Ok(outcomes)
         };
+        *writing_since.lock() = Some(Instant::now());
         let outcomes = store.run(commit, Error::OutcomeUnknown);
+        *writing_since.lock() = None;
         for (index, reply) in replies.into_iter().enumerate() {
             let outcome = outcomes.as_ref().map(|outcomes| outcomes[index]);
             if reply.send(outcome.map_err(Error::clone)).is_err() {
