@@ -62,6 +62,9 @@ pub struct Report {
     pub tasks: BTreeMap<TaskId, TaskState>,
     /// Why libvirt cannot be asked. The domains are then out of date.
     pub problem: Option<String>,
+    /// Why the service's settings cannot encrypt a migration, so that it refuses to migrate running guests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unencrypted: Option<String>,
     /// The disks that the definitions of the active domains use through vhost-user.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub on_vhost_user: Vec<DiskName>,

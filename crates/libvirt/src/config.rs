@@ -49,6 +49,12 @@ pub struct Config {
         allow_hyphen_values = true
     )]
     pub migrate_options: Vec<String>,
+    // Off by default. QEMU then sends memory directly, and not through libvirt's connection. The gain was not measured.
+    // It is off because anybody on the network could read that memory. Turn it on where the network itself encrypts.
+    // See journal/bugs/guests-memory-migrated-in-the-clear.md.
+    /// Let a guest's memory cross the network unencrypted, although the cluster has TLS
+    #[arg(long)]
+    pub unencrypted_migration: bool,
     /// How much memory the VMs on this host may have together [default: fifteen sixteenths of the host's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,

@@ -32,6 +32,7 @@ mod service;
 mod stamps;
 mod survey;
 mod tasks;
+mod transport;
 mod variables;
 mod virsh;
 mod xml;

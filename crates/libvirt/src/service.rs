@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, processors};
 use crate::survey::Survey;
+use crate::transport::Transport;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
 use crate::{adoption, deferred, definitions, ends, handovers, lives, mobility, stamps, tasks};
@@ -34,6 +35,8 @@ pub(crate) struct Service {
     pub config: Config,
     pub client: Client,
     pub virsh: Virsh,
+    /// How running guests migrate, or why none may.
+    pub transport: Result<Transport, String>,
     /// The latest orders. They are empty until a controller has answered.
     pub orders: watch::Sender<Orders>,
     /// How far each task in the orders has got.
@@ -54,12 +57,17 @@ pub(crate) struct Service {
 
 /// Runs the service until `shutdown` completes. Stopping it at any moment is safe. libvirt carries on with a
 /// migration that has begun, and the next run finds out how that ended.
-pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
+pub async fn run(
+    config: Config,
+    client: Client,
+    has_tls: bool,
+    shutdown: impl Future<Output = ()>,
+) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
     if let Err(error) = ends::publish_log_directory(&config.host, &config.log_dir) {
         tracing::warn!(%error, "cannot tell the hook where the domains' logs are");
     }
-    let service = Arc::new(Service::new(config, client));
+    let service = Arc::new(Service::new(config, client, has_tls));
     adoption::bypass::note_unseen_changes(&service.config.host);
     tokio::spawn(adoption::finish_interrupted_switches(Arc::clone(&service)));
     tokio::select! {
@@ -82,8 +90,9 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
 }
 
 impl Service {
-    pub(crate) fn new(config: Config, client: Client) -> Self {
+    pub(crate) fn new(config: Config, client: Client, has_tls: bool) -> Self {
         Self {
+            transport: Transport::choose(&config, has_tls),
             virsh: Virsh::new(config.virsh.clone(), config.connect.clone()),
             config,
             client,
@@ -123,6 +132,7 @@ impl Service {
             processors: processors(),
             vcpus: self.config.vcpus(),
             disks_follow: !self.config.no_follow,
+            unencrypted: self.transport.clone().err(),
             ..Report::default()
         };
         loop {

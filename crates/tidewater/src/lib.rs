@@ -98,9 +98,9 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
         }
         Command::Libvirt(daemon) => {
             let client = Client::for_host(access.controllers()?, &access.security()?);
-            let config = daemon.prepare();
+            let (has_tls, config) = (access.security()?.is_tls(), daemon.prepare());
             let serve = async {
-                tidewater_libvirt::run(config, client, stop_requested()?).await;
+                tidewater_libvirt::run(config, client, has_tls, stop_requested()?).await;
                 Ok(())
             };
             run_on(Builder::new_current_thread(), serve)

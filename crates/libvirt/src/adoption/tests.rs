@@ -50,7 +50,7 @@ fn service(host: &TempDir) -> Arc<Service> {
     let places = ["--connect", directory, "--state-dir", directory];
     let Arguments { config } = Parser::parse_from(arguments.into_iter().chain(places));
     let client = Client::new(vec!["127.0.0.1:1".to_owned()], &Security::insecure());
-    Arc::new(Service::new(config, client))
+    Arc::new(Service::new(config, client, false))
 }
 
 /// Starts a service, and has it carry out the adoption of vda. Returns the outcome, and the commands that

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Run;
 use super::tunnel::{DirectConnections, Tunnel};
 use crate::deferred::Deferred;
+use crate::transport::Transport;
 use crate::virsh::{Listed, Outcome, Virsh, field};
 use crate::xml::DomainXml;
 use crate::{ends, handovers, lives, stamps};
@@ -88,7 +89,11 @@ pub(super) async fn migrate(
         expect_nothing_local(virsh, vm, &xml).await?;
         args.push("--offline");
     } else {
-        args.extend(["--live", "--auto-converge", "--migrateuri", &data_uri]);
+        args.extend(["--live", "--auto-converge"]);
+        match run.service.transport.clone()? {
+            Transport::Direct => args.extend(["--migrateuri", &data_uri]),
+            Transport::Tunnelled => args.push("--tunnelled"),
+        }
         args.extend(is_held.then_some("--suspend"));
         args.extend(mib_per_second.iter().flat_map(|rate| ["--bandwidth", rate]));
         args.extend(config.migrate_options.iter().map(String::as_str));

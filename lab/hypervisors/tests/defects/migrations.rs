@@ -79,7 +79,7 @@ fn a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off() -> R
 fn a_migration_without_ssh_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
     call_off_a_migration_that_is_connecting(
         r#"echo 'auth_tcp = "none"' >>/etc/libvirt/libvirtd.conf
-        echo 'LIBVIRT_OPTIONS=--peer-uri qemu+tcp://{address}/system' >>/etc/tidewater/agent.conf
+        echo 'LIBVIRT_OPTIONS=--unencrypted-migration --peer-uri qemu+tcp://{address}/system' >>/etc/tidewater/agent.conf
         systemctl stop tidewater-libvirt libvirtd
         systemctl start libvirtd-tcp.socket libvirtd tidewater-libvirt"#,
     )

@@ -3,6 +3,7 @@
 mod adoption;
 mod automatic_failover;
 mod checks;
+mod encryption;
 mod evacuations;
 mod handovers;
 mod mobility;
