@@ -39,11 +39,6 @@ The harmless twin is a power cut before the flush. The destination has the bytes
 
 The harmless twin is a history in which the other host never joined. Nobody who can be heard has ever known of it. A registry on three machines does not go back with one of them.
 
-## Review 740
-
-The harmless twin is a leader that died before the commit. The controller that confirmed it is dead, and etcd's snapshot has overwritten the last witness. Raft assumes that no member forgets.
-Only the member's own machine can prevent this, and [`etcd-guard` does](bugs/review-740-etcd-snapshot-overwrites-a-commit.md#holding-a-member-back). The limit is that of an etcd which runs without it.
-
 ## Review 696
 
 The harmless twin is a reboot of the original. The clone says all that the original would, and the original is silent. Only a lease could tell them apart, and guests would then stop whenever the controllers do.

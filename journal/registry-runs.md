@@ -125,8 +125,8 @@ that. This is why a closed connection starts a round at once, and why rounds are
 These were found by reasoning. Only the first has been reproduced, as [review 740](bugs/review-740-etcd-snapshot-overwrites-a-commit.md).
 
 - **A voter that no round finds.** A member comes back with old data, votes, and is gone again or unreachable when the client polls. To the
-  client this is an ordinary election. A commit is lost unnoticed only if the member that still held it is overwritten by a snapshot.
-  Otherwise that member refuses the new leader's log, and never reports the new term.
+  client this is an ordinary election. A commit is lost unnoticed only if the member that still held it is overwritten by a snapshot
+  after the client has [counted its snapshots](bugs/review-740-etcd-snapshot-overwrites-a-commit.md#counting-snapshots) in the new term. Without a snapshot that member refuses the new leader's log, and never reports the new term.
 - **A whole term that passes unseen,** under rule 4. The absent member would have to lead, commit, go back and vote, between two confirmations.
 - **A member that is restored with its memory,** or a proxy that keeps a client's connection open while the member behind it restarts.
 - **Anything since the client's last response.** `status` covers the reads and commits before it, and is otherwise as old as the last round.

@@ -1,6 +1,6 @@
 # A snapshot overwrites the last member of etcd that has a commit
 
-Date: 2027-01-06. Finding: review 740. Status: fixed on 2027-01-08 for members that run under `etcd-guard`, which is listed as review 741. For any other it is [a limit](../limits.md#review-740). Predicted in [review 701](review-701-etcd-member-votes-and-vanishes.md), and reproduced by its fixer in session 4.
+Date: 2027-01-06. Finding: review 740. Status: fixed on 2027-01-08 for members that run under `etcd-guard`, which is listed as review 741. For any other it was [fixed on 2027-01-09](#counting-snapshots). Predicted in [review 701](review-701-etcd-member-votes-and-vanishes.md), and reproduced by its fixer in session 4.
 
 ## How it shows
 
@@ -9,11 +9,19 @@ The third member knows that the lost entry was committed, but it is sent a snaps
 
 The story does not show this in every run. In one, the controller found the store behind its own cache, and began a generation.
 
-## Why no controller can fix it
+## Why it seemed that no controller could fix it
 
 The fix of review 701 was tried on this story, and does not cover it. To the controller this is an ordinary death of etcd's leader. A new run after every such death would need a roll call each time, which waits for an operator if a host is down.
 
 A narrower rule would begin a run if the former leader is gone and Raft's index has advanced by thousands since the last round. That was not built. By reasoning it is incomplete, because the number of entries that a member keeps is not fixed.
+
+## Counting snapshots
+
+That reasoning looked only at etcd's API. Each member also counts the snapshots that it has received, in its metrics. A controller now reads that count once for each connection and term.
+After an election, a member whose count has changed or is unknown is treated like one that has restarted, so a new run begins unless the former leader can vouch for it. An ordinary death of the leader sends no snapshot, and costs nothing more.
+
+An etcd whose clients' port does not serve `/metrics` gets a roll call after each election. A snapshot that arrives later in the same term is seen only at the next election.
+The test is `an_election_ends_the_session_if_a_member_may_have_taken_a_snapshot`.
 
 ## Holding a member back
 
@@ -53,6 +61,5 @@ by itself, so cedar never saw ash as down, and ash was held back for good. That 
 
 ### What is left
 
-- A firewall that rejects connections makes a running member look down. The guard is then no better than none. One that drops the kernel's refusals keeps a cluster from starting after a power failure.
-- The guard stores the members' addresses beside etcd's data. If every other member is replaced while one is off, that one waits for ever, and must be added anew.
+- Firewalls and replaced members [could keep the guard waiting](guard-waits-for-ever.md).
 - A member whose data has gone back may still crash when the leader finds that out. That is etcd's own check.

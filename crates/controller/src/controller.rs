@@ -85,6 +85,8 @@ pub(crate) struct Controller {
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered, and was not full.
     pub confirmed_at: Mutex<Option<Instant>>,
+    /// How the members of etcd were secured when they were last inspected.
+    pub inspections: Mutex<Vec<tidewater_registry::Inspection>>,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
@@ -226,6 +228,7 @@ impl Controller {
             store,
             cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
+            inspections: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
             stranded_hosts: StrandedHosts::default(),

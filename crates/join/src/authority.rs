@@ -26,9 +26,6 @@ use tidewater_transport::{AUTHORITY_FILE, Role};
 use crate::protocol::{Controllers, Grant, Request};
 use crate::token::Token;
 
-/// The DNS name that only controllers' certificates have. etcd lets in no certificate without it.
-pub const CONTROLLERS_NAME: &str = "controllers.tidewater.internal";
-
 const CLUSTER_FILE: &str = "cluster.json";
 const TOKENS_DIRECTORY: &str = "tokens";
 
@@ -228,8 +225,7 @@ impl Authority {
         let certify = |role| {
             let signing_request = (signing_requests.get(&role))
                 .with_context(|| format!("the request has no key for the role {role}"))?;
-            let mut addresses = vec![address.to_string()];
-            addresses.extend((role == Role::Controller).then(|| CONTROLLERS_NAME.to_owned()));
+            let addresses = [address.to_string()];
             let certificate =
                 requests::certify(&self.0, role, host.as_str(), &addresses, signing_request)?;
             Ok((role, certificate))

@@ -15,7 +15,7 @@ mod protocol;
 mod service;
 mod token;
 
-pub use authority::{Authority, CONTROLLERS_NAME, Refusal};
+pub use authority::{Authority, Refusal};
 pub use client::{Unanswered, redeem};
 pub use protocol::{Controllers, Grant, Keys};
 pub use service::{Config, serve};

@@ -16,8 +16,10 @@ use std::{path::Path, sync::Arc};
 
 pub use embedded::backup;
 pub use error::{Error, OpenError};
-pub use etcd::Guard;
-pub use registry::{Campaign, Change, Changes, Entry, Listing, Registry, Relist, Status, Watch};
+pub use etcd::{Guard, OwnMember, Release};
+pub use registry::{
+    Campaign, Change, Changes, Entry, Inspection, Listing, Registry, Relist, Status, Watch,
+};
 pub use transaction::{Outcome, Revision, Transaction};
 
 /// Opens the store at `location`. That is either a directory for the embedded store, which is

@@ -79,6 +79,12 @@ pub trait Registry: fmt::Debug + Send + Sync {
         false
     }
 
+    /// Looks at how each member is secured. `stranger` shows a trusted certificate that the members must refuse, with
+    /// the wrong key. Of a member that does not answer, this returns what was last known.
+    async fn inspect(&self, _stranger: rustls::ClientConfig) -> Vec<Inspection> {
+        Vec::new()
+    }
+
     /// Whether the store is known to refuse every commit although it answers reads, as a full etcd does.
     async fn refuses_changes(&self) -> bool {
         false
@@ -101,6 +107,17 @@ pub trait Registry: fmt::Debug + Send + Sync {
     async fn last_complaint(&self) -> Result<Option<Entry>, Error> {
         Ok(None)
     }
+}
+
+/// How one member of a replicated store is secured.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Inspection {
+    /// Where it serves clients.
+    pub address: std::net::SocketAddr,
+    /// The certificate that it shows, in DER, if it has ever answered.
+    pub certificate: Option<Vec<u8>>,
+    /// The ports at which it is known to admit any trusted certificate.
+    pub open_ports: Vec<std::net::SocketAddr>,
 }
 
 /// A key with its current value.

@@ -56,6 +56,8 @@ pub(crate) struct Credentials {
     /// first.
     pub expires_at: Timestamp,
     pub key: Arc<CertifiedKey>,
+    /// An authority's own certificate, with the holder's key, which does not fit it.
+    pub stranger: Arc<CertifiedKey>,
     authorities: Arc<RootCertStore>,
     client_verifier: Arc<dyn ClientCertVerifier>,
 }
@@ -167,7 +169,8 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
     let path = directory.join(AUTHORITY_FILE);
     let mut authorities = RootCertStore::empty();
     let mut trusted_until = None;
-    for authority in read_certificates(&path)? {
+    let mut roots = read_certificates(&path)?;
+    for authority in roots.clone() {
         trusted_until = trusted_until.max(expiry(&authority));
         authorities
             .add(authority)
@@ -201,7 +204,9 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
     let key = PrivateKeyDer::from_pem_file(&path).map_err(|error| Error::unusable(&path, error))?;
     let key = CertifiedKey::from_der(chain, key, &PROVIDER)
         .map_err(|error| Error::unusable(&path, error))?;
+    roots.truncate(1);
     Ok(Credentials {
+        stranger: Arc::new(CertifiedKey::new(roots, key.key.clone())),
         identity,
         expires_at,
         key: Arc::new(key),

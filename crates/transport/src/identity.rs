@@ -201,7 +201,7 @@ impl fmt::Display for Identity {
 }
 
 /// Returns the end of a DER certificate's validity, or `None` if it cannot be parsed.
-pub(crate) fn expiry(der: &[u8]) -> Option<Timestamp> {
+pub fn expiry(der: &[u8]) -> Option<Timestamp> {
     timestamp(parse(der)?.validity().not_after)
 }
 

@@ -43,7 +43,7 @@ pub use error::Error;
 pub use gauge::{Gauge, PathCounters};
 pub use half_open::reset_half_open;
 pub use handshake_limiter::HandshakeLimiter;
-pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, is_volume_name};
+pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, expiry, is_volume_name};
 pub use liveness::{LivenessProbe, check_open};
 pub use low_water::LowWaterReader;
 pub use packet_size::dropped_packet_size;

@@ -7,6 +7,7 @@ use std::{fmt, io};
 
 use jiff::Timestamp;
 use rustls::pki_types::UnixTime;
+use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -70,6 +71,16 @@ impl Security {
     /// certificate, or one from the same authority that has no role and names the server's address.
     pub fn store_client_config(&self) -> Option<ClientConfig> {
         Some(self.0.as_ref()?.client_config(Expected::Store))
+    }
+
+    /// Like [`Security::store_client_config`], for finding out whether etcd admits more than the controllers. The
+    /// client shows the authority's own certificate, which is trusted and is no controller's. It lacks that one's key,
+    /// so every handshake fails, but the server's alert says whether it was the certificate or only the signature.
+    pub fn stranger_client_config(&self) -> Option<ClientConfig> {
+        let mut config = self.store_client_config()?;
+        let stranger = self.0.as_ref()?.directory.current().stranger.clone();
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(stranger));
+        Some(config)
     }
 
     /// Returns the TLS configuration for a server. It accepts any client whose certificate is from

@@ -50,6 +50,8 @@ def relay(listener):
 threading.Thread(target=relay, args=[socket.create_server(('10.9.0.254', 2379))], daemon=True).start()
 doomed.command = lambda role: [BIN, 'controller', '--listen', f'{doomed.ip}:7400', '--store', f'etcd://10.9.0.254:2379,{birch.ip}:2379,{cedar.ip}:2379']
 doomed.start('controller'); assert until(lambda: generation(doomed), 60); time.sleep(2)
+# A controller watches through its first member. Through birch it would hear of the commit, and so notice the loss.
+if 'snapshot' in sys.argv: ctl.command = lambda role: [word.replace(addresses('etcd', 2379), f'{ash.ip}:2379,{cedar.ip}:2379,{birch.ip}:2379') for word in Machine.command(ctl, role)]
 # The agent only makes its rack known. If it heard of the commit, it would report the loss.
 ctl.start(); hosts_up(ctl); ctl.kill('agent'); time.sleep(3); before = generation(ctl)
 signal_to(ctl, signal.SIGSTOP); time.sleep(0.3); old = ash.snapshot()

@@ -147,6 +147,7 @@ def start_controllers() -> None:
     start(
         "registry",
         f"/usr/bin/etcd --data-dir /srv/etcd --client-cert-auth --trusted-ca-file {tls}/ca-cert.pem"
+        " --client-cert-allowed-hostname controllers.tidewater.internal"
         f" --cert-file {tls}/client-cert.pem --key-file {tls}/client-key.pem"
         f" --listen-client-urls https://{address}:2379 --advertise-client-urls https://{address}:2379",
     )

@@ -476,6 +476,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
     Ok(member_config(node)
         .args(&all, tls.as_ref())
         .into_iter()
+        .chain(tls.map(|_| "--client-cert-allowed-hostname=controllers.tidewater.internal".into()))
         .map(Into::into)
         .collect())
 }

@@ -10,11 +10,11 @@ use tidewater_transport::{Identity, Role, filed_under};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::clock;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, RegistryUpdate, revocation_id};
+use crate::{clock, exposure};
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
 const NAME_BYTES_MAX: usize = 256;
@@ -92,16 +92,28 @@ async fn commit(
         ));
     }
     let leader = controller.security.identity();
+    let mut members = Vec::new();
+    if request.role == Role::Controller {
+        let inspected = exposure::inspect(controller).await.into_iter();
+        members.extend(inspected.map(|it| Identity::from_certificate(&it.certificate?)));
+    }
+    // etcd knows a certificate only by its serial number. A member shows that of its machine's controller.
+    let mut request = request.clone();
+    if request.every_certificate {
+        let shown = (members.iter().flatten()).filter(|it| it.is(request.role, &request.name));
+        request.serials.extend(shown.map(|it| it.serial.clone()));
+    }
     // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
     // request, and then waited for, to cover nothing that is issued after the answer.
     let decision = controller.decide(caller, |cluster| {
         let next_second = clock::unix_seconds() + 1;
         decide(
             cluster,
-            request,
+            &request,
             next_second,
             caller.certificate.as_ref(),
             leader.as_ref(),
+            &members,
         )
     });
     let revocation = decision.await?;
@@ -113,7 +125,7 @@ async fn commit(
 
 /// Adds `request` to what is already revoked under its role and name. Nothing is ever taken away.
 ///
-/// The certificates of the caller and of the leading controller cannot be revoked. After any
+/// The certificates of the caller, of the leading controller and of half of etcd's `members` cannot be revoked. After any
 /// revocation there is therefore an operator who can reach the cluster, and a controller to answer.
 fn decide(
     cluster: &Cluster,
@@ -121,6 +133,7 @@ fn decide(
     now_unix_seconds: u64,
     caller: Option<&Identity>,
     leader: Option<&Identity>,
+    members: &[Option<Identity>],
 ) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
     let (filed_role, filed_name) = filed_under(*role, name);
@@ -172,6 +185,18 @@ fn decide(
                  that certificate first, and then revoke the old one with --certificate or --serial"
             )));
         }
+    }
+
+    let refused = members
+        .iter()
+        .flatten()
+        .filter(|it| covers(&revocation, it))
+        .count();
+    if refused > 0 && 2 * refused >= members.len() {
+        return Err(ApiError::conflict(
+            "that would revoke a certificate which etcd still shows, and leave it no majority. Replace \
+             etcd's copy of that certificate first",
+        ));
     }
 
     let mut edit = cluster

@@ -19,7 +19,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::followers::FOLLOWER_HEADER;
-use crate::{roll_call, upgrades};
+use crate::{exposure, roll_call, upgrades};
 
 /// How long a new leader listens before it lists the followers. Each calls four times a second.
 const FOLLOWERS_HEARD_AFTER: Duration = Duration::from_secs(2);
@@ -93,9 +93,11 @@ async fn finish_upgrade(
     Json(request): Json<FinishUpgrade>,
 ) -> Reply<Upgrade> {
     let controllers = await_daemons(&controller).await;
+    let members = exposure::inspect(&controller).await;
     let decision = |cluster: &Cluster| {
         let upgrade = upgrades::upgrade(cluster, &controllers);
-        Ok((upgrades::finish_upgrade(cluster, &upgrade, request)?, ()))
+        let update = upgrades::finish_upgrade(cluster, &upgrade, request)?;
+        exposure::expect_none(cluster, &members).map(|()| (update, ()))
     };
     controller.decide(&caller, decision).await?;
     // Until the hosts have heard of it, a restore would undo the upgrade.

@@ -76,6 +76,7 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     monitoring::events::announce_hosts(controller, &hosts);
     let own_expiry = controller.security.expires_at();
     let mut firing = controller.read(|cluster| monitoring::firing(cluster, own_expiry));
+    crate::exposure::check(controller, &mut firing);
     let mut list = Watchlist::default();
     controller.read_in_slices(&hosts, |cluster, hosts| {
         hosts.iter().for_each(|host| list.add(cluster, host));

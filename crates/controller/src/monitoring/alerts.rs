@@ -72,11 +72,17 @@ impl Firing {
         }
     }
 
-    fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
+    /// Adds an alert if the certificate of `holder` expires soon.
+    pub(crate) fn about_certificate(
+        &mut self,
+        host: Option<&HostName>,
+        holder: &str,
+        expires_at: Option<Timestamp>,
+    ) {
         let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
         if let Some(at) = expires_at.filter(is_near) {
-            let holder = host.map_or("the leading controller", HostName::as_str);
-            let advice = "Renew it in place with `tidewater tls issue`";
+            let advice = "Renew all of that machine's certificates with `tidewater token create HOST --replace` and \
+                          `tidewater join`, or each with `tidewater tls issue` if it was set up by hand";
             let message = format!("the certificate of {holder} expires at {at}. {advice}");
             self.about_host(AlertKind::CertificateExpiry, host, message);
         }
@@ -176,7 +182,7 @@ fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
 /// controller's certificate expires.
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     let mut firing = Firing::default();
-    firing.about_certificate(None, own_expiry);
+    firing.about_certificate(None, "the leading controller", own_expiry);
     firing.about_registry(
         cluster
             .fleet
@@ -443,7 +449,7 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
         return;
     };
     let expires_at = status.certificate_expires_at.map(clock::from_unix_seconds);
-    firing.about_certificate(Some(host), expires_at);
+    firing.about_certificate(Some(host), host.as_str(), expires_at);
     if let Some(lost) = &status.lost_revocation {
         check_revocation(cluster, host, lost, firing);
     }

@@ -37,6 +37,9 @@ pub enum Incompatible {
         /// The field or the value that is unknown.
         what: String,
     },
+    /// The registry is empty, and others than the controllers could write to it. The text says why.
+    #[error("no registry is begun while {0}")]
+    Exposed(String),
 }
 
 /// Why an entry could not be decoded.

@@ -450,6 +450,11 @@ pub(crate) fn revocation_id(role: Role, name: &str) -> String {
     }
 }
 
+/// What the keys of the controllers' [`Revocation`]s begin with.
+pub fn revoked_controllers_prefix() -> String {
+    Revocation::key(&revocation_id(Role::Controller, ""))
+}
+
 fn short_hash(text: &str) -> u64 {
     let hash = blake3::hash(text.as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))

@@ -35,6 +35,7 @@ use compatibility::DecodeError;
 pub use compatibility::Incompatible;
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
+pub use entries::revoked_controllers_prefix;
 pub(crate) use entries::*;
 pub(crate) use evacuations::EvacuationEntry;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};

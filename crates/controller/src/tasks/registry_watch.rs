@@ -10,6 +10,7 @@ use tidewater_registry::{Change, Changes, Revision, Watch};
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
+use crate::exposure;
 use crate::failure::ApiError;
 use crate::monitoring;
 use crate::reading::lengthy;
@@ -85,6 +86,12 @@ fn begins_another_run(controller: &Controller, change: &Change) -> bool {
 /// there. If the registry is behind the old catalog, it was rolled back, and a new generation begins
 /// first.
 async fn load(controller: &Controller) -> Result<Watch, Interruption> {
+    if controller.security.is_tls()
+        && controller.store.head().await? == Revision::default()
+        && let Some(why) = exposure::of_registry(&exposure::inspect(controller).await)
+    {
+        return Err(Incompatible::Exposed(why).into());
+    }
     if let Err(error) = controller.store.check_generation().await {
         controller.store.check_cluster_version().await?;
         return Err(error.into());

@@ -18,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
     sync::Notify,
 };
@@ -26,29 +26,30 @@ use tokio_rustls::TlsConnector;
 
 /// How long a refusal is remembered. It is a judgement: twice the time that a request may take.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
+/// The most that is read of a page. etcd's metrics take about a tenth of it.
+const PAGE_BYTES_MAX: u64 = 2 << 20;
 
 /// Opens all the connections of one client.
 #[derive(Debug)]
 pub(super) struct Connector {
-    tls: Option<Arc<ClientConfig>>,
+    pub tls: Option<ClientConfig>,
     next_number: AtomicU64,
     /// Notified whenever a connection closes.
     pub closed: Notify,
     /// Each member's last refusal of a request or a certificate, and its time.
     refusals: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
+    /// The certificate that each member has last shown.
+    certificates: Mutex<BTreeMap<SocketAddr, Vec<u8>>>,
 }
 
 impl Connector {
     pub(super) fn new(tls: Option<ClientConfig>) -> Arc<Self> {
-        let tls = tls.map(|mut tls| {
-            tls.alpn_protocols = vec![b"h2".to_vec()];
-            Arc::new(tls)
-        });
         Arc::new(Self {
             tls,
             next_number: AtomicU64::new(1),
             closed: Notify::new(),
             refusals: Mutex::default(),
+            certificates: Mutex::default(),
         })
     }
 
@@ -75,16 +76,49 @@ impl Connector {
         text
     }
 
-    pub(super) async fn connect(self: Arc<Self>, address: SocketAddr) -> io::Result<Connection> {
+    pub(super) fn certificate(&self, address: SocketAddr) -> Option<Vec<u8>> {
+        self.certificates.lock().get(&address).cloned()
+    }
+
+    async fn open(
+        &self,
+        address: SocketAddr,
+        tls: Option<ClientConfig>,
+        protocol: &str,
+    ) -> io::Result<Pin<Box<dyn Stream>>> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let stream: Pin<Box<dyn Stream>> = match self.tls.clone() {
-            Some(tls) => {
-                let handshake = TlsConnector::from(tls).connect(address.ip().into(), socket);
-                Box::pin((handshake.await).inspect_err(|error| self.note_error(address, error))?)
-            }
-            None => Box::pin(socket),
+        let Some(mut tls) = tls else {
+            return Ok(Box::pin(socket));
         };
+        tls.alpn_protocols = vec![protocol.into()];
+        let connector = TlsConnector::from(Arc::new(tls));
+        let stream = connector.connect(address.ip().into(), socket).await?;
+        if let Some([shown, ..]) = stream.get_ref().1.peer_certificates() {
+            self.certificates.lock().insert(address, shown.to_vec());
+        }
+        Ok(Box::pin(stream))
+    }
+
+    /// Returns the whole response to a request for one of etcd's pages. Those need a connection of their own.
+    pub(super) async fn page(
+        &self,
+        address: SocketAddr,
+        tls: Option<ClientConfig>,
+        path: &str,
+    ) -> io::Result<String> {
+        let mut stream = self.open(address, tls, "http/1.1").await?;
+        let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+        // A server that has refused the certificate has sent its reason before it hung up.
+        let sent = stream.write_all(request.as_bytes()).await;
+        let mut page = Vec::new();
+        stream.take(PAGE_BYTES_MAX).read_to_end(&mut page).await?;
+        sent.map(|()| String::from_utf8_lossy(&page).into_owned())
+    }
+
+    pub(super) async fn connect(self: Arc<Self>, address: SocketAddr) -> io::Result<Connection> {
+        let stream = self.open(address, self.tls.clone(), "h2").await;
+        let stream = stream.inspect_err(|error| self.note_error(address, error))?;
         Ok(Connection {
             number: self.next_number.fetch_add(1, Relaxed),
             address,

@@ -11,15 +11,24 @@
 //! The second is what lets a cluster return from a power failure. For the case that a member stays dead, one that
 //! runs must also stop for a moment, if nobody has a quorum and another member is waiting.
 //!
-//! A member counts as down only if its machine refuses the connection. Silence shows nothing, and time decides only
+//! A member counts as down only if its machine refuses the connection, or if its guard says so on the port that the
+//! member would have for its peers. Silence shows nothing, and time decides only
 //! when to try something that is always safe. `journal/bugs/review-740-etcd-snapshot-overwrites-a-commit.md` has more.
 
-use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    io::ErrorKind,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::future::{join_all, select_all};
 use rustls::ClientConfig;
 use tokio::{
-    net::TcpStream,
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
@@ -28,7 +37,7 @@ use super::{
     connection::Connector,
     keys,
     member::Member,
-    messages::{ListedMember, MemberList, Method, Operation, Txn},
+    messages::{ListedMember, MemberList, Method, Operation, Range, Txn},
 };
 
 /// The pause between two looks while the member is held back. The times here are judgements.
@@ -43,6 +52,20 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const LINGERING: Duration = Duration::from_millis(1500);
 /// How long a member runs without a quorum before it makes way. This outlasts two of etcd's elections.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// What a guard says to whoever connects while it holds its member back.
+const GREETING: &[u8] = b"tidewater etcd-guard holds this member back\n";
+
+/// Why a member need not be held back any longer.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Release {
+    /// It has no others, or a majority has been down.
+    ColdStart,
+    /// The others have committed without it. It must not join them if it is of another etcd than theirs.
+    Quorum {
+        /// Their [lineage](super::OwnMember::lineage).
+        lineage: Option<String>,
+    },
+}
 
 /// Says when one member of etcd may start, and when it must stop so that another can. Its caller runs that member.
 #[derive(Debug)]
@@ -50,6 +73,7 @@ pub struct Guard {
     connector: Arc<Connector>,
     own: Member,
     others: Vec<Member>,
+    peer_port: Option<u16>,
     /// This doubles with each stop that brings no quorum, because a member with a long log is slow to start. It does
     /// not apply while a stop is the only way to a quorum.
     patience: Duration,
@@ -63,25 +87,34 @@ impl Guard {
         Self {
             own: member(&own),
             others: others.iter().map(member).collect(),
+            peer_port: None,
             patience: PATIENCE,
             connector,
         }
     }
 
+    /// Has the guards speak to each other on this port, which the members use among themselves.
+    #[must_use]
+    pub fn with_peer_port(self, peer_port: Option<u16>) -> Self {
+        Self { peer_port, ..self }
+    }
+
     /// Returns once the member may start. It must not be running.
-    pub async fn until_safe_to_start(&self) {
+    pub async fn until_safe_to_start(&self) -> Release {
         if self.others.is_empty() {
-            return;
+            return Release::ColdStart;
         }
-        // A full etcd still accepts a deletion.
-        let commit = &Txn::new(Vec::new(), vec![Operation::delete(keys::NOTHING.into())]);
         let commits = self.others.iter().map(|other| {
             Box::pin(async move {
-                while ask(other, commit.clone()).await.is_none() {
-                    sleep(HOLD_INTERVAL).await;
+                loop {
+                    match commit(other).await {
+                        Some(release) => return release,
+                        None => sleep(HOLD_INTERVAL).await,
+                    }
                 }
             })
         });
+        let (callers, unknown) = mpsc::channel(self.others.len());
         let majority_is_down = async {
             while self.look().await.down < self.others_for_majority() {
                 sleep(HOLD_INTERVAL).await;
@@ -89,8 +122,44 @@ impl Guard {
             sleep(LINGERING).await;
         };
         tokio::select! {
-            _ = select_all(commits) => tracing::info!("the other members have a quorum"),
-            () = majority_is_down => tracing::info!("a majority of the members has been down"),
+            (release, ..) = select_all(commits) => release,
+            Some(release) = self.commit_with_successors(unknown) => release,
+            () = majority_is_down => Release::ColdStart,
+            never = self.greet(callers) => never,
+        }
+    }
+
+    /// Tells whoever connects to the member's port for peers that it is down, because a firewall may drop the kernel's
+    /// refusal. It passes on the `callers` that are not known as members, and never returns.
+    async fn greet(&self, callers: mpsc::Sender<IpAddr>) -> Release {
+        let Some(port) = self.peer_port else {
+            return pending().await;
+        };
+        loop {
+            if let Ok(listener) = TcpListener::bind((self.own.address.ip(), port)).await {
+                while let Ok((mut socket, caller)) = listener.accept().await {
+                    let _has_hung_up = socket.write_all(GREETING).await;
+                    if self.others.iter().all(|it| it.address.ip() != caller.ip()) {
+                        let _will_call_again = callers.try_send(caller.ip());
+                    }
+                }
+            }
+            sleep(HOLD_INTERVAL).await;
+        }
+    }
+
+    /// Commits through one of the `callers` that counts this member as its peer. Every member that this one knew may
+    /// have been replaced while it was down.
+    async fn commit_with_successors(&self, mut callers: mpsc::Receiver<IpAddr>) -> Option<Release> {
+        let own = self.own.address;
+        loop {
+            let caller = Member::new((callers.recv().await?, own.port()).into(), &self.connector);
+            if let Some(list) = ask(&caller, MemberList {}).await
+                && list.members.iter().any(|it| it.address() == Some(own))
+                && let Some(release) = commit(&caller).await
+            {
+                return Some(release);
+            }
         }
     }
 
@@ -148,15 +217,55 @@ impl Guard {
     }
 
     async fn look(&self) -> Ports {
-        let connect = |other: &Member| timeout(CONNECT_TIMEOUT, TcpStream::connect(other.address));
-        let results = join_all(self.others.iter().map(connect)).await;
-        let answers = || results.iter().flatten();
-        let errors = answers().filter_map(|answer| answer.as_ref().err());
+        let ask = |other: &Member| timeout(CONNECT_TIMEOUT, self.is_down(other.address));
+        let results = join_all(self.others.iter().map(ask)).await;
+        let count = |is_down| {
+            results
+                .iter()
+                .filter(|it| **it == Ok(Some(is_down)))
+                .count()
+        };
         Ports {
-            down: (errors.filter(|error| error.kind() == ErrorKind::ConnectionRefused)).count(),
-            open: answers().flatten().count(),
+            down: count(true),
+            open: count(false),
         }
     }
+
+    /// Whether the member that would serve clients at `address` is down, if its machine or its guard says.
+    async fn is_down(&self, address: SocketAddr) -> Option<bool> {
+        let by_machine = async {
+            match TcpStream::connect(address).await {
+                Ok(_) => Some(false),
+                Err(error) => (error.kind() == ErrorKind::ConnectionRefused).then_some(true),
+            }
+        };
+        let by_guard = async {
+            // A member that runs would log the connection, and has usually answered by then.
+            sleep(HOLD_INTERVAL).await;
+            let mut socket = TcpStream::connect((address.ip(), self.peer_port?))
+                .await
+                .ok()?;
+            let mut said = [0; GREETING.len()];
+            socket.read_exact(&mut said).await.ok()?;
+            (said == GREETING).then_some(true)
+        };
+        tokio::select! {
+            answer @ Some(_) = by_machine => answer,
+            answer @ Some(_) = by_guard => answer,
+            else => None,
+        }
+    }
+}
+
+/// Has `member` commit something that changes nothing. A full etcd still accepts a deletion.
+async fn commit(member: &Member) -> Option<Release> {
+    let operations = vec![
+        Operation::delete(keys::NOTHING.into()),
+        Operation::read(Range::of(keys::LINEAGE)),
+    ];
+    let response = ask(member, Txn::new(Vec::new(), operations)).await?;
+    let lineage = response.value_of(keys::LINEAGE);
+    Some(Release::Quorum { lineage })
 }
 
 /// How many of the other members' ports are in each state. The rest are silent.
@@ -167,7 +276,7 @@ struct Ports {
     open: usize,
 }
 
-async fn ask<M: Method>(member: &Member, request: M) -> Option<M::Response> {
+pub(super) async fn ask<M: Method>(member: &Member, request: M) -> Option<M::Response> {
     let result = timeout(REQUEST_TIMEOUT, member.call(request)).await.ok()?;
     (result.inspect_err(|error| tracing::debug!(?error, "a member of etcd has failed a request")))
         .ok()

@@ -8,6 +8,8 @@ pub(super) const COMPLAINT: &[u8] = b"tidewater/complaint";
 pub(super) const RUN: &[u8] = b"tidewater/run";
 /// This key exists while a client is waiting for another to vouch for the run.
 pub(super) const QUESTION: &[u8] = b"tidewater/run-question";
+/// A random name that the members' guards store. An etcd that was made anew has another, even if it has the old ids.
+pub(super) const LINEAGE: &[u8] = b"tidewater/lineage";
 /// This key never exists. Deleting it takes a commit, and changes nothing.
 pub(super) const NOTHING: &[u8] = b"tidewater/nothing";
 

@@ -25,6 +25,7 @@ use tonic_prost::ProstCodec;
 
 use super::{
     connection::Connector,
+    inspection::Findings,
     messages::{Method, WATCH_PATH, WatchRequest, WatchResponse},
 };
 
@@ -42,7 +43,8 @@ pub(super) struct Member {
     pub address: SocketAddr,
     /// The id that the member at this address last gave in a round, or zero.
     pub id: AtomicU64,
-    connector: Arc<Connector>,
+    pub findings: Findings,
+    pub connector: Arc<Connector>,
     channel: Channel,
     /// The number of the channel's latest connection.
     connection: Arc<AtomicU64>,
@@ -88,6 +90,7 @@ impl Member {
         Self {
             address,
             id: AtomicU64::new(0),
+            findings: Findings::default(),
             connector: connector.clone(),
             channel,
             connection,

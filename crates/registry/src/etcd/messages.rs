@@ -252,6 +252,8 @@ pub(super) struct MemberListResponse {
 pub(super) struct ListedMember {
     #[prost(uint64, tag = "1")]
     pub id: u64,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
     #[prost(bool, tag = "5")]

@@ -5,10 +5,12 @@ mod compaction;
 mod connection;
 mod election;
 mod guard;
+mod inspection;
 mod keys;
 mod member;
 mod members;
 mod messages;
+mod own_member;
 mod run;
 mod watch;
 
@@ -17,14 +19,17 @@ use std::{net::SocketAddr, sync::Arc};
 use async_trait::async_trait;
 use rustls::ClientConfig;
 
-pub use self::guard::Guard;
 use self::{
     cluster::{Cluster, leader_request},
     messages::{Compare, KeyValue, MemberStatus, Operation, Range, Txn},
 };
+pub use self::{
+    guard::{Guard, Release},
+    own_member::OwnMember,
+};
 use crate::{
     error::Error,
-    registry::{Campaign, Entry, Listing, Registry, Status, Watch},
+    registry::{Campaign, Entry, Inspection, Listing, Registry, Status, Watch},
     transaction::{Outcome, Revision, Transaction},
 };
 
@@ -139,6 +144,10 @@ impl Registry for Etcd {
             Some((_, Some(member))) => member.call(leader_request()).await.is_ok(),
             _ => false,
         }
+    }
+
+    async fn inspect(&self, stranger: ClientConfig) -> Vec<Inspection> {
+        inspection::inspect(&self.0.members, stranger).await
     }
 
     async fn refuses_changes(&self) -> bool {

@@ -25,7 +25,7 @@ async fn a_member_does_not_join_one_other_until_that_has_stopped_too() {
     etcd.pause(1);
     let (held, mut running) = (guard(&etcd, 0), guard(&etcd, 2));
     tokio::select! {
-        () = held.until_safe_to_start() => panic!("it could have formed a quorum with a member that lags"),
+        _ = held.until_safe_to_start() => panic!("it could have formed a quorum with a member that lags"),
         () = with_timeout(running.until_in_the_way(|_| {})) => {}
     }
 

@@ -178,7 +178,7 @@ impl HostCommand {
                 let text = format!(
                     "Revoked. {host} can rejoin with a newly issued certificate. If that machine \
                      also ran a controller, its controller's certificate still works: see \
-                     `tidewater tls revoke --help` and `tidewater tls crl --help`."
+                     `tidewater tls revoke --help`."
                 );
                 output.answer(&json!({ "revoked": host }), text)
             }

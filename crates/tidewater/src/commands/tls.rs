@@ -55,8 +55,8 @@ pub(crate) enum TlsCommand {
     Revoke(RevokeArguments),
     /// List what the cluster has revoked
     Revoked,
-    /// Write what the cluster has revoked as a certificate revocation list, for etcd. Without it,
-    /// etcd accepts a revoked controller
+    /// Write what the cluster has revoked as a certificate revocation list, for an etcd that does
+    /// not run under etcd-guard
     Crl {
         /// The certificate authority's directory
         #[arg(value_name = "CA_DIR")]
@@ -101,8 +101,11 @@ impl TlsCommand {
             Self::Crl { authority, out } => {
                 let revoked = access.client()?.revocations().await?;
                 let revoked: Vec<_> = revoked.iter().map(Into::into).collect();
-                std::fs::write(&out, authority::revocation_list(&authority, &revoked)?)
-                    .with_context(|| format!("cannot write {}", out.display()))?;
+                std::fs::write(
+                    &out,
+                    authority::revocation_list::signed(&authority, &revoked)?,
+                )
+                .with_context(|| format!("cannot write {}", out.display()))?;
                 output.answer(&json!({ "path": out }), format!("Wrote {}.", out.display()))
             }
         }

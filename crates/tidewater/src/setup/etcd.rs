@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tidewater_join::{CONTROLLERS_NAME, Controllers, Grant};
+use tidewater_join::{Controllers, Grant};
+use tidewater_transport::authority::CONTROLLERS_NAME;
 use tidewater_transport::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 
 use super::system;

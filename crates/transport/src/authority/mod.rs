@@ -6,8 +6,8 @@
 //! Controllers and agents never need the authority's key.
 
 pub mod requests;
+pub mod revocation_list;
 
-use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -17,9 +17,8 @@ use std::time::{Duration, SystemTime};
 
 use jiff::Timestamp;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
-    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    PublicKeyData, RevokedCertParams,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::DnsName;
@@ -28,11 +27,12 @@ use tempfile::NamedTempFile;
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
 use crate::error::Error;
-use crate::identity::{ISSUED_AT_OID, Identity, Role, Serial, expiry};
-use crate::revocation::Revocation;
+use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
 
 /// The name of the file that holds the authority's private key.
 pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+/// The DNS name that every controller's certificate has, and no other. etcd must let in no certificate without it.
+pub const CONTROLLERS_NAME: &str = "controllers.tidewater.internal";
 /// Where an authority keeps a copy of each certificate that it issues, named by its serial number.
 const ISSUED_DIRECTORY: &str = "issued";
 
@@ -186,36 +186,6 @@ pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
     Ok(issued)
 }
 
-/// Signs a certificate revocation list in DER, for software that does not ask the cluster. It has
-/// the serial numbers in `revocations`, and those of the [`issued`] certificates that they cover.
-pub fn revocation_list(authority: &Path, revocations: &[Revocation]) -> Result<Vec<u8>, Error> {
-    let issued = issued(authority)?.into_iter().map(|issued| issued.identity);
-    let covered = issued.filter(|identity| revocations.iter().any(|entry| entry.covers(identity)));
-    let listed = revocations.iter().flat_map(|entry| entry.serials.clone());
-    let serials: BTreeSet<_> = covered
-        .map(|identity| identity.serial)
-        .chain(listed)
-        .collect();
-    let now = SystemTime::now();
-    let revoke = |serial: Serial| RevokedCertParams {
-        serial_number: serial.to_bytes().into(),
-        revocation_time: now.into(),
-        reason_code: None,
-        invalidity_date: None,
-    };
-    let list = CertificateRevocationListParams {
-        this_update: (now - BACKDATING).into(),
-        next_update: (now + AUTHORITY_VALIDITY).into(),
-        crl_number: Timestamp::now().as_second().unsigned_abs().into(),
-        issuing_distribution_point: None,
-        revoked_certs: serials.into_iter().map(revoke).collect(),
-        key_identifier_method: KeyIdMethod::Sha256,
-    };
-    let signed = list.signed_by(&load(authority)?.1);
-    let signed = signed.map_err(|error| Error::unusable(authority, error))?;
-    Ok(signed.der().to_vec())
-}
-
 /// Makes a key on the curve P-256. The library's default is P-384, whose handshakes cost several times
 /// as much, and every host reconnects when a controller dies (`journal/scale.md`).
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
@@ -257,10 +227,18 @@ fn request(
         return Err(unissuable(name, reason));
     }
     let serves = matches!(role, Role::Controller | Role::Host);
-    let addresses = match addresses {
+    let mut addresses = match addresses {
         [] if serves => ["localhost", "127.0.0.1", "::1"].map(String::from).into(),
         given => given.to_vec(),
     };
+    let is_named = (addresses.iter()).any(|it| it.eq_ignore_ascii_case(CONTROLLERS_NAME));
+    if role == Role::Controller && !is_named {
+        addresses.push(CONTROLLERS_NAME.to_owned());
+    } else if role != Role::Controller && is_named {
+        let reason =
+            format!("{CONTROLLERS_NAME} lets its holder rewrite the registry: leave it out");
+        return Err(unissuable(name, reason));
+    }
     let mut request = CertificateParams::new(addresses).map_err(|error| unissuable(name, error))?;
     describe(&mut request, name, validity);
     request
@@ -303,7 +281,7 @@ fn unissuable(name: &str, reason: impl ToString) -> Error {
 pub fn write_atomically(
     directory: &Path,
     name: &str,
-    contents: &str,
+    contents: &(impl AsRef<[u8]> + ?Sized),
     mode: u32,
 ) -> Result<(), Error> {
     const GROUP_MAY_READ: u32 = 0o040;
@@ -321,7 +299,7 @@ pub fn write_atomically(
         }
         file.as_file()
             .set_permissions(Permissions::from_mode(mode))?;
-        file.write_all(contents.as_bytes())?;
+        file.write_all(contents.as_ref())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
         fs::File::open(directory)?.sync_all()

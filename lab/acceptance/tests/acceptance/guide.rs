@@ -1,6 +1,8 @@
 //! Runs the commands of `docs/guide.md` as they are written, in containers with systemd. The cluster that
 //! results is then used to test `join` and `doctor`.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{Container, Containers, Run, TIMEOUT, have_root, wait_for, wait_until};
@@ -27,26 +29,40 @@ fn the_guide_has_fewer_than_fifteen_commands() {
     assert!(lines.filter(|line| !line.ends_with('\\')).count() < 15);
 }
 
-#[test]
-fn the_guide_makes_a_cluster_that_hosts_can_join_and_that_outlives_a_power_cut() -> Result<()> {
+/// Runs `scenario` on the three machines of a cluster that was made as the guide says.
+pub(crate) fn after_the_guide(
+    scenario: impl FnOnce(&Containers, &Path, &[Container]) -> Result<()>,
+) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
     // This root has etcd and qemu-io, which the guide would otherwise download.
     let containers = Containers::with_root("libvirt")?;
-    let scenario = || {
+    let play = || {
         let package = build_package(&containers)?;
-        let boot = |name| {
-            let machine = containers.boot(name)?;
-            machine.shell(&format!("cp {} /root; {MOUNT_DATA}", package.display()))?;
-            Ok(machine)
-        };
-        let machines: Vec<_> = MACHINES.into_iter().map(boot).collect::<Result<_>>()?;
+        let machines = MACHINES
+            .into_iter()
+            .map(|name| boot(&containers, &package, name));
+        let machines: Vec<_> = machines.collect::<Result<_>>()?;
         // Installing etcd-server starts it, as a cluster of its own.
         machines[1].shell("systemctl start etcd")?;
         follow_the_guide(&machines)?;
+        scenario(&containers, &package, &machines)
+    };
+    containers.sandbox().explain(play())
+}
+
+fn boot(containers: &Containers, package: &Path, name: &str) -> Result<Container> {
+    let machine = containers.boot(name)?;
+    machine.shell(&format!("cp {} /root; {MOUNT_DATA}", package.display()))?;
+    Ok(machine)
+}
+
+#[test]
+fn the_guide_makes_a_cluster_that_hosts_can_join_and_that_outlives_a_power_cut() -> Result<()> {
+    after_the_guide(|containers, package, machines| {
         let (ash, birch) = (&machines[0], &machines[1]);
-        let dogwood = boot("dogwood")?;
+        let dogwood = boot(containers, package, "dogwood")?;
         dogwood.shell("dpkg --install /root/*.deb")?;
         join_a_further_host(ash, &dogwood)?;
         renew_without_a_restart(ash, birch)?;
@@ -58,8 +74,7 @@ fn the_guide_makes_a_cluster_that_hosts_can_join_and_that_outlives_a_power_cut()
         all.iter()
             .try_for_each(|machine| containers.restore_power(machine))?;
         all.into_iter().try_for_each(await_health)
-    };
-    containers.sandbox().explain(scenario())
+    })
 }
 
 fn follow_the_guide(machines: &[Container]) -> Result<()> {
@@ -98,7 +113,7 @@ fn follow_the_guide(machines: &[Container]) -> Result<()> {
     Ok(())
 }
 
-fn await_health(machine: &Container) -> Result<()> {
+pub(crate) fn await_health(machine: &Container) -> Result<()> {
     let what = format!("`doctor` to pass on {}", machine.name());
     wait_for(&what, TIMEOUT, || machine.shell("tidewater doctor 1>&2")).map(drop)
 }

@@ -82,6 +82,7 @@ mod reverted_machines;
 mod reverted_registries;
 mod rollbacks;
 mod rollouts;
+mod runbook;
 mod runs;
 mod scrubbing;
 mod security;

@@ -13,7 +13,7 @@ def add_member(name, peers, state):
     url, tls = f'https://{peers[name]}', f'{ROOT}/tls-etcd-{name}'; issue('controller', name, tls, peers[name])
     files = ' '.join(f'--{side}cert-file {tls}/client-cert.pem --{side}key-file {tls}/client-key.pem --{side}trusted-ca-file {tls}/ca-cert.pem --{side}client-cert-auth' for side in ('', 'peer-'))
     lines[f'etcd-{name}'] = (f'etcd --name {name} --data-dir {ROOT}/etcd/{name} --listen-peer-urls {url}:2380 --initial-advertise-peer-urls {url}:2380 --listen-client-urls {url}:2379 --advertise-client-urls {url}:2379 '
-                             f'--initial-cluster {",".join(f"{it}=https://{ip}:2380" for it, ip in peers.items())} --initial-cluster-state {state} --enable-grpc-gateway=false {files}')
+                             f'--initial-cluster {",".join(f"{it}=https://{ip}:2380" for it, ip in peers.items())} --initial-cluster-state {state} --enable-grpc-gateway=false {files} --client-cert-allowed-hostname controllers.tidewater.internal --peer-cert-allowed-hostname controllers.tidewater.internal')
     power_on(f'etcd-{name}')
 for name in MEMBERS:
     add_member(name, {it: IPS[it] for it in MEMBERS}, 'new'); issue('controller', name, f'tls-controller-{name}', IPS[name])

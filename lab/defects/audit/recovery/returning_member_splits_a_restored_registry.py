@@ -5,7 +5,8 @@ The restored etcd has the old one's cluster id, so `etcd-guard` starts ash's mem
 The members then keep different contents for good. No controller leads any more, or two lead at once.
 
 It would be right for the old member to be kept out, with an alert. With `control`, ash's data is moved away before it boots, as step 1 would have done.
-The steps are those of the document. If that comes to set ETCD_INITIAL_CLUSTER_TOKEN, so does this story."""
+The steps are those of the document. If that comes to set ETCD_INITIAL_CLUSTER_TOKEN, so does this story.
+With `old-steps` it does not, like a script that was written for the previous release."""
 from pathlib import Path
 
 from members_rig import *
@@ -18,7 +19,7 @@ for name in list(MACHINES) * 2:  # An etcd that has run for a while has had some
 time.sleep(2); tw('disk create logs --size 1M --host birch'); tw(f'registry backup {ROOT}/registry.json')
 
 note('the old etcd:', ask('ash', 'endpoint status').strip()); stop_registry('ash'); down('ash')
-token = {'INITIAL_CLUSTER_TOKEN': 'restored'} if 'CLUSTER_TOKEN' in Path('docs/backup.md').read_text() else {}
+token = {'INITIAL_CLUSTER_TOKEN': 'restored'} if 'CLUSTER_TOKEN' in Path('docs/backup.md').read_text() and 'old-steps' not in sys.argv else {}
 for name in ('birch', 'cedar'): stop_registry(name); time.sleep(.3); os.rename(f'{ROOT}/etcd-{name}', f'{ROOT}/lost-{name}')
 for name in ('birch', 'cedar'): member(name, None, **token)
 assert until(lambda: ask('birch', 'endpoint status'), 30, .5)

@@ -38,7 +38,7 @@ def host(name, options='', size='300M', rack=None, kind='tmpfs'):
     on(name)
 def control_plane(options='--alertmanager http://127.0.0.1:9093'):
     mount('etcd', '-t tmpfs -o size=600M none')
-    lines['etcd'] = (f'etcd --data-dir {ROOT}/etcd/data --listen-client-urls https://127.0.0.1:2379 --advertise-client-urls https://127.0.0.1:2379 --client-cert-auth '
+    lines['etcd'] = (f'etcd --data-dir {ROOT}/etcd/data --listen-client-urls https://127.0.0.1:2379 --advertise-client-urls https://127.0.0.1:2379 --client-cert-auth --client-cert-allowed-hostname controllers.tidewater.internal '
                      '--trusted-ca-file tls-etcd/ca-cert.pem --cert-file tls-etcd/client-cert.pem --key-file tls-etcd/client-key.pem')
     on('etcd')
     for name, port in PORTS.items(): lines[name] = f'{BIN} controller --tls {ROOT}/tls-{name} --listen 127.0.0.1:{port} --store etcd://127.0.0.1:2379 {options}'; on(name)

@@ -51,6 +51,8 @@ pub(super) struct Answer {
     pub voters: usize,
     /// The stored question, which is a random value that the asking client chose.
     pub question: Option<String>,
+    /// How many snapshots the member had received at some moment after its first read in this term, if it says.
+    pub snapshots: Option<u64>,
 }
 
 /// One member's answer to a probe.
@@ -111,6 +113,8 @@ pub(super) struct RunMachine {
 struct Session {
     /// The connection on which each member last took part in a confirmation.
     kept: BTreeMap<u64, u64>,
+    /// The [`Answer::snapshots`] of each member when it last took part in one.
+    snapshots: BTreeMap<u64, Option<u64>>,
     /// The members that took part in the last confirmation.
     present: Vec<u64>,
     voters: usize,
@@ -310,6 +314,7 @@ impl Session {
     fn new(answer: &Answer) -> Self {
         Self {
             kept: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
             present: Vec::new(),
             voters: answer.voters,
             term: answer.response.term,
@@ -336,11 +341,8 @@ impl Session {
     /// Whether these answers end the session at once. They all agree with `oldest`.
     fn is_broken_by(&self, answers: &[Answer], oldest: &Answer) -> bool {
         let responses = answers.iter().map(|answer| &answer.response);
-        let (kept, restarted): (Vec<_>, Vec<_>) =
-            responses.partition(|response| self.has_kept(response));
-        let replaced = restarted
-            .iter()
-            .filter(|response| self.kept.contains_key(&response.member));
+        let replaced =
+            responses.filter(|it| !self.has_kept(it) && self.kept.contains_key(&it.member));
         if self.kept.len() - replaced.count() <= oldest.voters / 2 {
             return true;
         }
@@ -350,17 +352,31 @@ impl Session {
         // There has been an election. A member that restarted may have forgotten a commit, and then
         // have voted for a leader that lacks it. The exception is a member that was already away
         // while a leader that still runs, and that knows every commit of its term, went on alone.
-        let leader_remains = kept.iter().any(|response| response.member == self.leader);
-        restarted
-            .iter()
-            .any(|response| !leader_remains || self.present.contains(&response.member))
+        // That voter may have vanished again. A member that knows of the commit then refuses the new leader's log, but
+        // not its snapshot. So one that has taken a snapshot is no better witness than one that has restarted.
+        let (intact, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| self.is_intact(it));
+        let leader_remains = intact.iter().any(|it| it.response.member == self.leader);
+        (others.iter()).any(|it| !leader_remains || self.present.contains(&it.response.member))
+    }
+
+    /// Whether the member is known to have the log that it had in its last confirmation.
+    fn is_intact(&self, answer: &Answer) -> bool {
+        self.has_kept(&answer.response)
+            && answer.snapshots.is_some()
+            && self.snapshots.get(&answer.response.member) == Some(&answer.snapshots)
     }
 
     /// Extends the session to this round, and keeps every connection that answered in it.
     fn confirm(&mut self, answers: &[Answer], oldest: &Answer, elapsed: Duration) {
         self.present.clear();
-        for Answer { response, .. } in answers {
+        for Answer {
+            response,
+            snapshots,
+            ..
+        } in answers
+        {
             if let Some(connection) = response.connection {
+                self.snapshots.insert(response.member, *snapshots);
                 self.kept.insert(response.member, connection);
                 self.present.push(response.member);
             }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use tokio::{
     sync::{Notify, watch},
     task::AbortHandle,
@@ -19,6 +19,7 @@ use tokio::{
 
 use self::machine::{Action, Answer, ProbeAnswer, Response, RunMachine};
 use super::{
+    inspection,
     keys::{QUESTION, RUN},
     member::{Failure, Member},
     members::Members,
@@ -279,7 +280,7 @@ impl Poller {
 }
 
 /// Returns a member's answer for one round, and its list of the voting members.
-async fn poll(member: &Member) -> Result<(Answer, Vec<ListedMember>), Failure> {
+async fn poll(member: &Arc<Member>) -> Result<(Answer, Vec<ListedMember>), Failure> {
     // This call connects if necessary, so that the next two are on a known connection.
     let mut voters = member.call(MemberList {}).await?.members;
     voters.retain(|listed| !listed.is_learner);
@@ -289,7 +290,10 @@ async fn poll(member: &Member) -> Result<(Answer, Vec<ListedMember>), Failure> {
         Ok((leader, member.call(read).await?))
     };
     let (connection, (leader, response)) = member.on_one_connection(calls).await?;
+    let snapshots =
+        connection.map(|it| inspection::snapshots(member.clone(), it, response.header.term));
     let answer = Answer {
+        snapshots: OptionFuture::from(snapshots).await.flatten(),
         response: describe(connection, &response),
         leader,
         voters: voters.len(),

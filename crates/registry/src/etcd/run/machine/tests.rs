@@ -61,6 +61,7 @@ impl Story {
             leader: self.leader,
             voters: 3,
             question: self.question.clone(),
+            snapshots: Some(0),
         };
         connections.iter().map(answer).collect()
     }
@@ -350,4 +351,22 @@ fn a_client_that_sees_the_revision_go_back_accepts_nobodys_word() {
     story.elect(2);
     assert_eq!(story.rounds(&[2, 3]), story.rename());
     assert_eq!(story.name(), None);
+}
+
+#[test]
+fn an_election_ends_the_session_if_a_member_may_have_taken_a_snapshot() {
+    for (snapshots, expected) in [
+        (Some(0), None),
+        (Some(1), Some(Action::Ask)),
+        (None, Some(Action::Ask)),
+    ] {
+        for survivors in [[2, 3], [1, 3]] {
+            let mut story = Story::vouched();
+            (story.term, story.leader) = (3, 3);
+            let mut answers = story.answers(&survivors);
+            answers[0].snapshots = snapshots;
+            assert_eq!(story.round(&answers, ROUND), Some(Action::Repeat));
+            assert_eq!(story.round(&answers, ROUND), expected);
+        }
+    }
 }

@@ -1,5 +1,8 @@
 //! `tidewater etcd-guard`, which runs a member of etcd whenever [`Guard`] allows it.
 
+mod lineage;
+mod revocations;
+
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -10,16 +13,22 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
-use tidewater_registry::Guard;
+use tidewater_registry::{Guard, OwnMember};
 use tidewater_transport::Security;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
+use self::lineage::Lineage;
+use self::revocations::RevocationList;
 use super::system;
 
 /// The file below etcd's data directory that lists the other members, because its settings name only the first ones.
 const OTHERS_FILE: &str = "member/tidewater-others";
 /// The pause before etcd is started again after a signal has killed it. It is that of the package's units.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How often the running member is asked what has changed. It is a judgement.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The members restart this far apart after a revocation, so that the others keep their quorum. It is a judgement.
+const RESTART_SPACING: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Args)]
 pub(crate) struct EtcdGuard {
@@ -55,6 +64,14 @@ fn is_forced(command: &[OsString], variable: Option<&str>) -> bool {
     matches!(value, Some("1" | "t" | "T" | "true" | "True" | "TRUE"))
 }
 
+/// A leader that is stopped in good order first hands over to another member.
+async fn stop_in_order(etcd: &mut Child) -> Result<()> {
+    if let Some(pid) = etcd.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        kill_process(pid, Signal::TERM)?;
+    }
+    Ok(etcd.wait().await.map(drop)?)
+}
+
 impl EtcdGuard {
     /// Runs etcd until it exits by itself, or until `stop`.
     pub(crate) async fn run(
@@ -64,7 +81,11 @@ impl EtcdGuard {
     ) -> Result<()> {
         let mut stop = pin!(stop);
         let tls = security.store_client_config();
-        let mut guard = Guard::new(self.advertise_client_urls, &self.others(), tls);
+        let own = self.advertise_client_urls;
+        let for_peers = self.initial_cluster.iter().find(|it| it.ip() == own.ip());
+        let mut guard = Guard::new(own, &self.others(), tls.clone())
+            .with_peer_port(for_peers.map(SocketAddr::port));
+        let (member, lineage) = (OwnMember::new(own, tls), Lineage(&self.data_dir));
         loop {
             if self.may_have_forgotten() {
                 tracing::info!(
@@ -72,23 +93,22 @@ impl EtcdGuard {
                 );
                 tokio::select! {
                     () = &mut stop => return Ok(()),
-                    () = guard.until_safe_to_start() => {}
+                    release = guard.until_safe_to_start() => {
+                        lineage.check(&release)?;
+                        tracing::info!(?release, "etcd may start");
+                    }
                 }
             }
-            let etcd = Command::new(&self.command[0])
-                .args(&self.command[1..])
-                .spawn();
+            let mut etcd = Command::new(&self.command[0]);
+            etcd.args(&self.command[1..]);
+            let revoked = (security.is_tls())
+                .then(|| RevocationList::install(&self.data_dir, &self.command, &mut etcd));
+            let etcd = etcd.spawn();
             let mut etcd =
                 etcd.with_context(|| format!("cannot run {}", self.command[0].display()))?;
             tokio::select! {
                 biased;
-                () = &mut stop => {
-                    // A leader that is stopped in good order first hands over to another member.
-                    if let Some(pid) = etcd.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-                        kill_process(pid, Signal::TERM)?;
-                    }
-                    return Ok(etcd.wait().await.map(drop)?);
-                }
+                () = &mut stop => return stop_in_order(&mut etcd).await,
                 status = etcd.wait() => {
                     let status = status?;
                     if status.code().is_some() {
@@ -102,8 +122,34 @@ impl EtcdGuard {
                     tracing::warn!("no member has a quorum, so this one restarts together with another");
                     etcd.kill().await?;
                 }
+                Some(()) = self.until_restart_is_due(revoked, &member) => {
+                    tracing::info!("etcd restarts, to close the connections of a revoked certificate");
+                    stop_in_order(&mut etcd).await?;
+                }
+                never = lineage.keep_current(&member) => match never {},
             }
         }
+    }
+
+    /// Keeps the list of `revoked` certificates current. Returns once that has grown, and this member's turn has come.
+    async fn until_restart_is_due(
+        &self,
+        revoked: Option<RevocationList>,
+        member: &OwnMember,
+    ) -> Option<()> {
+        let mut revoked = revoked?;
+        revoked.until_grown(member).await;
+        let earlier = self
+            .others()
+            .into_iter()
+            .filter(|it| *it < self.advertise_client_urls);
+        let turn = earlier.fold(RESTART_SPACING / 2, |turn, _| turn + RESTART_SPACING);
+        let follow = async {
+            loop {
+                revoked.until_grown(member).await;
+            }
+        };
+        tokio::time::timeout(turn, follow).await.unwrap_or(Some(()))
     }
 
     /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
