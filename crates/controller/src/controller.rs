@@ -87,6 +87,7 @@ pub(crate) struct Controller {
     pub confirmed_at: Mutex<Option<Instant>>,
     /// How the members of etcd were secured when they were last inspected.
     pub inspections: Mutex<Vec<tidewater_registry::Inspection>>,
+    pub postdated: crate::postdated::Postdated,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
@@ -229,6 +230,7 @@ impl Controller {
             cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
             inspections: Mutex::default(),
+            postdated: Default::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
             stranded_hosts: StrandedHosts::default(),

@@ -47,6 +47,7 @@ mod nova;
 mod order_watchers;
 pub mod placement;
 pub mod planner;
+mod postdated;
 mod reading;
 mod rebalance;
 mod reconciler;

@@ -96,6 +96,9 @@ impl Version {
     /// The first version in which a disk's record names the detached hosts that may still have a guest of it.
     pub const ABANDONED_HOSTS: Self = Self(11);
 
+    /// The first version in which the registry has the lock of an agent without a network card.
+    pub const STORED_LOCKS: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

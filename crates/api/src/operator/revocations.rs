@@ -52,6 +52,11 @@ pub struct Revocation {
 }
 
 impl Revocation {
+    /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
+    pub const NAME_BYTES_MAX: usize = 256;
+    /// Every host is sent every revocation. This is more than two years of daily certificates.
+    pub const SERIALS_MAX: usize = 1024;
+
     /// Whether this revokes every certificate that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         (self.role, &self.name) == (other.role, &other.name)

@@ -233,6 +233,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             .flat_map(|agent| agent.cards.iter().copied().take(CARDS_MAX))
             .collect(),
         boot: directory.and(known_boot(report)),
+        lock: HostEntry::lock_of(report, cluster.catalog.cluster_version()),
         has_owned: known.is_some_and(|it| it.has_owned && it.directory == directory),
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
@@ -375,7 +376,7 @@ fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: 
             // Whoever holds the lock that the last agent held has outlived that agent, at whatever address.
             let has_its_lock = last_heard.is_some_and(|last| {
                 last.directory == agent.directory && last.lock.is_some() && last.lock == agent.lock
-            });
+            }) || (entry.lock.is_some() && entry.lock == agent.lock);
             // A clone has all of a host's files and may have its address. If the host's memory was cloned too,
             // it even seems to have that lock. But it lacks the network cards. One card is enough, because
             // others may be added, fail or be replaced.

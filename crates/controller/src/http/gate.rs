@@ -294,6 +294,7 @@ async fn refuse_if_revoked(
     let Some(certificate) = &caller.certificate else {
         return Ok(());
     };
+    controller.postdated.note(certificate);
     // The health check and the metrics must answer while the registry is out of reach.
     if parts.uri.path().starts_with("/v1/") {
         controller.reach(Default::default()).await?;

@@ -16,11 +16,6 @@ use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, RegistryUpdate, revocation_id};
 use crate::{clock, exposure};
 
-/// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
-const NAME_BYTES_MAX: usize = 256;
-/// Every host is sent every revocation. This is more than two years of daily certificates.
-const SERIALS_PER_NAME_MAX: usize = 1024;
-
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_revocations, revoke))
@@ -81,9 +76,10 @@ async fn commit(
     caller: &Caller,
     request: &Revoke,
 ) -> ApiResult<Revocation> {
-    if request.name.is_empty() || request.name.len() > NAME_BYTES_MAX {
+    if request.name.is_empty() || request.name.len() > Revocation::NAME_BYTES_MAX {
         return Err(ApiError::invalid(format!(
-            "give a name of 1 to {NAME_BYTES_MAX} bytes"
+            "give a name of 1 to {} bytes",
+            Revocation::NAME_BYTES_MAX
         )));
     }
     if request.serials.is_empty() && !request.every_certificate {
@@ -97,11 +93,20 @@ async fn commit(
         let inspected = exposure::inspect(controller).await.into_iter();
         members.extend(inspected.map(|it| Identity::from_certificate(&it.certificate?)));
     }
-    // etcd knows a certificate only by its serial number. A member shows that of its machine's controller.
+    // A time covers neither a postdated certificate, nor any in etcd's list. A member shows that of its machine's controller.
     let mut request = request.clone();
     if request.every_certificate {
-        let shown = (members.iter().flatten()).filter(|it| it.is(request.role, &request.name));
-        request.serials.extend(shown.map(|it| it.serial.clone()));
+        let (role, name) = filed_under(request.role, &request.name);
+        let ever = tidewater_transport::Revocation {
+            role,
+            name: name.into_owned(),
+            issued_until: Some(jiff::Timestamp::MAX),
+            serials: Default::default(),
+        };
+        let shown = (members.iter().flatten().cloned()).chain(controller.postdated.all());
+        request
+            .serials
+            .extend(shown.filter(|it| ever.covers(it)).map(|it| it.serial));
     }
     // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
     // request, and then waited for, to cover nothing that is issued after the answer.
@@ -169,10 +174,11 @@ fn decide(
     if request.every_certificate {
         revocation.at_unix_seconds = revocation.at_unix_seconds.max(now_unix_seconds);
     }
-    if revocation.serials.len() > SERIALS_PER_NAME_MAX {
+    if revocation.serials.len() > Revocation::SERIALS_MAX {
         return Err(ApiError::conflict(format!(
-            "at most {SERIALS_PER_NAME_MAX} serial numbers can be revoked for {role} {name}. Revoke \
-             it by its role and name alone"
+            "at most {} serial numbers can be revoked for {role} {name}. Revoke \
+             it by its role and name alone",
+            Revocation::SERIALS_MAX
         )));
     }
     for (holder, whose) in [

@@ -11,8 +11,11 @@ use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
-use crate::rollout;
 use crate::store::{Catalog, Entry, Generation, RegistryUpdate, revocation_id};
+use crate::{clock, rollout};
+
+/// How long a new registry takes the hosts' word for a revocation. It is a judgement of how long they take to report them.
+const NEW_REGISTRY_SECONDS: u64 = 600;
 
 /// Returns the standing in `report`, if this registry has issued it to that very agent.
 pub(crate) fn proven_standing(
@@ -82,7 +85,8 @@ pub(crate) fn recall(
     let id = revocation_id(lost.role, &lost.name);
     let stored = catalog.revocations.get(&id);
     if stored.is_some_and(|stored| stored.includes(lost))
-        || lost.proof != Some(generation.proof_of_revocation(lost))
+        || !(lost.proof == Some(generation.proof_of_revocation(lost))
+            || is_of_lost_registry(generation, lost))
     {
         return None;
     }
@@ -101,6 +105,20 @@ pub(crate) fn recall(
     )))
 }
 
+/// Whether the registry has only just been begun, and so may stand in the place of one that was lost with its key.
+fn is_new(generation: &Generation) -> bool {
+    !generation.is_restart
+        && clock::unix_seconds().abs_diff(generation.number / 1000) < NEW_REGISTRY_SECONDS
+}
+
+/// Whether `revocation` is believed without a proof. It must be older than this registry, so that a new certificate works.
+fn is_of_lost_registry(generation: &Generation, revocation: &Revocation) -> bool {
+    is_new(generation)
+        && revocation.at_unix_seconds <= generation.number.div_ceil(1000)
+        && revocation.name.len() <= Revocation::NAME_BYTES_MAX
+        && revocation.serials.len() <= Revocation::SERIALS_MAX
+}
+
 /// Returns the revocations for a host's orders, each with its proof.
 pub(crate) fn proven_revocations(catalog: &Catalog) -> Vec<Revocation> {
     let with_proof = |revocation: &Revocation| Revocation {
@@ -111,7 +129,7 @@ pub(crate) fn proven_revocations(catalog: &Catalog) -> Vec<Revocation> {
     stored.map(|entry| with_proof(entry)).collect()
 }
 
-/// Whether the registry has just restarted, and a host may yet give it back a revocation.
+/// Whether the registry has just begun or restarted, and a host may yet give it back a revocation.
 ///
 /// A report has room for one, so the time counts anew from each. A host cannot prolong that at will, because
 /// each revocation is taken back only once.
@@ -125,7 +143,7 @@ pub(crate) fn may_lack_revocations(cluster: &Cluster) -> bool {
         })
     };
     let since = (cluster.fleet.generation_since).max(cluster.fleet.reminded_at);
-    generation.is_restart
+    (generation.is_restart || is_new(generation))
         && cluster.now - since < UP_SECONDS
         && !cluster.catalog.hosts.keys().all(has_none_to_give)
 }

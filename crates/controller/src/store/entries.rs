@@ -269,6 +269,9 @@ pub(crate) struct HostEntry {
     /// The [`tidewater_api::agent::AgentId::boot`] in which this entry was last registered, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub boot: Option<u64>,
+    /// See [`HostEntry::lock_of`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock: Option<u64>,
     /// Whether the registered directory has won an epoch of any disk, and so may hold the only copy of a write.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_owned: bool,
@@ -282,6 +285,18 @@ pub(crate) struct HostEntry {
 }
 
 impl HostEntry {
+    /// What is stored of the [`tidewater_api::agent::AgentId::lock`] in `report`. Only an agent without a network card needs
+    /// that to keep its name at a new address. Storing it costs a write after each reboot.
+    pub(crate) fn lock_of(
+        report: &tidewater_api::agent::Report,
+        cluster_version: Version,
+    ) -> Option<u64> {
+        let agent = report.agent.as_ref().filter(|it| it.cards.is_empty())?;
+        agent
+            .lock
+            .filter(|_| cluster_version >= Version::STORED_LOCKS)
+    }
+
     /// What `former_directories` becomes when `directory` is registered.
     pub(crate) fn directories_before(&self, directory: Option<u64>) -> Vec<u64> {
         /// A host can make up any number of ids.

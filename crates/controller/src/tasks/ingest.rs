@@ -13,6 +13,7 @@ use crate::inbox::{IngestResult, WaitingReport};
 use crate::reading::lengthy;
 use crate::reconciler::wakeups;
 use crate::roll_call;
+use crate::store::HostEntry;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
 /// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
@@ -90,6 +91,7 @@ fn receive(
             entry.registration == report.registration
                 && entry.directory == report.agent.as_ref().map(|agent| agent.directory)
                 && entry.machine == report.agent.as_ref().and_then(|agent| agent.machine)
+                && entry.lock == HostEntry::lock_of(&report, catalog.cluster_version())
                 && entry.protocol_version == report.protocol_version
         });
         if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {

@@ -112,7 +112,10 @@ fn await_one_owner(machines: &[Container], disk: &str) -> Result<()> {
             let there = |command| {
                 ask(
                     &machines[0],
-                    &format!("{command} --tls /etc/tidewater/operator --controller {}:7400", machine.place().address()),
+                    &format!(
+                        "{command} --tls /etc/tidewater/operator --controller {}:7400",
+                        machine.place().address()
+                    ),
                 )
             };
             let shown = there(format!("disk show {disk}"))?;
