@@ -11,13 +11,18 @@ use tidewater_api::{
     AddStandby, AttachOptions, CreateDisk, DeleteOptions, DetachOptions, DiskHandover, Handover,
     LimitDisk, ResizeDisk, SetVm,
 };
-use tidewater_ownership::{AttachmentNumber, Change, DiskName, DiskRecord};
+use tidewater_ownership::{AttachmentNumber, Change, DiskName, DiskRecord, Move};
 use tidewater_transport::{Role, is_volume_name};
 
 use super::access::segments;
+use super::destination;
+use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
+use crate::disks;
 use crate::failure::{ApiError, ApiResult};
+use crate::planner::Purpose;
+use crate::store::{RegistryUpdate, Versioned};
 
 /// Whether the method and the path allow a request. A change must also pass [`authorize`].
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> bool {
@@ -54,16 +59,48 @@ pub(super) fn is_cinder(caller: &Caller) -> bool {
     name_as(caller, Role::Cinder).is_some()
 }
 
-/// The change that lets Cinder grow a disk or give it another VM label, which is refused during a move. A tenant
-/// knows of no moves and cannot wait for one. An intent that still wants the disk elsewhere makes another.
-pub(super) fn make_way(caller: &Caller, record: &DiskRecord) -> Option<Change> {
-    let job = record
-        .foreground_move()
-        .filter(|it| it.evacuation.is_some())?;
-    is_cinder(caller).then(|| Change::Withdraw {
+/// Decides the changes that `plan` makes of `record`, although the disk's move may be in their way if they are Cinder's. A
+/// tenant knows of no moves and cannot wait for one, so the move starts again.
+pub(super) fn revise_despite_move(
+    cluster: &Cluster,
+    caller: &Caller,
+    record: &Versioned<DiskRecord>,
+    plan: impl Fn(&DiskRecord) -> ApiResult<Vec<Change>>,
+) -> ApiResult<RegistryUpdate> {
+    let revise = |changes: &[Change]| disks::revise(cluster, record, changes);
+    let plainly = plan(record).and_then(|changes| revise(&changes));
+    let gives_way = |job: &&Move| plainly.is_err() && is_cinder(caller) && !job.may_fail_over;
+    let Some(job) = record.foreground_move().filter(gives_way) else {
+        return plainly;
+    };
+    let outcome = |changes: &[Change]| {
+        let apply = |it: DiskRecord, change| it.apply(change, 0).map(|applied| applied.record);
+        (changes.iter().try_fold(record.value.clone(), apply)).map_err(ApiError::conflict)
+    };
+    let mut changes = vec![Change::Withdraw {
         id: job.id,
         reason: "Cinder has changed the volume".to_owned(),
-    })
+    }];
+    changes.extend(plan(&outcome(&changes)?)?);
+    // An intent that still wants the disk elsewhere makes another move by itself.
+    if job.evacuation.is_some() {
+        return revise(&changes);
+    }
+    let after = outcome(&changes)?;
+    let fresh = new_move(&after, &job.to.host);
+    let again = Change::StartMove(Move {
+        admitted: !after.is_promotion(&fresh),
+        held: job.held,
+        may_go_elsewhere: job.may_go_elsewhere,
+        limit_bytes_per_second: job.limit_bytes_per_second,
+        give_up_seconds: job.give_up_seconds,
+        rank: job.rank,
+        ..fresh
+    });
+    // The volume may no longer fit its destination, or the rules of its new VM.
+    destination::choose(cluster, &after, Some(&job.to.host), Purpose::Move)
+        .and_then(|_| revise(&[&changes[..], &[again]].concat()))
+        .or_else(|_| revise(&changes))
 }
 
 /// Refuses a service's change if any of its fields reaches beyond the volumes. Every field is named here, so a new one

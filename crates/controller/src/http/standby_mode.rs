@@ -7,6 +7,7 @@ use tidewater_ownership::{Change, DiskName, Mode};
 use utoipa_axum::routes;
 
 use super::destination;
+use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::ApiError;
@@ -33,15 +34,20 @@ async fn set_standby_mode(
         if (record.standby.as_ref()).is_some_and(|standby| standby.mode == mode) {
             return Ok((cluster.new_update(), ()));
         }
-        let without = (record.apply(&Change::RemoveStandby, 0))
-            .map_err(|why| ApiError::conflict(format!("cannot change disk {disk}: {why}")))?;
-        let host = destination::choose(cluster, &without.record, to.as_ref(), Purpose::Standby)?;
-        let mut changes = vec![Change::RemoveStandby];
-        changes
-            .extend((!record.protected_with.is_empty()).then_some(Change::ProtectWith(Vec::new())));
-        changes.extend(standbys::await_removed_standby(cluster, record));
-        changes.extend(standbys::standby_changes(&without.record, &host, mode)?);
-        Ok((disks::revise(cluster, record, &changes)?, ()))
+        let update = revise_despite_move(cluster, &caller, record, |record| {
+            let without = (record.apply(&Change::RemoveStandby, 0))
+                .map_err(|why| ApiError::conflict(format!("cannot change disk {disk}: {why}")))?;
+            let host =
+                destination::choose(cluster, &without.record, to.as_ref(), Purpose::Standby)?;
+            let mut changes = vec![Change::RemoveStandby];
+            changes.extend(
+                (!record.protected_with.is_empty()).then_some(Change::ProtectWith(Vec::new())),
+            );
+            changes.extend(standbys::await_removed_standby(cluster, record));
+            changes.extend(standbys::standby_changes(&without.record, &host, mode)?);
+            Ok(changes)
+        });
+        Ok((update?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))

@@ -10,6 +10,7 @@ use utoipa_axum::routes;
 use super::destination;
 use super::disks::creation::once_serving;
 use super::disks::verification::compare_before_promotion;
+use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
@@ -66,9 +67,11 @@ async fn add_standby(
                 "the other standbys of the VM of {disk} are on {host}. Leave out --to, or move them all with `tidewater vm protect`"
             )));
         }
-        let host = destination::choose(cluster, record, to, Purpose::Standby)?;
-        let changes = standbys::standby_changes(record, &host, mode)?;
-        Ok((disks::revise(cluster, record, &changes)?, ()))
+        let update = revise_despite_move(cluster, &caller, record, |record| {
+            let host = destination::choose(cluster, record, to, Purpose::Standby)?;
+            standbys::standby_changes(record, &host, mode)
+        });
+        Ok((update?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
@@ -97,7 +100,8 @@ async fn remove_standby(
         }
         let mut changes = Vec::from_iter([Change::RemoveStandby].into_iter().chain(leave_unit));
         changes.extend(standbys::await_removed_standby(cluster, record));
-        Ok((disks::revise(cluster, record, &changes)?, ()))
+        let update = revise_despite_move(cluster, &caller, record, |_| Ok(changes.clone()));
+        Ok((update?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))

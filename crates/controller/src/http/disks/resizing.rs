@@ -44,8 +44,7 @@ async fn resize_disk(
         false => Ok(()),
     };
     let grow = |cluster: &Cluster| {
-        let first = crate::http::openstack::make_way(&caller, cluster.record(&disk)?);
-        let edit = revise_within_room(cluster, &disk, first, Change::Grow { size_bytes })?;
+        let edit = revise_within_room(cluster, &caller, &disk, Change::Grow { size_bytes })?;
         fit.clone().map(|()| (edit, ()))
     };
     let planning = controller.planning.lock().await;
@@ -112,7 +111,7 @@ async fn provision_disk(
     controller.await_hosts().await;
     let change = |cluster: &Cluster| {
         Ok((
-            revise_within_room(cluster, &disk, None, Change::Provision(provisioning))?,
+            revise_within_room(cluster, &caller, &disk, Change::Provision(provisioning))?,
             (),
         ))
     };
@@ -134,17 +133,16 @@ async fn provision_disk(
 /// The update that makes any `first` change and then `change` to `disk`, if its hosts have room for the result.
 fn revise_within_room(
     cluster: &Cluster,
+    caller: &Caller,
     disk: &DiskName,
-    first: Option<Change>,
     change: Change,
 ) -> ApiResult<crate::store::RegistryUpdate> {
-    let record = cluster.record(disk)?;
-    let changes = Vec::from_iter(first.into_iter().chain([change]));
-    let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
-    if let Ok(after) = changes.iter().try_fold(record.value.clone(), apply) {
-        capacity::expect_room_to_become(cluster, record, &after)?;
-    }
-    disks::revise(cluster, record, &changes)
+    crate::http::openstack::revise_despite_move(cluster, caller, cluster.record(disk)?, |record| {
+        if let Ok(after) = record.apply(&change, 0) {
+            capacity::expect_room_to_become(cluster, record, &after.record)?;
+        }
+        Ok(vec![change.clone()])
+    })
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {

@@ -16,8 +16,9 @@ use crate::controller::Caller;
 use crate::failure::ApiError;
 use crate::http::destination::await_sizes;
 use crate::http::evacuations::plan_and_show;
+use crate::http::openstack::revise_despite_move;
 use crate::http::reply::{Reply, Routes, Shared, after, page};
-use crate::{checks, disks, vms};
+use crate::{checks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -131,11 +132,9 @@ async fn set_vm(
         let record = cluster.record(&disk)?;
         let update = match record.vm == vm {
             true => cluster.new_update(),
-            false => {
-                let mut changes = Vec::from_iter(super::openstack::make_way(&caller, record));
-                changes.push(Change::SetVm(vm.clone()));
-                disks::revise(cluster, record, &changes)?
-            }
+            false => revise_despite_move(cluster, &caller, record, |_| {
+                Ok(vec![Change::SetVm(vm.clone())])
+            })?,
         };
         Ok((update, ()))
     });
