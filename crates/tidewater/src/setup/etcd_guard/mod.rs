@@ -25,6 +25,8 @@ use super::system;
 const OTHERS_FILE: &str = "member/tidewater-others";
 /// The pause before etcd is started again after a signal has killed it. It is that of the package's units.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How long etcd has to stop before it is killed. It was seen to hang in that after another member's power cut.
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// How often the running member is asked what has changed. It is a judgement.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The members restart this far apart after a revocation, so that the others keep their quorum. It is a judgement.
@@ -69,7 +71,10 @@ async fn stop_in_order(etcd: &mut Child) -> Result<()> {
     if let Some(pid) = etcd.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
         kill_process(pid, Signal::TERM)?;
     }
-    Ok(etcd.wait().await.map(drop)?)
+    match tokio::time::timeout(STOP_TIMEOUT, etcd.wait()).await {
+        Ok(status) => Ok(status.map(drop)?),
+        Err(_) => Ok(etcd.kill().await?),
+    }
 }
 
 impl EtcdGuard {
