@@ -12,7 +12,7 @@ Such an owner vouches only for what its image is known to have, and the alert we
 
 ## Fix
 
-The alert says that the owner's copy may be the newest. Its command still starts the standby, which is known to be whole, and keeps the owner's copy.
+The alert says that the owner's copy may be the newest, and leaves the choice of the host to the operator. The first fix only added that sentence to a command which still started the standby.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A flush in the last second was undone on the asynchronous standby too
 
-Date: 2027-01-05. Finding: ownership 13. Status: fixed with a standby, and open as review 123 with only a move's destination. Found by the review of 7da652d4.
+Date: 2027-01-05. Finding: ownership 13. Status: fixed with a standby, and [later](last-flush-is-undone-on-a-destination.md) with only a move's destination. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -80,6 +80,9 @@ impl Version {
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(10);
 
+    /// The first version in which a move's destination lets its owner read its image.
+    pub const LENT_IMAGES: Self = Self(11);
+
     /// The first version in which NBD between agents has checksums, also without TLS.
     pub const CHECKED_NBD: Self = Self(11);
 

@@ -71,5 +71,5 @@ pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use unreadable::UnreadableBlocks;
-pub use volume::{Activity, ChangedBlocks, Migration, Succession, Volume};
+pub use volume::{Activity, ChangedBlocks, Migration, MissingWrites, Succession, Volume};
 pub use write_op::WriteOp;

@@ -42,7 +42,9 @@ impl NewImage {
     /// Makes `writes`. It fails before the file system is full, when that has no more free space than
     /// its headroom, because the guests of thin disks would get errors too.
     pub fn write(&self, writes: &[WriteOp]) -> io::Result<()> {
-        self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
+        if !self.image.is_thick() {
+            self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
+        }
         self.image.apply_in_turns(writes, &self.turns)
     }
 
@@ -70,13 +72,14 @@ impl NewImage {
         self.image.file().share_from(file, bytes)
     }
 
-    /// Gives every hole its blocks if the file system can, so that no guest's write needs free space.
+    /// Gives every hole its blocks if the file system can, so that no guest's write needs free space. From then on
+    /// no write frees any.
     pub fn allocate(&self) -> io::Result<()> {
         let size_bytes = self.image.size_bytes();
         self.expect_room(size_bytes - self.image.allocated_bytes())?;
         match self.image.file().allocate(0..size_bytes) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
-            result => result,
+            result => result.map(|()| self.image.set_thick(true)),
         }
     }
 

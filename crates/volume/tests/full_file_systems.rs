@@ -10,8 +10,9 @@ use std::process::Command;
 use std::sync::Arc;
 
 use tempfile::TempDir;
+use tidewater_ownership::Provisioning;
 use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, WithReserve, is_out_of_space};
-use tidewater_volume::{Staged, Volume, WriteOp};
+use tidewater_volume::{Migration, Staged, Volume, WriteOp};
 
 const MIB: u64 = 1 << 20;
 const RESERVE_BYTES: u64 = 16 * MIB;
@@ -352,4 +353,57 @@ fn a_failed_flush_puts_back_the_shared_blocks_that_were_not_synced() {
     let volume = Volume::open(drive.directory()).unwrap().unwrap();
     let expected = [vec![7; 8 << 20], b"y\n".repeat(1 << 19)].concat();
     assert!(volume.image().read(0..9 * MIB).unwrap() == expected);
+}
+
+/// Makes a thick owner of 8 MiB, with data in its first half.
+fn thick_owner(drive: &Drive, is_tracked: bool) -> Arc<Volume> {
+    let volume = drive.owner(8 * MIB, is_tracked);
+    (volume
+        .notes()
+        .update(|it| it.provisioning = Provisioning::Thick))
+    .unwrap();
+    volume.image().set_thick(true);
+    volume.provision().unwrap();
+    for offset in (0..4).map(|at| at * MIB) {
+        let data = vec![7; 1 << 20].into();
+        volume
+            .write_blocking(&WriteOp::Data { offset, data })
+            .unwrap();
+    }
+    volume.flush().unwrap();
+    volume
+}
+
+#[test]
+fn a_thick_copy_frees_nothing_before_it_has_seen_its_record() {
+    if let Some(drive) = Drive::new("mkfs.ext4", 128) {
+        drop(thick_owner(&drive, true));
+        let volume = Volume::open(drive.directory()).unwrap().unwrap();
+        volume.put_back_hole(0..MIB).unwrap();
+        assert_eq!(volume.image().allocated_bytes(), 8 * MIB);
+    }
+}
+
+#[test]
+fn a_thick_image_on_a_full_xfs_keeps_the_very_blocks_that_are_trimmed() {
+    if let Some(drive) = Drive::new("mkfs.xfs", 320) {
+        let volume = thick_owner(&drive, false);
+        drive.run("filefrag -v image > ../before");
+        drive.fill();
+        volume.write_blocking(&WriteOp::zero(MIB..6 * MIB)).unwrap();
+        drive.run("filefrag -v image | cmp - ../before");
+        assert!(volume.image().read(MIB..2 * MIB).unwrap() == vec![0; 1 << 20]);
+    }
+}
+
+#[test]
+fn the_draft_of_a_thick_image_keeps_its_blocks_while_its_drive_fills() {
+    if let Some((from, to)) = Drive::new("mkfs.ext4", 128).zip(Drive::new("mkfs.ext4", 256)) {
+        let volume = thick_owner(&from, false);
+        let mut migration =
+            Migration::begin_in(&volume, &to.directory(), &Arc::default(), 0).unwrap();
+        to.fill();
+        while !migration.step().unwrap() {}
+        assert_eq!(migration.allocated_bytes(), 8 * MIB);
+    }
 }

@@ -11,19 +11,20 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{CopyLocation, DiskRecord, Position};
+use tidewater_ownership::{CopyLocation, DiskRecord, Position, Role};
 use tidewater_transport::Connection;
 use tidewater_volume::{ByteRange, SnapshotReader, Tail, Volume, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
+use super::missing_writes;
 use super::point_reader::{
     EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
     on_blocking_thread, read_bytes,
@@ -48,8 +49,7 @@ const SLOW_AFTER: Duration = Duration::from_secs(5);
 /// Returns whether the owner may go on. If it may not, it is in doubt anew. The standby may have died since it
 /// answered, and the next roll call then tells the operator how to end the wait.
 pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
-    const WORK: &str =
-        "read its last writes back from the standby, which it needs before it serves";
+    const WORK: &str = "read its last writes back from a replica, which it needs before it serves";
     let is_sound = |at: &CopyLocation| {
         !record.differs(at.copy) && !copy.volume.differences().get().contains(&at.copy)
     };
@@ -66,15 +66,24 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
             .get()
             .replicas
             .may_have_trusted_tail(won);
+    // A standby that guests have waited for has every flushed write, and may have given this owner later ones.
+    let destination = (record.moving.as_ref())
+        .filter(|job| record.role(job.to.copy) == Some(Role::Incoming))
+        .filter(|_| record.in_sync().is_none() && !may_lack_tail)
+        .filter(|_| copy.volume.has_interrupted_writes());
+    let is_at_destination = AtomicBool::new(false);
     let disk = &record.name;
-    let way_out = format!(
-        "`tidewater standby remove {disk}` ends the wait. That loses a flushed write only if this host's \
-         storage has been rolled back"
-    );
-    let save_first = format!(
-        "first save the standby's data, which may be the only healthy copy, with `tidewater disk recover \
-         {disk} --as NEW`. Then {way_out}"
-    );
+    let way_out = |saves_standby: bool| {
+        let risk = "ends the wait. That loses a flushed write only if this host's storage has been rolled back";
+        match destination.filter(|_| is_at_destination.load(Ordering::Relaxed)) {
+            Some(job) => format!("`tidewater move abort {}` {risk}", job.id),
+            None if saves_standby => format!(
+                "first save the standby's data, which may be the only healthy copy, with `tidewater disk \
+                 recover {disk} --as NEW`. Then `tidewater standby remove {disk}` {risk}"
+            ),
+            None => format!("`tidewater standby remove {disk}` {risk}"),
+        }
+    };
     let read = async {
         let mut reading = pin!(async {
             let mut position = copy.volume.durable_position();
@@ -91,7 +100,16 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
                     result => result?,
                 }
             }
-            match sources.is_empty() {
+            if let Some(job) = destination {
+                is_at_destination.store(true, Ordering::Relaxed);
+                match missing_writes::read_back(copy, &job.to, is_overruled).await {
+                    Err(error) if is_overruled => {
+                        tracing::warn!(%error, "going on without the destination")
+                    }
+                    result => result?,
+                }
+            }
+            match sources.is_empty() && destination.is_none() {
                 true => Ok(()),
                 false => {
                     Ok(on_blocking_thread(&copy.volume, Volume::end_interrupted_writes).await?)
@@ -101,9 +119,12 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         if let Ok(result) = timeout(SLOW_AFTER, &mut reading).await {
             return result;
         }
-        let why = "it is still reading. A slow link, a low cap on the standby's rack, or a stall of this \
+        let why = "it is still reading. A slow link, a low cap on the replica's rack, or a stall of this \
                    host's own storage delays that";
-        copy.set_error(WORK, format!("{why}. If it takes too long, {save_first}"));
+        copy.set_error(
+            WORK,
+            format!("{why}. If it takes too long, {}", way_out(true)),
+        );
         reading.await
     };
     let attempt = async {
@@ -112,9 +133,10 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
                 let advice = match error {
                     ReadError::Io(_) => format!(
                         "this host's own storage refuses them: {error}. Free some space there, or repair it. \
-                         Otherwise {save_first}"
+                         Otherwise {}",
+                        way_out(true)
                     ),
-                    _ => format!("{error}. If that cannot be repaired, {way_out}"),
+                    _ => format!("{error}. If that cannot be repaired, {}", way_out(false)),
                 };
                 copy.set_error(WORK, advice);
                 sleep(RETRY_INTERVAL).await;
@@ -147,30 +169,21 @@ async fn read_back(
     may_skip: bool,
 ) -> Result<(), ReadError> {
     let from = copy.id();
-    let hello = copy.hello(
-        standby,
-        match wanted {
-            Wanted::Interrupted => PeerRequest::Point { from },
-            Wanted::Tail => PeerRequest::Tail {
-                from,
-                position: *position,
-            },
+    let request = match wanted {
+        Wanted::Interrupted => PeerRequest::Point { from },
+        Wanted::Tail => PeerRequest::Tail {
+            from,
+            position: *position,
         },
-    );
-    let dialled = dial(&copy.context, standby, &hello);
-    let dialled = match may_skip {
-        true => timeout(OVERRULED_TIMEOUT, dialled).await?,
-        false => dialled.await,
     };
-    let (mut connection, point, size_bytes) = match dialled {
-        Ok((connection, PeerResponse::Fetch { point, size_bytes })) => {
-            (connection, point, size_bytes)
-        }
-        Ok((_, PeerResponse::NoPoint)) => return Ok(()),
-        Ok(_) => return Err(ReadError::UnexpectedResponse),
-        Err(error) if error.is_unsupported() => return Ok(()),
-        Err(error) => return Err(error.into()),
-    };
+    let (mut connection, point, size_bytes) =
+        match dial_replica(copy, standby, request, may_skip).await? {
+            Some((connection, PeerResponse::Fetch { point, size_bytes })) => {
+                (connection, point, size_bytes)
+            }
+            Some(_) => return Err(ReadError::UnexpectedResponse),
+            None => return Ok(()),
+        };
     let volume = &copy.volume;
     let lacking = match wanted {
         Wanted::Interrupted => volume.interrupted_bytes_in(point.position),
@@ -193,6 +206,26 @@ async fn read_back(
         *position = point.position;
     }
     Ok(())
+}
+
+/// Sends `request` to a replica. Returns `None` if that has nothing to lend, or is too old to be asked.
+pub(super) async fn dial_replica(
+    copy: &LocalCopy,
+    replica: &CopyLocation,
+    request: PeerRequest,
+    may_skip: bool,
+) -> Result<Option<(Connection, PeerResponse)>, ReadError> {
+    let hello = copy.hello(replica, request);
+    let dialled = dial(&copy.context, replica, &hello);
+    let dialled = match may_skip {
+        true => timeout(OVERRULED_TIMEOUT, dialled).await?,
+        false => dialled.await,
+    };
+    match dialled {
+        Ok((_, PeerResponse::NoPoint)) => Ok(None),
+        Err(error) if error.is_unsupported() => Ok(None),
+        dialled => Ok(Some(dialled?)),
+    }
 }
 
 /// Puts the standby's version of `spans` into the image, and returns the parts of them that are left to do.

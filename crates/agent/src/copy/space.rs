@@ -41,7 +41,7 @@ impl LocalCopy {
         let is_own = !self.volume.identity().is_in_place();
         let is_live =
             record.is_in_use(self.id()) && self.volume.epochs().validity == Validity::Live;
-        (self.volume.image()).set_thick(record.provisioning.is_thick() && is_own && is_live);
+        (self.volume.image()).set_thick(record.provisioning.is_thick() && is_live);
         self.provisioning_due.notify_one();
         let retired = record.retired_copy(self.id());
         let may_go = retired.is_some_and(|retired| retired.discard || retired.is_expendable());

@@ -251,6 +251,13 @@ impl Disk {
             if !has_ended_round {
                 continue;
             }
+            if rounds == 0 && goal != Goal::OwnImage {
+                let source = Arc::clone(copy);
+                let copied = to.run(move |store| relocation::copy_replaced_blocks(&source, store));
+                if let Err(error) = copied.await {
+                    break Err(error);
+                }
+            }
             rounds += 1;
             let is_short = round_began.elapsed() <= ROUND_TIME_STEP * rounds;
             if !is_short && rounds >= ROUNDS_MAX {

@@ -11,6 +11,7 @@
 //! 4. The new drive *holds* the copy only once it has answered after the commit. Until then nothing else looks at
 //!    that drive for the copy, and the old directory takes its identity back if the drive is lost.
 
+use std::ffi::OsStr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +19,9 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::CopyId;
-use tidewater_volume::storage::{Directory, LocalDirectory, Slot, data_in};
+use tidewater_volume::storage::{
+    Directory, LocalDirectory, OVERWRITTEN_FILES, Slot, data_in, expect_room,
+};
 use tidewater_volume::{IDENTITY_FILE, Migration, Volume, crash, pieces};
 
 use super::copy_store::{CopyStore, StoreError};
@@ -82,6 +85,7 @@ pub(super) fn complete(
     for (name, _) in other_files(copy)? {
         copy_file(&old, &name, &new, &name)?;
     }
+    copy_replaced_blocks(copy, to)?;
     migration.adopt_state()?;
     new.remove(Path::new(FILLING_FILE))?;
     new.sync()?;
@@ -92,6 +96,43 @@ pub(super) fn complete(
     new.sync()?;
     crash::point("relocation-before-commit");
     Ok(())
+}
+
+/// Copies the blocks that `copy` has kept from repairs and comparisons, unless an earlier call has copied them as they
+/// are. They can be as large as the image, so the first call comes before the copy is closed. Only a replica adds
+/// any, and it then lengthens their list.
+pub(super) fn copy_replaced_blocks(copy: &LocalCopy, to: &CopyStore) -> io::Result<()> {
+    let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
+    let new = to.drive.with_reserve(to.path(copy.id()));
+    for entry in fs::read_dir(&old.0)? {
+        let list = PathBuf::from(entry?.file_name());
+        let length_in = |directory: &Path| directory.join(&list).metadata().ok().map(|it| it.len());
+        let is_list =
+            has_replaced_blocks(list.as_os_str()) && list.extension() == Some("txt".as_ref());
+        if !is_list || length_in(&old.0) == length_in(&to.path(copy.id())) {
+            continue;
+        }
+        let data = list.with_extension("raw");
+        let copied = old.0.join(&data).metadata().and_then(|it| {
+            expect_room(&*new, it.blocks() * 512)?;
+            copy_file(&old, &list, &*new, &list)?;
+            copy_file(&old, &data, &*new, &data)
+        });
+        match copied {
+            // These may expire at any moment, and give way to anything that needs their space.
+            Err(error) if data == Path::new(OVERWRITTEN_FILES[0]) => {
+                tracing::warn!(%error, "the blocks that a comparison had overwritten stay behind");
+                new.remove(&list)?;
+                new.remove(&data)?;
+            }
+            copied => copied?,
+        }
+    }
+    Ok(())
+}
+
+fn has_replaced_blocks(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b"replaced-")
 }
 
 /// Commits a relocation that is complete. After an error either directory may be the copy.
@@ -113,7 +154,7 @@ pub(super) fn take_back(copy: &LocalCopy) -> io::Result<()> {
     Slot::create(&*old, Path::new(IDENTITY_FILE), copy.volume.identity()).map(drop)
 }
 
-/// The files of `copy` beside its image and its identity, each with its space.
+/// The files of `copy` beside its image, its identity and its replaced blocks, each with its space.
 fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(copy_directory(&copy.drive.path, copy.id()))? {
@@ -121,7 +162,11 @@ fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
         let name = entry.file_name();
         // Such a file only keeps a bad sector of the old drive out of use.
         let is_unreadable = name.as_encoded_bytes().starts_with(b"bad-sector.");
-        if name != IMAGE_FILE && name != IDENTITY_FILE && !is_unreadable {
+        if name != IMAGE_FILE
+            && name != IDENTITY_FILE
+            && !is_unreadable
+            && !has_replaced_blocks(&name)
+        {
             files.push((
                 name.into(),
                 entry.metadata().map_or(0, |it| it.blocks() * 512),

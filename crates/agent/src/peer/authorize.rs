@@ -53,6 +53,8 @@ pub(super) enum Grant {
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
+    /// Serve a destination's image to its owner.
+    Image { copy: Arc<LocalCopy> },
     /// Read this standby's recovery point, as an owner that may have lost its last writes.
     Point { copy: Arc<LocalCopy> },
     /// Do that if the standby has a doubtful tail which reaches beyond `position`.
@@ -190,6 +192,16 @@ impl PeerAuthorizer {
                 let refusal = PeerResponse::Forbidden("only the disk's owner may ask that".into());
                 return may_read(&record)
                     .then_some(Grant::Tail { copy, position })
+                    .ok_or(refusal);
+            }
+            PeerRequest::Image { from } => {
+                let may_read = |record: &DiskRecord| {
+                    record.role(copy.id()) == Some(Role::Incoming) && is_owner(peer, from, record)
+                };
+                let record = self.record(&disk, may_read).await?;
+                let refusal = PeerResponse::Forbidden("only the disk's owner may ask that".into());
+                return may_read(&record)
+                    .then_some(Grant::Image { copy })
                     .ok_or(refusal);
             }
             PeerRequest::Point { from } => {
@@ -391,7 +403,9 @@ impl PeerAuthorizer {
             }
         }
         // A standby that is lost, or that is made only for the owner's stream, must not hold that owner up.
-        if let PeerRequest::Point { .. } | PeerRequest::Tail { .. } = hello.request {
+        if let PeerRequest::Point { .. } | PeerRequest::Tail { .. } | PeerRequest::Image { .. } =
+            hello.request
+        {
             disk.opened.cancelled().await;
             // A copy that merely cannot be opened may have a tail.
             let is_unopened = disk.unopened.lock().iter().any(|it| it.copy == hello.copy);

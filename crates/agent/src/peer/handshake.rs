@@ -153,6 +153,11 @@ pub enum PeerRequest {
         /// For how long the standby has yet to be sound, if it limps.
         probation: Option<Duration>,
     },
+    /// An owner that is in doubt wants its move's destination to serve its image as NBD, with no fence.
+    Image {
+        /// The owner's copy.
+        from: CopyId,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -430,6 +435,9 @@ async fn ask(
     hello: &PeerHello,
     version: Version,
 ) -> io::Result<PeerResponse> {
+    if matches!(hello.request, PeerRequest::Image { .. }) && version < Version::LENT_IMAGES {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
     protect(connection, hello, version);
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
@@ -447,9 +455,13 @@ pub async fn read_hello(connection: &mut Connection) -> io::Result<PeerHello> {
 fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
     use PeerRequest::*;
     let carries_nbd = match hello.request {
-        Forward { .. } | Relay { .. } | Fetch { .. } | Point { .. } | Tail { .. } | Template(_) => {
-            true
-        }
+        Forward { .. }
+        | Relay { .. }
+        | Fetch { .. }
+        | Point { .. }
+        | Tail { .. }
+        | Image { .. }
+        | Template(_) => true,
         Mirror { .. }
         | Lane { .. }
         | Backup { .. }

@@ -5,7 +5,7 @@
 
 use tidewater_api::CopyRole;
 use tidewater_api::agent::CopyState;
-use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, KeepReason, Origin};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, KeepReason};
 
 use super::remains::{Condition, Remnant, remains};
 use crate::changes::keep;
@@ -51,22 +51,14 @@ pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord, is_owner_away: bo
 }
 
 /// The copies that may hold more than any which the operator knowingly gives up, and than any which is kept.
-/// The operator knows of an owner that could serve, of the standbys, and of the copies that have been recovered.
+/// The operator knows of an owner that could serve, and of the standbys.
 fn unique_copies<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     is_owner_away: bool,
 ) -> Vec<&'a CopyLocation> {
-    let is_given_up = |it: &Remnant| {
-        let origin = Origin::Recovery {
-            from: it.location.copy,
-        };
-        let was_recovered = || {
-            (cluster.catalog.disks.values())
-                .any(|new| new.origin == origin && !new.deleted && new.epoch > Epoch::UNINITIALIZED)
-        };
-        (it.role == CopyRole::Standby && it.condition != Condition::Unopened) || was_recovered()
-    };
+    let is_given_up =
+        |it: &Remnant| it.role == CopyRole::Standby && it.condition != Condition::Unopened;
     let (mut known, others): (Vec<_>, Vec<_>) =
         (remains(cluster, record).into_iter()).partition(|it| it.is_kept || is_given_up(it));
     if crate::standbys::check_failover(cluster, record).is_ok() {

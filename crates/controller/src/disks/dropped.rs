@@ -63,24 +63,29 @@ pub(super) fn spare_unused_seeds(
     after.retired.iter().filter(is_unused).map(spare).collect()
 }
 
-/// The change that saves a former owner's image from becoming a seed, because the present owner is lost or damaged.
+/// The change that takes back a discard which no host has carried out, because the present owner is lost or damaged.
 ///
 /// The image is an ordinary stale copy again. But one that a failover has left is kept if the owner is damaged, or
 /// once the owner's host has reported less than that image holds.
 pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    if flaws(cluster, record, &record.owner).any(Flaw::is_damage) {
-        let mut seeds = record.retired.iter().filter(|old| old.is_seed());
-        let seed = seeds.find(|old| {
-            cluster.is_known_down(&old.location.host) || is_untouched_seed(cluster, record, old)
-        });
-        if let Some(old) = seed {
-            return Some(match old.stopped_first {
-                true => Change::Spare {
+    let is_damaged = flaws(cluster, record, &record.owner).any(Flaw::is_damage);
+    let is_at_risk = |old: &&Retired| match cluster.is_up(&old.location.host) {
+        true => is_damaged && is_untouched_seed(cluster, record, old),
+        false => flaws(cluster, record, &record.owner).any(|it| it != Flaw::Stale),
+    };
+    let mut discarded = record
+        .retired
+        .iter()
+        .filter(|old| old.relies_on_owner() && !record.deleted);
+    if let Some(old) = discarded.find(is_at_risk) {
+        return Some(
+            match old.owned.filter(|_| is_damaged && !old.stopped_first) {
+                Some(owned) => keep(&old.location, owned, KeepReason::AheadOfOwner),
+                None => Change::Spare {
                     copy: old.location.copy,
                 },
-                false => keep(&old.location, old.owned?, KeepReason::AheadOfOwner),
-            });
-        }
+            },
+        );
     }
     cluster.is_owner_lost(record).then_some(())?;
     let untouched = |old: &&Retired| is_untouched_seed(cluster, record, old);

@@ -85,7 +85,11 @@ fn ranked<'a>(
     host: Option<&HostName>,
 ) -> Vec<Remnant<'a>> {
     let forgotten = forgotten_standby(cluster, record, host).map(|at| (at, Role::Standby));
+    let unheard = (record.unheard_destination.iter())
+        .filter(|at| record.role(at.copy).is_none())
+        .filter(|at| cluster.copy_report(at).is_none() || is_unfinished(cluster, at));
     let copies = (record.copies().chain(forgotten))
+        .chain(unheard.map(|at| (at, Role::Incoming)))
         .filter(|(at, _)| host.is_none_or(|host| at.host == *host));
     let mut all =
         Vec::from_iter(copies.filter_map(|(at, role)| remnant(cluster, record, at, role)));
@@ -112,7 +116,11 @@ pub(crate) fn default_source<'a>(
     // A standby that is out of reach may have gone on, unless the registry has forgotten one that came after it.
     let is_newer = |it: &Remnant| {
         let is_known = standby.is_reachable || record.role(it.location.copy).is_none();
-        it.condition == Condition::Whole && it.position > standby.position && is_known
+        let is_ahead = match it.role == CopyRole::Stale && !it.is_reachable {
+            true => it.may_exceed(standby.position),
+            false => it.position > standby.position,
+        };
+        it.condition == Condition::Whole && is_ahead && is_known
     };
     Some(all.into_iter().find(is_newer).unwrap_or(standby))
 }

@@ -102,7 +102,8 @@ pub(crate) fn waiting(
     let may_be_newer = |it: &&&Answer| {
         it.epochs.won > Epoch::UNINITIALIZED && it.furthest > candidates[0].position
     };
-    for answer in candidates.iter().skip(1).filter(may_be_newer) {
+    let passed_over = Vec::from_iter(candidates.iter().skip(1).filter(may_be_newer));
+    for answer in &passed_over {
         let host = &answer.location.host;
         reason += &format!(
             " (the copy on {host} may be the newest, but its files cannot show that it is complete)"
@@ -126,7 +127,7 @@ pub(crate) fn waiting(
                     " (a copy that cannot serve may be newer, so consider a new disk {way})"
                 );
             }
-            match genuine.first() {
+            match genuine.first().filter(|_| passed_over.is_empty()) {
                 Some(CopyLocation { host, .. }) => {
                     reason.extend(
                         why_start_tears(cluster, record, host).map(|why| format!(" ({why})")),
@@ -166,6 +167,7 @@ pub(crate) fn explain_wait(subject: &str, waiting: &Waiting) -> String {
     if waiting.hosts.is_empty() {
         let effect = match recovers_vm {
             true => "makes new disks from that point instead",
+            false if command.ends_with("--use HOST") => "starts the copy that you choose",
             false => "starts the newest copy that can serve",
         };
         return format!(

@@ -9,7 +9,7 @@ use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Phase, RegistryMark, Report,
     StandbyReport, System,
 };
-use tidewater_api::drives::{DriveReport, SpaceReport};
+use tidewater_api::drives::{DriveReport, HUNG, SpaceReport};
 use tidewater_ownership::{
     AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, RunId,
 };
@@ -258,6 +258,15 @@ impl HostStatus {
         let mut rates = moves.chain(seedings.map(|it| it.bytes_per_second));
         own.phase == Phase::Ready
             || (own.error.is_none() && rates.any(|rate| rate / 4 > own.copy_bytes_per_second))
+    }
+
+    /// The copies that are on a drive which does not respond.
+    pub(super) fn copies_on_hung_drives(&self) -> impl Iterator<Item = &CopyReport> {
+        let hung = self
+            .drives
+            .iter()
+            .filter(|it| it.problem.as_deref() == Some(HUNG));
+        hung.flat_map(|drive| self.copies.values().filter(|it| it.drive == drive.id))
     }
 
     /// Whether this report arrived within [`UP_SECONDS`].

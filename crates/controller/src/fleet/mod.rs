@@ -665,6 +665,18 @@ impl Fleet {
 
     /// Applies what `host` reports about the moves whose source it is.
     fn apply_move_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
+        // No stream can open from a hung drive, so that time says nothing about the link.
+        for copy in status.copies_on_hung_drives() {
+            let record = catalog
+                .disks
+                .get(&copy.disk)
+                .filter(|it| it.owner.copy == copy.copy);
+            if let Some(progress) =
+                record.and_then(|it| self.progress.get_mut(&it.moving.as_ref()?.id))
+            {
+                progress.answered = Some(status.received);
+            }
+        }
         for report in status.moves.values() {
             let is_source = catalog
                 .moves

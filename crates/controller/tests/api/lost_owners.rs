@@ -1,9 +1,9 @@
 //! Tests of what is shown and kept of a disk whose owner is lost.
 
-use tidewater_api::{AlertKind, CopyRole, DiscardOptions, DiskCopy};
+use tidewater_api::{AlertKind, CopyRole, DiscardOptions, DiskCopy, MoveState, RecoverDisk};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
-use crate::cluster::{Cluster, assert_refused, name, until};
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     the_epoch_of_a_written_off_disk_stays_when_its_owners_copy_is_discarded,
@@ -11,6 +11,11 @@ on_both_registries! {
     a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other,
     a_deletion_keeps_an_owner_that_was_down_for_a_moment,
     a_deletion_keeps_nothing_of_an_owner_that_answers,
+    a_seed_on_a_silent_host_is_spared_when_the_owner_goes_down,
+    a_seed_is_spared_when_its_owner_is_waived,
+    a_deletion_keeps_a_copy_that_was_recovered_before_its_last_writes,
+    a_deletion_keeps_the_destination_of_a_move_that_a_waiver_has_ended,
+    a_new_leader_does_not_recover_past_a_former_owner_that_is_down,
     a_discard_that_may_mean_a_stale_copy_spares_the_kept_one,
 }
 
@@ -129,4 +134,109 @@ async fn a_discard_that_may_mean_a_stale_copy_spares_the_kept_one(mut cluster: C
         .await
         .unwrap();
     assert_eq!(cluster.stored_record("db").await.kept_copies().count(), 0);
+}
+
+fn recovery() -> RecoverDisk {
+    RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    }
+}
+
+async fn a_deletion_keeps_a_copy_that_was_recovered_before_its_last_writes(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster
+        .client
+        .recover_disk(&disk.name, &recovery())
+        .await
+        .unwrap();
+    cluster.until_served_by("new", "birch").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.client.remove_standby(&disk.name).await.unwrap();
+    cluster.hand_over("db", "beech").await;
+    cluster.agent("beech").revert(Default::default()).await;
+    until(async || cluster.alert(AlertKind::CopyMissing).await).await;
+    cluster.client.delete_disk(&disk.name).await.unwrap();
+    assert_eq!(keepers(&cluster, disk.id).await, ["birch"]);
+}
+
+async fn a_deletion_keeps_the_destination_of_a_move_that_a_waiver_has_ended(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    let mut request = move_to("db", "birch");
+    request.hold = true;
+    let id = cluster.client.start_move(&request).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    cluster.agent("ash").stop().await;
+    cluster.agent("birch").stop().await;
+    cluster.start_cold().await;
+    cluster.until_waiting("db", "host waive ash birch").await;
+    cluster.waive("ash").await;
+    cluster.waive("birch").await;
+    until(async || {
+        cluster
+            .stored_record("db")
+            .await
+            .moving
+            .is_none()
+            .then_some(())
+    })
+    .await;
+    cluster.client.delete_disk(&disk.name).await.unwrap();
+    assert_eq!(keepers(&cluster, disk.id).await, ["ash", "birch"]);
+}
+
+async fn a_new_leader_does_not_recover_past_a_former_owner_that_is_down(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.protect("db", Some("beech"), false).await;
+    cluster.agent("beech").stop().await;
+    cluster.hand_over("db", "birch").await;
+    cluster.agent("ash").stop().await;
+    cluster.agent("birch").stop().await;
+    cluster.replace_leader().await;
+    cluster.agent("beech").start();
+    until(async || cluster.host("beech").await.up.then_some(())).await;
+    assert_refused(
+        cluster.client.recover_disk(&disk.name, &recovery()).await,
+        "ash is down",
+    );
+}
+
+/// Leaves the disk on birch, which is stopped, and its stale copy on ash, which has not heard that it is a seed.
+async fn lose_owner_of_an_untouched_seed(cluster: &mut Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.agent("ash").stop().await;
+    cluster
+        .client
+        .start_move(&move_to("db", "ash"))
+        .await
+        .unwrap();
+    until(async || is_seed_discarded(cluster).await.then_some(())).await;
+    cluster.agent("birch").stop().await;
+}
+
+async fn is_seed_discarded(cluster: &Cluster) -> bool {
+    let record = cluster.stored_record("db").await;
+    record
+        .retired
+        .iter()
+        .find(|it| it.owned.is_some())
+        .unwrap()
+        .discard
+}
+
+async fn a_seed_on_a_silent_host_is_spared_when_the_owner_goes_down(mut cluster: Cluster) {
+    lose_owner_of_an_untouched_seed(&mut cluster).await;
+    until(async || (!is_seed_discarded(&cluster).await).then_some(())).await;
+}
+
+async fn a_seed_is_spared_when_its_owner_is_waived(mut cluster: Cluster) {
+    lose_owner_of_an_untouched_seed(&mut cluster).await;
+    cluster.start_cold().await;
+    cluster.agent("ash").start();
+    cluster.until_waiting("db", "host waive birch").await;
+    cluster.waive("birch").await;
+    until(async || cluster.stored_record("db").await.provisional).await;
+    assert!(!is_seed_discarded(&cluster).await);
 }

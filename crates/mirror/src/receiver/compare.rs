@@ -55,22 +55,32 @@ pub(crate) fn by_hash(
     Ok(())
 }
 
-/// Adds to `differing` the blocks of `bytes` that are not zeroes.
+/// Adds to `differing` the blocks of `bytes` that are not zeroes. `drain` must empty that list. It is called before
+/// the list is full, when its last run could come to span the holes of the whole disk.
 pub(crate) fn with_zeroes(
     volume: &Volume,
     bytes: ByteRange,
     differing: &mut Runs,
+    mut drain: impl FnMut(&mut Runs) -> io::Result<()>,
 ) -> io::Result<()> {
+    let mut read = |bytes| {
+        pieces(bytes, PIECE_BYTES).try_for_each(|piece| {
+            if differing.len() >= DIFFERING_RUNS_MAX / 2 {
+                drain(differing)?;
+            }
+            read_for_zeroes(volume.replica(), piece, differing)
+        })
+    };
     let mut rest = bytes;
     while !rest.is_empty() {
         // A standby may have staged data where its image still has a hole.
         let staged = volume.replica().first_staged_in(rest.clone())?;
         let staged = staged.unwrap_or(rest.end..rest.end);
         for data in volume.image().data_in(rest.start..staged.start) {
-            read_for_zeroes(volume.replica(), data?, differing)?;
+            read(data?)?;
         }
         rest.start = staged.end;
-        read_for_zeroes(volume.replica(), staged, differing)?;
+        read(staged)?;
     }
     Ok(())
 }

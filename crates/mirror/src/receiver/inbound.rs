@@ -502,7 +502,7 @@ impl Inbound {
                     compare::by_hash(replica, key, bytes.clone(), &theirs, &mut found)?;
                 }
                 Content::ExpectZeroes => {
-                    compare::with_zeroes(&self.volume, bytes.clone(), &mut found)?
+                    compare::with_zeroes(&self.volume, bytes.clone(), &mut found, &mut keep)?
                 }
             }
         }

@@ -104,6 +104,10 @@ pub struct DiskRecord {
     /// disk is known to have had. See [`DiskRecord::last_known_owner`].
     #[serde(default)]
     pub known_owner: Option<(Epoch, HostName)>,
+    /// While the record is provisional, the destination of a move that was forgotten before that copy's host had
+    /// answered. It has no role, but it may be the disk's last copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard_destination: Option<CopyLocation>,
     /// If the disk's VM is protected as a unit, these are the disks of that unit, including this one.
     /// Their standbys belong on one host, and have points in common. The list outlasts a standby that
     /// is lost.
@@ -299,6 +303,7 @@ impl DiskRecord {
             backups: Vec::new(),
             deleted: false,
             known_owner: None,
+            unheard_destination: None,
             protected_with: Vec::new(),
             lineage: Ignored,
             created_in: None,

@@ -53,6 +53,12 @@ impl Retired {
         self.discard && self.kept.is_none() && self.owned.is_some() && self.successor.is_none()
     }
 
+    /// Returns whether the copy is whole, and was discarded only because its disk's owner was sound. That is taken
+    /// back if the owner is lost before the copy's host has acted on it.
+    pub fn relies_on_owner(&self) -> bool {
+        self.discard && self.kept.is_none() && self.successor.is_none() && !self.is_abandoned()
+    }
+
     /// Returns whether the copy is not discarded, kept or awaited, so that it may expire or seed a new
     /// copy.
     pub fn is_expendable(&self) -> bool {

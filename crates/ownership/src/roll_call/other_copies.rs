@@ -66,6 +66,7 @@ impl DiskRecord {
         is_served: bool,
     ) {
         let (location, won) = (&answer.location, answer.epochs.won);
+        self.unheard_destination.take_if(|at| at == location);
         let refuses_streams = answer.has_owned() || !answer.is_live();
         if refuses_streams && self.moving.as_ref().is_some_and(|job| job.to == *location) {
             // The destination has seen this move end, so the move must not get a second ending.

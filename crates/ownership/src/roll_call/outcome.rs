@@ -328,6 +328,12 @@ impl DiskRecord {
         let later = positions.filter(|position| position.epoch > self.epoch);
         next.reached = later.fold(self.reached, Position::max);
         self.clear_doubtful_marks(next, None, call);
+        for old in next.retired.iter_mut().filter(|old| old.relies_on_owner()) {
+            let at = &old.location;
+            old.discard = call.has_answered(&at.host)
+                && call.answer(at).is_none()
+                && !call.unreadable.contains(at);
+        }
         if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
             next.clear_in_sync();
         }
@@ -335,7 +341,12 @@ impl DiskRecord {
         if self.is_outdated(call) || (is_first && self.may_have_missed_ending(call)) {
             // No owner can say how the move ended. Its destination is not retired, because an
             // operator may want to start the disk from it.
-            next.moving = None;
+            if let Some(job) = next.moving.take()
+                && self.role(job.to.copy) == Some(Role::Incoming)
+                && !call.has_answered(&job.to.host)
+            {
+                next.unheard_destination = Some(job.to);
+            }
         }
     }
 
@@ -464,5 +475,6 @@ impl DiskRecord {
     fn confirm(&mut self, call: &RollCall) {
         self.generation = call.generation;
         self.provisional = None;
+        self.unheard_destination = None;
     }
 }

@@ -1,18 +1,20 @@
 //! A thick image, which has a block for every byte, so that no write to it needs free space.
 //!
-//! The record decides that. The agent says so whenever it has opened a copy, and
-//! [`crate::Volume::provision`] then also makes good any holes that a recovery has punched.
+//! The record decides that. A copy's notes keep the decision, so that its recovery frees no block either.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use super::Image;
 use crate::storage::{Directory, expect_room, is_out_of_space};
-use crate::units::ByteRange;
+use crate::units::{ByteRange, in_memory, pieces};
 
 /// How much one step gives its blocks. Shared blocks are copied, and the copy cannot close meanwhile. It is
 /// a judgement.
 const STEP_BYTES: u64 = 256 << 20;
+/// The free space that no neighbour takes during one call. It is a judgement.
+const SLACK_BYTES: u64 = 64 << 20;
+const WRITE_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Thickness {
@@ -22,16 +24,22 @@ pub(super) struct Thickness {
 }
 
 impl Image {
-    /// Says whether trims must keep their space from now on. This never waits.
+    /// Says whether trims must keep their space from now on. A file in place is left as it is. This never waits.
     pub fn set_thick(&self, is_thick: bool) {
+        let is_thick = is_thick && !self.is_in_place;
         if self.thickness.is_wanted.swap(is_thick, SeqCst) != is_thick {
             self.thickness.provisioned_bytes.store(0, SeqCst);
         }
     }
 
+    /// Whether the image is to be thick.
+    pub(crate) fn is_thick(&self) -> bool {
+        self.thickness.is_wanted.load(SeqCst)
+    }
+
     /// Whether the image is to be thick, and may still have holes.
     pub fn awaits_blocks(&self) -> bool {
-        self.thickness.is_wanted.load(SeqCst) && !self.is_provisioned_to(self.size_bytes())
+        self.is_thick() && !self.is_provisioned_to(self.size_bytes())
     }
 
     pub(super) fn is_provisioned_to(&self, end: u64) -> bool {
@@ -41,14 +49,24 @@ impl Image {
 
     /// Whether a trim would free space in `hole`, such as what the image was given while it was thick.
     pub(super) fn has_spare_blocks(&self, hole: &ByteRange) -> bool {
-        !self.thickness.is_wanted.load(SeqCst) && self.file.takes_space(hole)
+        !self.is_thick() && self.file.takes_space(hole)
     }
 
+    /// XFS zeroes blocks by freeing them and allocating others, which a neighbour on a full drive would take first.
+    /// So there a thick image's zeroes are written.
     pub(super) fn erase(&self, blocks: ByteRange) -> io::Result<()> {
-        match self.thickness.is_wanted.load(SeqCst) {
-            true => self.file.zero_in_place(blocks),
-            false => self.file.punch(blocks),
+        if !self.is_thick() {
+            return self.file.punch(blocks);
+        } else if self.file.free_bytes()? >= SLACK_BYTES {
+            return self.file.zero_in_place(blocks);
         }
+        for data in self.data_in(blocks) {
+            for piece in pieces(data?, WRITE_BYTES_MAX) {
+                let zeroes = vec![0; in_memory(piece.end - piece.start)];
+                self.fill(piece.start, vec![zeroes.into()])?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the next part of the image its blocks. It takes nothing unless all of the rest fits. It blocks.

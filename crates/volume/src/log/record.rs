@@ -55,6 +55,26 @@ impl RecordHeader {
         (self.writes.iter()).map(|write| write.offset..write.offset.saturating_add(write.length))
     }
 
+    /// Returns each trim, and the part of each other write in each block together with its checksum, in order.
+    pub(crate) fn parts(&self) -> Vec<(ByteRange, Option<u32>)> {
+        let (mut parts, mut checksums) = (Vec::new(), self.checksums.iter());
+        for (write, bytes) in self.writes.iter().zip(self.ranges()) {
+            if write.is_trim {
+                parts.push((bytes, None));
+                continue;
+            }
+            let blocks = BlockRange::covering(bytes.clone()).numbers();
+            parts.extend(blocks.zip(&mut checksums).map(|(block, checksum)| {
+                let start = block * BLOCK_BYTES;
+                (
+                    bytes.start.max(start)..bytes.end.min(start + BLOCK_BYTES),
+                    Some(*checksum),
+                )
+            }));
+        }
+        parts
+    }
+
     /// Returns one run for each write.
     pub fn blocks(&self) -> Runs {
         self.ranges().map(BlockRange::covering).collect()

@@ -358,7 +358,7 @@ impl Reserve {
 
 /// Fails unless `bytes` more can be written in `directory`, and leave the headroom free. A copy that is being
 /// made or kept current can wait for space, but the guests of the disks that its host owns cannot.
-pub(crate) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
+pub fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
     let reserve = directory.reserve();
     reserve.overwritten.give_way_to(bytes);
     let free_bytes = directory.free_bytes()?;

@@ -27,6 +27,7 @@
 mod ahead;
 mod backlog;
 mod backpressure;
+pub(crate) mod bare_writes;
 mod batch;
 mod change_index;
 mod cut;

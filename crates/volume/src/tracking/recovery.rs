@@ -13,7 +13,7 @@ use super::change_index::{Entry, RecoveredIndex, file_name};
 use super::refused_writes::{apply_committed, apply_unflushed, was_moving_block};
 use super::replayed_bitmap::ReplayedBitmap;
 use super::write_buffer::{self, Remains};
-use super::{LOG_FILE, old_logs};
+use super::{LOG_FILE, bare_writes, old_logs};
 use crate::error::{Corruption, VolumeError};
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
@@ -211,6 +211,7 @@ pub(crate) fn recover(
     let replay = index.as_ref().ok().map(|(replay, _)| replay);
     let mut records = replay_log(directory, image, state, replay, files)?;
     let (mut replay, mut index) = index?;
+    bare_writes::store(directory, &state.get(), &records)?;
     let headers = records.iter().map(|record| &record.header);
     let logged_bytes = headers
         .map(|it| (it.sequence, it.ranges().collect()))

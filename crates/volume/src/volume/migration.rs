@@ -40,7 +40,7 @@ pub struct Migration {
     directory: Arc<dyn Directory>,
     draft: NewImage,
     size_bytes: u64,
-    /// Whether the file has all of its blocks, so that the draft must get them too.
+    /// Whether the draft must have all of its blocks.
     is_thick: bool,
     /// What this round has yet to copy is `run`, and then the blocks in `later`.
     run: ByteRange,
@@ -71,7 +71,12 @@ impl Migration {
         spare_bytes: u64,
     ) -> io::Result<Self> {
         let size_bytes = volume.size_bytes();
-        let data_bytes = volume.image.allocated_bytes();
+        let mut data_bytes = volume.image.allocated_bytes();
+        let is_preallocated = volume.identity.is_in_place() && data_bytes == size_bytes;
+        let is_thick = is_preallocated || volume.notes.get().provisioning.is_thick();
+        if is_thick {
+            data_bytes = size_bytes;
+        }
         let needed_bytes = data_bytes + spare_bytes + directory.reserve().headroom_bytes();
         directory.reserve().overwritten.give_way_to(needed_bytes);
         let free_bytes = directory.free_bytes()?;
@@ -88,7 +93,7 @@ impl Migration {
             directory: Arc::clone(directory),
             draft: NewImage::create(Arc::clone(directory), draft_name, size_bytes, drive)?,
             size_bytes,
-            is_thick: data_bytes == size_bytes,
+            is_thick,
             run: 0..0,
             later: BlockBitmap::new(0),
         };

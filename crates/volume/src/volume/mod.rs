@@ -9,6 +9,7 @@ pub(crate) mod in_place;
 mod interrupted;
 mod last_write;
 mod migration;
+mod missing_writes;
 mod sequence;
 mod succession;
 mod tails;
@@ -28,6 +29,7 @@ use self::committing::Commits;
 use self::image_file::Fit;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
+pub use self::missing_writes::MissingWrites;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
@@ -211,6 +213,9 @@ impl Volume {
         let mut doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory, &identity, &mut doubt)?);
         let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
+        let notes = NotesFile::open(&directory)?;
+        let is_live = state.get().epochs.validity == Validity::Live;
+        image.set_thick(notes.get().provisioning.is_thick() && is_live);
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
@@ -227,7 +232,6 @@ impl Volume {
             &backpressure,
             doubt.evidence_on_writes(),
         )?;
-        let notes = NotesFile::open(&directory)?;
         if let Some(tracker) = &tracker {
             if doubt.evidence() == FileEvidence::Replaced {
                 // Files that were copied while in use may not fit together either, so no backlog is trusted.

@@ -103,6 +103,8 @@ fn a_file_is_refused_for_as_long_as_another_process_has_it_open_for_writing() ->
         drop(writer_without_locks);
 
         let _reader = File::open(&path)?;
+        let refusal = cluster.refusal(&format!("{} --move", import("db", &path, "ash")))?;
+        ensure!(refusal.contains("in use"), "{refusal}");
         cluster.operate(&import("db", &path, "ash")).map(drop)
     })
 }

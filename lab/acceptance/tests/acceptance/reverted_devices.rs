@@ -199,6 +199,45 @@ fn an_owner_takes_a_flush_that_nobody_has_heard_of_back_from_its_async_standby()
     })
 }
 
+#[test]
+fn an_owner_takes_a_flush_that_nobody_has_heard_of_back_from_its_destination() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        let job = cluster.hold("db", "birch")?;
+        let guest = connect(cluster, "ash", "db")?;
+        // The log has the data of a guest that has flushed lately, unless that writes this much.
+        for offset in (4..12).map(|at| at * MIB) {
+            guest.write(offset, &vec![NEW; 1 << 20])?;
+        }
+        let (image, last) = (
+            std::fs::File::open(cluster.image("db", "birch")?)?,
+            12 * MIB - 512,
+        );
+        wait_until("the destination to have it", TIMEOUT, || {
+            let mut byte = [0];
+            image.read_exact_at(&mut byte, last)?;
+            Ok(byte == [NEW])
+        })?;
+        ash.cut_power(PowerLoss::Total)?;
+        cluster.partition(&["ash"], &["birch"])?;
+        ash.start()?;
+        // The tracker syncs the image every few seconds. If it has just done so, there is nothing to wait for.
+        wait_until("the owner to serve or to say why not", TIMEOUT, || {
+            let command = format!("`tidewater move abort {}`", job.id);
+            let mut alerts = cluster.cli().alerts()?.into_iter();
+            Ok(alerts.any(|it| it.message.contains(&command))
+                || cluster.cli().disk("db")?.epoch > 1)
+        })?;
+        ash.kill();
+        ash.start()?;
+        cluster.heal()?;
+        ensure_served(cluster, "ash", OLD)?;
+        assert_eq!(connect(cluster, "ash", "db")?.read(last, 512)?[0], NEW);
+        Ok(())
+    })
+}
+
 /// The standby could not send the trimmed bytes within the test's limit.
 #[test]
 fn an_owner_takes_a_large_trim_back_from_its_async_standby_without_reading_it() -> Result<()> {

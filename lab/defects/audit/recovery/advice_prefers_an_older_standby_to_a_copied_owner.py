@@ -16,8 +16,9 @@ sh(f'cd {ROOT}/ash && cp -a copies new && rm -r copies && mv new copies')
 up('ash')
 if not CONTROL: up('cedar')
 time.sleep(9); say('alerts'); say('disk show db')
-advice = [found[1] for *_, message in alerts() if (found := re.search(r'`tidewater (disk force-start [^`]*)`', message)) and 'the copy on ash may be the newest' not in message]
-if not advice: verdict(False, '', "the alert says that the owner's copy may be the newest")
+assert any('force-start' in message for *_, message in alerts())
+advice = [found[1] for *_, message in alerts() if (found := re.search(r'`tidewater (disk force-start db --use [a-z]+)`', message))]
+if not advice: verdict(False, '', 'the alert gives no single command')
 say(advice[0]); assert serving('db')
 has = letters(contents('db'))
 verdict(has != 'BAAA', f'the guest had flushed BAAA, which the owner had. The copy that the alert called the newest has {has}', f'the disk has {has}')

@@ -42,7 +42,10 @@ impl Disk {
         let open = move |store: CopyStore| {
             let check = |policy: &ImportPolicy| {
                 let file = policy.open_raw(&path, disk, is_declared_raw)?;
-                is_moved.then(|| file.expect_movable()).transpose()?;
+                if is_moved {
+                    file.expect_movable()?;
+                    file.expect_no_reader()?;
+                }
                 Ok(file)
             };
             let file = store.check_import(&path, check)?;

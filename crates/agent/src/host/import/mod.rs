@@ -42,7 +42,7 @@ pub(crate) enum ImportError {
     #[error("it has {0} bytes; a disk has a multiple of 512, from 512 to 64T")]
     BadSize(u64),
     #[error(
-        "it is in use: another process has locked it or has it open for writing. Shut down the VM \
+        "it is in use: another process has locked it or has it open. Shut down the VM \
          or the program that uses it (`fuser -v FILE` names it), and try again"
     )]
     InUse,
@@ -126,7 +126,7 @@ impl LockedFile {
     }
 
     fn expect_same(&self, time: fn(&fs::Metadata) -> (i64, i64)) -> Result<(), ImportError> {
-        wait_until_unused(&self.file)?;
+        wait_until_unused(|| self.file.other_users())?;
         match time(&self.file.file().metadata()?) == time(&self.opened_as) {
             true => Ok(()),
             false => Err(ImportError::Changed),
@@ -144,6 +144,11 @@ impl RawFile {
                 .map_err(|error| ImportError::NotMovable(error.into()))?;
         }
         self.expect_one_link()
+    }
+
+    /// Fails if the file is open anywhere else, even in this process. A reader could reopen it for writing.
+    pub(crate) fn expect_no_reader(&self) -> Result<(), ImportError> {
+        wait_until_unused(|| self.file.file.other_readers()).map(drop)
     }
 
     fn expect_one_link(&self) -> Result<(), ImportError> {
@@ -216,7 +221,7 @@ impl ImportPolicy<'_> {
         if let Some(copy) = self.copy_in(&file.file().metadata()?) {
             return Err(ImportError::AlreadyImported(copy.name.clone()));
         }
-        let users = wait_until_unused(&file)?;
+        let users = wait_until_unused(|| file.other_users())?;
         if users != OtherUsers::None {
             tracing::warn!(
                 path = %path.display(),
@@ -251,10 +256,12 @@ fn check_size(size_bytes: u64) -> Result<(), ImportError> {
     Ok(())
 }
 
-fn wait_until_unused(image: &ImportedFile) -> Result<OtherUsers, ImportError> {
+fn wait_until_unused(
+    users: impl Fn() -> io::Result<OtherUsers>,
+) -> Result<OtherUsers, ImportError> {
     let deadline = Instant::now() + CLOSE_TIMEOUT;
     loop {
-        match image.other_users()? {
+        match users()? {
             OtherUsers::Some if Instant::now() >= deadline => return Err(ImportError::InUse),
             OtherUsers::Some => thread::sleep(CLOSE_POLL_INTERVAL),
             users => return Ok(users),

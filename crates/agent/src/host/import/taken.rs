@@ -75,6 +75,9 @@ fn take(file: &RawFile, directory: &Path, copy: CopyId, is_image: bool) -> Resul
         return Err(ImportError::Changed);
     }
     file.expect_one_link()?;
+    if is_image {
+        file.expect_no_reader()?;
+    }
     file.file.expect_unwritten()
 }
 

@@ -117,17 +117,26 @@ impl ImportedFile {
     /// Finds out whether anything has locked the file or has it open for writing. This descriptor
     /// counts too, so it must come from [`ImportedFile::open_read_only`].
     pub fn other_users(&self) -> io::Result<OtherUsers> {
+        self.users_against(libc::F_RDLCK)
+    }
+
+    /// Like [`ImportedFile::other_users`], but those that only read count too.
+    pub fn other_readers(&self) -> io::Result<OtherUsers> {
+        self.users_against(libc::F_WRLCK)
+    }
+
+    fn users_against(&self, lease: libc::c_int) -> io::Result<OtherUsers> {
         if is_locked_by_another(&self.0, 0..i64::MAX)? {
             return Ok(OtherUsers::Some);
         }
         if NETWORK_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(&self.0)?.f_type) {
             return Ok(OtherUsers::Unknown);
         }
-        // The kernel grants a read lease only on a file that nothing has open for writing. If a
-        // program opens it for writing during the lease, the holder gets a signal. The default,
+        // The kernel grants a read lease only on a file that nothing has open for writing, and a write lease only
+        // on one that nothing else has open. If a program breaks the lease, the holder gets a signal. The default,
         // SIGIO, would end this process, whereas SIGURG is ignored.
         fcntl(&self.0, F_SETSIG, libc::SIGURG)?;
-        match fcntl(&self.0, libc::F_SETLEASE, libc::F_RDLCK) {
+        match fcntl(&self.0, libc::F_SETLEASE, lease) {
             Ok(()) => fcntl(&self.0, libc::F_SETLEASE, libc::F_UNLCK).map(|()| OtherUsers::None),
             Err(error) => match error.raw_os_error() {
                 Some(libc::EAGAIN) => Ok(OtherUsers::Some),

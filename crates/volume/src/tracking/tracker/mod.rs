@@ -273,7 +273,12 @@ impl Tracker {
 
 /// What is left behind is ignored, and is started over when tracking next starts.
 fn remove_files(directory: &dyn Directory) {
-    let names = [file_name(0), file_name(1), LOG_FILE.into()];
+    let names = [
+        file_name(0),
+        file_name(1),
+        LOG_FILE.into(),
+        super::bare_writes::FILE.into(),
+    ];
     let removals = names.iter().map(|name| directory.remove(name));
     for error in removals
         .chain([directory.memory().remove(Piece::Writes)])
