@@ -16,7 +16,7 @@ A stale copy that is out of reach counts with the most that it may hold, so the 
 
 ## Test
 
-`a_new_leader_does_not_recover_past_a_former_owner_that_is_down` in `crates/controller/tests/api/lost_owners.rs`.
+The story of the same name.
 
 ## Cost
 

@@ -12,12 +12,14 @@ A copy counted as given up if any disk had ever been recovered from its id.
 
 ## Fix
 
-That exception is gone. It also took the recovered disk to be sound without asking.
+A retired copy names the disk that was recovered from it, and counts as given up only while nothing is known against that disk.
+
+The first fix removed the exception. That left an alert after every recovery that its advice had led to, and two tests said so.
 
 ## Test
 
-`a_deletion_keeps_a_copy_that_was_recovered_before_its_last_writes` in `crates/controller/tests/api/lost_owners.rs`.
+The story of the same name.
 
 ## Cost
 
-After a recovery from a stale copy and the deletion of its disk, that copy is kept until `disk discard-copy`.
+The record has one more optional field.

@@ -72,6 +72,9 @@ pub struct Report {
     /// copy has put an adopted guest on storage that its stored definition does not name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub bypassed: BTreeSet<DiskName>,
+    /// The disks that lack those writes because the stored definition has them under an overlay.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub under_overlays: BTreeSet<DiskName>,
     /// Whether the service is stopping, and so sees no further change. Only a controller of version 10 reads this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_last: bool,

@@ -17,8 +17,8 @@ use crate::deferred::Deferred;
 use crate::handovers::{self, Arrival, Unloaded};
 use crate::metadata::REFUSAL;
 use crate::virsh::Outcome;
-use crate::xml::{DomainXml, Source};
-use crate::{ends, lives, stamps};
+use crate::xml::{DomainXml, Nvram, Source};
+use crate::{ends, lives, stamps, variables};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -142,6 +142,12 @@ async fn attach(
     if request.is_migration {
         lives::forget(host, vm);
         handovers::end_trust(host, vm).map_err(refused)?;
+        if let Some(Nvram::File(path)) = &xml.nvram {
+            let brought = timeout(PATIENCE, variables::bring(&client, &host.name, vm, path)).await;
+            brought
+                .unwrap_or(Err("no controller has sent its UEFI variables".to_owned()))
+                .map_err(refused)?;
+        }
     }
     if !is_start {
         let text = edited.unwrap_or(xml.text);
@@ -330,15 +336,19 @@ mod tests {
     const ON_OVERLAY: &str = "type='file'><source file='/images/overlay.qcow2'/>";
     const ON_VHOST_USER: &str = "type='vhostuser'><source type='unix' path='/vhost/web-vda.sock'/>";
 
+    fn host(directory: &tempfile::TempDir) -> Host {
+        Host {
+            name: "ash".parse().unwrap(),
+            vhost_dir: "/vhost".into(),
+            run_dir: directory.path().join("run"),
+            state_dir: directory.path().join("state"),
+        }
+    }
+
     /// Runs the hook for an adopted domain with this `disk`, and returns its refusal if it has one.
     async fn hook(directory: &tempfile::TempDir, operation: &str, disk: &str) -> String {
         let config = HookConfig {
-            host: Host {
-                name: "ash".parse().unwrap(),
-                vhost_dir: "/vhost".into(),
-                run_dir: directory.path().join("run"),
-                state_dir: directory.path().join("state"),
-            },
+            host: host(directory),
             domain: "web".to_owned(),
             operation: operation.to_owned(),
             rest: Vec::new(),
@@ -363,6 +373,18 @@ mod tests {
             hook(&directory, "stopped", ON_VHOST_USER).await;
         }
         assert_eq!(hook(&directory, "prepare", ON_OVERLAY).await, "");
+    }
+
+    #[tokio::test]
+    async fn an_overlay_is_not_to_be_copied_once_its_vm_has_gone_on_without_it() {
+        let directory = tempfile::tempdir().unwrap();
+        hook(&directory, "stopped", ON_OVERLAY).await;
+        bypass::note_departure(&host(&directory), &"web-vda".parse().unwrap()).unwrap();
+        let refusal = hook(&directory, "prepare", ON_VHOST_USER).await;
+        assert!(
+            refusal.contains("would corrupt") && !refusal.contains("Copy"),
+            "{refusal}"
+        );
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use crate::config::Host;
+use crate::ends;
 use crate::marks::{Mark, names_in};
 
 const DIRECTORY: &str = "running";
@@ -16,6 +17,17 @@ const DIRECTORY: &str = "running";
 pub(crate) fn note_start(host: &Host, vm: &str) {
     let mut marks = [&host.run_dir, &host.state_dir].into_iter();
     let _unnoted = marks.try_for_each(|it| Mark(it.join(DIRECTORY).join(vm)).set(""));
+}
+
+/// Notes a guest that has got its first disk since it started, or that started under an earlier version.
+pub(crate) fn note_guest(host: &Host, vm: &str) {
+    if !host.run_dir.join(DIRECTORY).join(vm).exists() && ends::hypervisor(vm).is_some() {
+        note_start(host, vm);
+        // The hook may have looked for the note just before it was made.
+        if ends::hypervisor(vm).is_none() {
+            note_end(host, vm);
+        }
+    }
 }
 
 /// Notes that libvirt has released `vm`. It also does so after a start that has failed, which changes nothing.

@@ -46,8 +46,13 @@ pub(crate) fn tie_while_off(vm: &str, xml: &DomainXml, is_saved: bool) -> Option
     let state = is_saved.then_some("saved memory").or(xml.local_state)?;
     Some(format!(
         "it is shut off, and has {state} on its host, which libvirt would leave behind. Start it \
-         with `virsh start {vm}`"
+         with `virsh start {vm}`, or with `virsh restore` if it was saved to a file"
     ))
+}
+
+/// Whether `path` exists, on a file system that no other host has.
+pub(crate) fn is_local(path: &std::path::Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| LOCAL_FILE_SYSTEMS.contains(&it.f_type))
 }
 
 /// What the XML of an active domain shows.
@@ -86,10 +91,7 @@ pub(crate) async fn examine(
     }
     let overrides = |it: &String| it.starts_with("--copy-storage") || it == "--unsafe";
     for (path, must_be_shared) in found.files {
-        let is_local = |path: &str| {
-            rustix::fs::statfs(path).is_ok_and(|it| LOCAL_FILE_SYSTEMS.contains(&it.f_type))
-        };
-        if ask_about(&path, is_local).await != Some(true) {
+        if ask_about(&path, |it| is_local(it.as_ref())).await != Some(true) {
             continue;
         } else if !must_be_shared {
             mobility.prerequisites.push(Prerequisite::File(path));

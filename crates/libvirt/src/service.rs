@@ -147,6 +147,13 @@ impl Service {
                     &self.virsh,
                     &self.config.host.vhost_dir,
                     &self.config.migrate_options,
+                    |vm| {
+                        handovers::has_good_memory(
+                            &self.config.host,
+                            vm,
+                            &self.orders.borrow().latest,
+                        )
+                    },
                 )
                 .await
             {
@@ -164,6 +171,8 @@ impl Service {
             report.bypassed.extend(bypassed.cloned());
             report.on_vhost_user = survey.on_vhost_user();
             report.on_nbd = survey.on_nbd();
+            report.under_overlays = survey.under_overlays();
+            (survey.guests()).for_each(|vm| lives::note_guest(&self.config.host, vm));
             report.guest_disks = survey.guest_disks(&self.config.host);
             let definitions = survey.definitions();
             let vouched = definitions

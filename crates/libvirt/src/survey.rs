@@ -63,19 +63,28 @@ impl Known {
 }
 
 impl Survey {
-    /// Asks libvirt for its domains. One whose definition cannot be read does not hide the others.
+    /// Asks libvirt for its domains. One whose definition cannot be read does not hide the others. `has_memory` says
+    /// whether a domain has memory in a file, of which libvirt knows nothing.
     pub(crate) async fn take(
         &mut self,
         virsh: &Virsh,
         vhost_dir: &Path,
         migrate_options: &[String],
+        has_memory: impl Fn(&str) -> bool,
     ) -> Outcome<BTreeMap<String, Domain>> {
         let listing = virsh.list().await?;
         let autostarted = virsh.names("--autostart").await?;
-        let saved = match listing.values().all(|listed| listed.state.is_active()) {
+        let mut saved = match listing.values().all(|listed| listed.state.is_active()) {
             true => BTreeSet::new(),
             false => virsh.names("--with-managed-save").await?,
         };
+        let inactive = listing.iter().filter(|(_, it)| !it.state.is_active());
+        saved.extend(
+            inactive
+                .map(|(vm, _)| vm)
+                .filter(|vm| has_memory(vm))
+                .cloned(),
+        );
         (self.0).retain(|vm, known| {
             listing
                 .get(vm)
@@ -170,6 +179,18 @@ impl Survey {
             (disks != stored).then(|| (vm.clone(), Vec::from_iter(disks)))
         });
         differing.collect()
+    }
+
+    /// The disks that the stored definitions have under overlays.
+    pub(crate) fn under_overlays(&self) -> BTreeSet<DiskName> {
+        let stored = self.0.values().flat_map(|known| &known.xml);
+        stored.flat_map(|xml| xml.under_overlays.clone()).collect()
+    }
+
+    /// The active domains that have any of Tidewater's disks.
+    pub(crate) fn guests(&self) -> impl Iterator<Item = &String> {
+        let has_disks = |known: &Known| known.running_disks.iter().flatten().next().is_some();
+        (self.0.iter()).filter_map(move |(vm, known)| has_disks(known).then_some(vm))
     }
 
     /// What the active domains need of their destinations.

@@ -1,4 +1,4 @@
-//! Copies a domain's UEFI variables to its definition in the registry, and back to a file after a failover.
+//! Copies a domain's UEFI variables to its definition in the registry, and back to a file on its next host.
 //!
 //! The variables hold the guest's boot entries and its keys for Secure Boot. Their file is mostly empty, so it
 //! compresses to a few KiB.
@@ -11,7 +11,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidewater_api::libvirt::Definition;
+use tidewater_api::{Client, ClientError};
+use tidewater_ownership::HostName;
 
+use crate::mobility::is_local;
 use crate::virsh::Outcome;
 use crate::xml::Nvram;
 
@@ -98,6 +101,27 @@ fn pack(path: &Path) -> io::Result<String> {
 
 fn zstd_error(code: usize) -> io::Error {
     io::Error::other(zstd_safe::get_error_name(code))
+}
+
+/// Gives the file at `path` the registry's variables of `vm`, which is about to migrate to `host`. QEMU writes those
+/// that it receives only once the guest runs again, and a paused guest may never do so.
+pub(crate) async fn bring(client: &Client, host: &HostName, vm: &str, path: &Path) -> Outcome<()> {
+    // The source is using a file that both hosts share.
+    if !path
+        .ancestors()
+        .find(|it| it.exists())
+        .is_some_and(is_local)
+    {
+        return Ok(());
+    }
+    match client.definition(host, vm).await {
+        Ok(Definition {
+            variables: Some(packed),
+            ..
+        }) if !packed.is_empty() => restore(path, &packed),
+        Err(ClientError::Unknown(why)) => Err(why),
+        _ => Ok(()),
+    }
 }
 
 /// Durably gives the file at `path` the variables that are `packed`. If there are none, it leaves no file, and

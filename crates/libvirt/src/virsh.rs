@@ -286,7 +286,7 @@ mod tests {
     #[tokio::test]
     async fn no_single_domain_fails_a_survey() {
         let domains = Survey::default()
-            .take(&virsh(), Path::new("/vhost"), &[])
+            .take(&virsh(), Path::new("/vhost"), &[], |_| false)
             .await
             .unwrap();
         assert_eq!(domains["büro"].state, DomainState::Paused);

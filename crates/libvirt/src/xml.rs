@@ -30,6 +30,8 @@ pub(crate) struct DomainXml {
     pub memory_bytes: u64,
     pub vcpus: Option<u32>,
     pub disks: Vec<(DiskName, Source)>,
+    /// The disks that lie under a writable overlay, and so get none of the guest's writes.
+    pub under_overlays: Vec<DiskName>,
     /// Something that the domain keeps on its host. A live migration carries that over or is refused, but
     /// one of a domain that is shut off leaves it behind.
     pub local_state: Option<&'static str>,
@@ -93,6 +95,13 @@ impl DomainXml {
             vcpus: children(domain, "vcpu")
                 .find_map(|it| it.attribute("current").or(it.text())?.trim().parse().ok()),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
+            under_overlays: (disks().filter(|disk| is_writable(*disk)))
+                .flat_map(|disk| {
+                    disk.descendants()
+                        .filter(|it| it.has_tag_name("backingStore"))
+                })
+                .filter_map(|layer| Some(source(layer, vhost_dir)?.0))
+                .collect(),
             has_foreign_storage: has_raw_drive || foreign().next().is_some(),
             formatted_disk: (disks().filter(|disk| has_format(*disk)))
                 .find_map(|disk| Some(source(disk, vhost_dir)?.0)),

@@ -140,10 +140,10 @@ impl LocalCopy {
             .or_else(|| self.stale_role_error(state).map(of(FaultKind::Stale)))
     }
 
-    /// This blocks, as do the next two.
+    /// This blocks, as do the next three.
     fn look_again(&self) {
         let findings = &self.findings;
-        (findings.is_deleted).store(self.volume.is_image_deleted(), SeqCst);
+        self.look_at_image();
         if let Err(error) = self.volume.accept_new_attributes() {
             tracing::debug!(%error, "after a power cut, a copy's files may be taken for restored ones");
         }
@@ -155,7 +155,15 @@ impl LocalCopy {
 
     fn look_for_damage(&self) {
         self.volume.unreadable().recheck(self.volume.image());
-        (self.findings.is_deleted).store(self.volume.is_image_deleted(), SeqCst);
+        self.look_at_image();
+    }
+
+    fn look_at_image(&self) {
+        let is_deleted = self.volume.is_image_deleted();
+        self.findings.is_deleted.store(is_deleted, SeqCst);
+        if !is_deleted && let Err(error) = self.volume.image().check_length() {
+            tracing::debug!(%error, "an image may have been cut short");
+        }
     }
 
     fn probe_drive(&self) {

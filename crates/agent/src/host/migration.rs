@@ -266,7 +266,12 @@ impl Disk {
                 ));
             } else if is_short && self.may_reopen(copy).await {
                 let _busy = self.busy.lock().await;
-                if self.may_migrate(copy, goal) {
+                let volume = Arc::clone(&copy.volume);
+                if goal != Goal::OwnImage && unblock(move || volume.is_image_deleted()).await {
+                    break Err(io::Error::other(
+                        "its files have been deleted, so only a move to another host can save it",
+                    ));
+                } else if self.may_migrate(copy, goal) {
                     return self.finish_migration(copy, migration, to).await;
                 }
             } else if is_short {
@@ -385,14 +390,17 @@ impl Disk {
         };
         let migration = to.run(complete).await?;
         let usable = to.expect_usable();
-        if usable.is_err() || self.goal(old) != Some(to.goal) {
-            to.give_up(migration);
-            return usable;
-        }
         let on_source = |step: fn(&LocalCopy) -> io::Result<()>| {
             let copy = Arc::clone(old);
             unblock(move || step(&copy))
         };
+        if usable.is_err() || self.goal(old) != Some(to.goal) {
+            to.give_up(migration);
+            if on_source(|copy| copy.drive.probe()).await.is_err() {
+                to.store.drive.set_held(old.id(), true);
+            }
+            return usable;
+        }
         let mut result = on_source(relocation::commit).await;
         if result.is_ok() {
             let copy = Arc::clone(old);

@@ -6,8 +6,8 @@
 //! 1. The new directory is *marked* before it gets any other file, and loses the mark before it is first opened.
 //!    So a marked directory has no write that the old one lacks.
 //! 2. It gets its identity last. Then the old directory loses its own, which *commits* the relocation.
-//! 3. A marked directory is deleted if another has the copy's identity. It is opened only if no drive that might
-//!    have one is missing.
+//! 3. A marked directory is deleted if another has the copy's identity, on a drive that answers. It is opened only
+//!    if no drive that might have one is missing.
 //! 4. The new drive *holds* the copy only once it has answered after the commit. Until then nothing else looks at
 //!    that drive for the copy, and the old directory takes its identity back if the drive is lost.
 
@@ -20,7 +20,7 @@ use std::{fs, io};
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::CopyId;
 use tidewater_volume::storage::{
-    Directory, LocalDirectory, OVERWRITTEN_FILES, Slot, data_in, expect_room,
+    Directory, LocalDirectory, OVERWRITTEN_FILES, data_in, expect_room,
 };
 use tidewater_volume::{IDENTITY_FILE, Migration, Volume, crash, pieces};
 
@@ -35,6 +35,8 @@ const MARK_FILE: &str = "arriving";
 /// The identity is copied to this name, and then renamed. No other file is, because a state file that has been
 /// renamed looks as if it had been put back from a backup.
 const PART_FILE: &str = "arriving.part";
+/// The old directory keeps its identity under this name, from the commit until the new one is opened.
+const DEPARTED_FILE: &str = "departed";
 /// An owner's guest waits while the files beside its image are copied, so they may take no more than this. They
 /// usually take a few megabytes. It is a judgement.
 const OWNERS_FILES_BYTES_MAX: u64 = 256 << 20;
@@ -137,7 +139,9 @@ fn has_replaced_blocks(name: &OsStr) -> bool {
 
 /// Commits a relocation that is complete. After an error either directory may be the copy.
 pub(super) fn commit(copy: &LocalCopy) -> io::Result<()> {
-    Volume::erase_identity(&LocalDirectory(copy_directory(&copy.drive.path, copy.id())))
+    let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
+    old.rename(Path::new(IDENTITY_FILE), Path::new(DEPARTED_FILE))?;
+    Volume::erase_identity(&old)
 }
 
 /// Makes the new directory of a committed relocation ready to be opened.
@@ -150,8 +154,15 @@ pub(super) fn confirm(copy: &LocalCopy, to: &CopyStore, migration: &Migration) -
 
 /// Undoes [`commit`]. The new directory must still be marked.
 pub(super) fn take_back(copy: &LocalCopy) -> io::Result<()> {
-    let old = (copy.drive).with_reserve(copy_directory(&copy.drive.path, copy.id()));
-    Slot::create(&*old, Path::new(IDENTITY_FILE), copy.volume.identity()).map(drop)
+    restore_identity(&copy.drive, copy.id())
+}
+
+fn restore_identity(drive: &Drive, copy: CopyId) -> io::Result<()> {
+    let old = LocalDirectory(copy_directory(&drive.path, copy));
+    if !old.0.join(IDENTITY_FILE).try_exists()? {
+        old.rename(Path::new(DEPARTED_FILE), Path::new(IDENTITY_FILE))?;
+    }
+    old.sync()
 }
 
 /// The files of `copy` beside its image, its identity and its replaced blocks, each with its space.
@@ -249,6 +260,9 @@ pub(super) fn settle(
     if let Some(winner) = winner(&found) {
         if found[winner].is_marked {
             context.drives.expect_none_missing()?;
+        } else if found.iter().any(|it| it.is_marked && it.has_identity) {
+            // The kernel's cache may show an identity on a drive that has died.
+            holders[winner].probe()?;
         }
         for (loser, drive) in holders
             .iter()
@@ -256,6 +270,9 @@ pub(super) fn settle(
             .filter(|(index, _)| *index != winner)
         {
             if found[winner].is_marked {
+                // The deletion makes this durable first.
+                LocalDirectory(copy_directory(&drive.path, copy))
+                    .remove(Path::new(DEPARTED_FILE))?;
                 CopyStore::new(context, drive).delete(copy)?;
             } else if found[loser].is_marked {
                 if let Err(error) = CopyStore::new(context, drive).delete(copy) {
@@ -273,6 +290,13 @@ pub(super) fn settle(
             directory.remove(Path::new(MARK_FILE))?;
             directory.sync()?;
         }
+    } else if let [drive] = &holders[..]
+        && copy_directory(&drive.path, copy)
+            .join(DEPARTED_FILE)
+            .try_exists()?
+    {
+        context.drives.expect_none_missing()?;
+        restore_identity(drive, copy)?;
     }
     Ok(context.drives.locate(copy)?)
 }

@@ -7,6 +7,7 @@ use tidewater_api::CopyRole;
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, KeepReason};
 
+use super::dropped::unheard_discards;
 use super::remains::{Condition, Remnant, remains};
 use crate::changes::keep;
 use crate::cluster::Cluster;
@@ -51,14 +52,22 @@ pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord, is_owner_away: bo
 }
 
 /// The copies that may hold more than any which the operator knowingly gives up, and than any which is kept.
-/// The operator knows of an owner that could serve, and of the standbys.
+/// The operator knows of an owner that could serve, of the standbys, and of the stale copies that have been recovered.
 fn unique_copies<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     is_owner_away: bool,
 ) -> Vec<&'a CopyLocation> {
-    let is_given_up =
-        |it: &Remnant| it.role == CopyRole::Standby && it.condition != Condition::Unopened;
+    let is_given_up = |it: &Remnant| {
+        let new = (record.retired_copy(it.location.copy))
+            .and_then(|old| cluster.catalog.disks.get(&old.recovered_as?));
+        let was_recovered = new.is_some_and(|new| {
+            !new.deleted
+                && new.epoch > Epoch::UNINITIALIZED
+                && super::owner_flaw(cluster, new).is_none()
+        });
+        (it.role == CopyRole::Standby && it.condition != Condition::Unopened) || was_recovered
+    };
     let (mut known, others): (Vec<_>, Vec<_>) =
         (remains(cluster, record).into_iter()).partition(|it| it.is_kept || is_given_up(it));
     if crate::standbys::check_failover(cluster, record).is_ok() {
@@ -75,6 +84,13 @@ fn unique_copies<'a>(
             unique.push(other.location);
             known.push(other);
         }
+    }
+    if owner.is_none()
+        && !known
+            .iter()
+            .any(|it| it.condition == Condition::Whole && it.is_reachable)
+    {
+        unique.extend(unheard_discards(cluster, record).map(|old| &old.location));
     }
     unique
 }

@@ -36,6 +36,44 @@ pub(super) fn keep_dropped_replicas(
         .collect()
 }
 
+/// The changes that keep the image from which a newly kept replica was to be made, if its host may not have done so.
+pub(super) fn keep_unused_seeds(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let is_newly_kept = |at: &&CopyLocation| after.keep_reason(at.copy).is_some();
+    let has_kept_heir = |old: &&Retired| {
+        before
+            .replicas()
+            .filter(is_newly_kept)
+            .any(|at| at.host == old.location.host)
+    };
+    let seeds = unheard_discards(cluster, before).filter(has_kept_heir);
+    Vec::from_iter(seeds.map(|old| {
+        keep(
+            &old.location,
+            old.owned.unwrap_or(before.epoch),
+            KeepReason::AheadOfOwner,
+        )
+    }))
+}
+
+/// The whole copies that have been discarded, and whose hosts may not have heard of that.
+pub(super) fn unheard_discards<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a Retired> {
+    record.retired.iter().filter(|old| {
+        let host = &old.location.host;
+        old.discard
+            && old.kept.is_none()
+            && !old.is_abandoned()
+            && cluster.catalog.hosts.contains_key(host)
+            && !cluster.is_up(host)
+    })
+}
+
 /// Whether the replica has been reported with any data, or its host cannot tell.
 pub(super) fn may_hold_data(cluster: &Cluster, replica: &CopyLocation) -> bool {
     let has_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;

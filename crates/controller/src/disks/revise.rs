@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
 
-use super::dropped::{keep_dropped_replicas, spare_unused_seeds};
+use super::dropped::{keep_dropped_replicas, keep_unused_seeds, spare_unused_seeds};
 use super::guests::note_abandoned_hosts;
 use super::survivor::expect_survivors;
 use crate::checks::{expect_no_patch, expect_settled};
@@ -62,6 +62,7 @@ pub(crate) fn revise_within(
 
     let after = outcome(&changes)?;
     changes.extend(spare_unused_seeds(cluster, record, &after));
+    changes.extend(keep_unused_seeds(cluster, record, &after));
     changes.extend(discard_prepared_copies(record, &after));
     changes.extend(note_abandoned_hosts(cluster, record, &after));
 

@@ -15,6 +15,8 @@ pub(crate) const LIBVIRT_UP_SECONDS: Seconds = 10.0;
 #[derive(Debug)]
 pub(crate) struct LibvirtStatus {
     pub report: Report,
+    /// When the report first arrived.
+    pub since: Seconds,
     /// When the report last arrived. Most reports repeat the one before, and this lock lets them be
     /// noted without the write lock on the whole state.
     received: Mutex<Seconds>,
@@ -23,7 +25,11 @@ pub(crate) struct LibvirtStatus {
 impl LibvirtStatus {
     pub(crate) fn new(report: Report, now: Seconds) -> Self {
         let received = Mutex::new(now);
-        Self { report, received }
+        Self {
+            report,
+            since: now,
+            received,
+        }
     }
 
     /// Notes that `report` has arrived, unless it has news. Returns whether that was all there was to do.

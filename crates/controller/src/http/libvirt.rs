@@ -344,7 +344,9 @@ async fn show_definition(
         ))
     };
     let check = |cluster: &Cluster| {
-        let entry = resident(cluster, &host, &vm)?;
+        let arriving = (cluster.catalog.machines.get(&vm))
+            .filter(|it| it.migration.as_ref().is_some_and(|it| it.to == host));
+        let entry = arriving.map_or_else(|| resident(cluster, &host, &vm), Ok)?;
         if let Some(bypass) = entry.bypass() {
             return Err(ApiError::not_found(format!(
                 "the registry's definition of {vm} is out of date, because {bypass}. To start it \

@@ -153,6 +153,7 @@ pub(crate) fn record_unknown_disk(
             was_found: true,
             stopped_first: false,
             is_awaited: false,
+            recovered_as: None,
             is_tracked: false,
             successor: None,
         });

@@ -120,6 +120,9 @@ pub(crate) struct Tombstone {
     pub at: Timestamp,
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
+    /// See [`DiskRecord::was_deleted_in_doubt`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_in_doubt: bool,
     /// Version 9 has stored this, and nothing uses it any more.
     #[serde(default, skip_serializing)]
     #[expect(dead_code, reason = "it only lets an older entry be read")]
@@ -132,6 +135,7 @@ impl Tombstone {
         Self {
             at: Timestamp::now(),
             last_owner,
+            was_in_doubt: record.was_deleted_in_doubt,
             next_mark: Ignored,
         }
     }
@@ -141,7 +145,9 @@ impl Tombstone {
     pub(crate) fn covers(&self, copy: &CopyReport) -> bool {
         let won = copy.epochs.won;
         let (owner, since) = self.last_owner;
-        copy.copy == owner || (copy.kept.is_none() && (won == Epoch::UNINITIALIZED || won < since))
+        let is_older = won == Epoch::UNINITIALIZED || won < since;
+        let was_overlooked = self.was_in_doubt && copy.furthest > Default::default();
+        copy.copy == owner || (copy.kept.is_none() && is_older && !was_overlooked)
     }
 }
 

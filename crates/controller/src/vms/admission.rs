@@ -133,7 +133,7 @@ pub(crate) fn admit(
         }
         boot(cluster, &mut next, vm, host);
         // The service has yet to store the definition that is booted, and the one before names other disks.
-        if !request.is_restore && entry.is_some_and(|it| !next.disks.is_subset(&it.disks)) {
+        if !request.is_restore && entry.is_some_and(|it| next.disks != it.disks) {
             next.definition = None;
         }
         // libvirt does not tell the hook whether the memory is that of a paused guest.
@@ -462,7 +462,7 @@ fn expect_unused(
         return Err(ApiError::conflict(format!(
             "{disk} lacks its guest's latest writes, because a snapshot or a block copy has put that guest on \
              other storage on {other}. The note bypassed/{disk} in the state directory of tidewater-libvirt \
-             there names it. Copy those writes to {disk}, and remove the note"
+             there names it. Copy those writes to {disk} unless a guest has used that since, and remove the note"
         )));
     }
     let entry = cluster.catalog.machines.get(vm);
@@ -474,7 +474,8 @@ fn expect_unused(
         ),
         (Some(domain), _) if domain.is_saved => format!(
             "{vm} has saved its memory on {other}. Start it there, or first discard that memory with \
-             `virsh managedsave-remove {vm}`"
+             `virsh managedsave-remove {vm}`. If it was saved to a file, restore that, or remove saved/{vm} in the \
+             state directory of tidewater-libvirt there"
         ),
         (_, Some(disk)) if was_running && cluster.libvirt(other).is_none() => format!(
             "{vm} is already running on {other}, as far as is known without its libvirt service, and a \

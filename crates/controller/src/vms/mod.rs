@@ -15,6 +15,7 @@
 
 mod admission;
 mod adoption;
+mod contents;
 mod input;
 mod libvirt_orders;
 mod migration;
@@ -31,6 +32,7 @@ pub(crate) use adoption::{
     begin_adoption, cancel_adoption, expect_adoptable, expect_not_being_adopted, note_switches,
     unconfirmed_switch,
 };
+pub(crate) use contents::why_guest_differs;
 pub(crate) use input::MachineInput;
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};
 pub(crate) use migration::{is_called_off, start_migration};

@@ -92,18 +92,18 @@ pub(crate) fn forget_machine(cluster: &Cluster, vm: &str) -> RegistryUpdate {
 /// Whether the guest of `domain` runs, or would but for a fault. One that has ended with its host is started again if
 /// it is marked for autostart, or by the failover of a host that has come back without its agent.
 fn should_run(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> bool {
-    let is_due = |report: &Report| {
+    let is_due = |report: &Report, since| {
         let is_interrupted = entry.is_running && report.interrupted.contains(vm);
         match domain.autostart || entry.settling.is_some_and(|it| it.autostart) {
             true => is_interrupted || report.deferred.contains(vm),
-            false => is_interrupted && !cluster.is_up(&entry.host),
+            false => is_interrupted && !cluster.has_reported_since(&entry.host, since),
         }
     };
     domain.state.is_active()
         || (!domain.is_saved
             && cluster
                 .libvirt(&entry.host)
-                .is_some_and(|it| is_due(&it.report)))
+                .is_some_and(|it| is_due(&it.report, it.since)))
 }
 
 /// The value of [`VmEntry::is_unwatched`] for a `domain` in `report`.

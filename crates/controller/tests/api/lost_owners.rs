@@ -1,6 +1,6 @@
 //! Tests of what is shown and kept of a disk whose owner is lost.
 
-use tidewater_api::{AlertKind, CopyRole, DiscardOptions, DiskCopy, MoveState, RecoverDisk};
+use tidewater_api::{AlertKind, CopyRole, DiscardOptions, DiskCopy, MoveState};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
@@ -13,9 +13,7 @@ on_both_registries! {
     a_deletion_keeps_nothing_of_an_owner_that_answers,
     a_seed_on_a_silent_host_is_spared_when_the_owner_goes_down,
     a_seed_is_spared_when_its_owner_is_waived,
-    a_deletion_keeps_a_copy_that_was_recovered_before_its_last_writes,
     a_deletion_keeps_the_destination_of_a_move_that_a_waiver_has_ended,
-    a_new_leader_does_not_recover_past_a_former_owner_that_is_down,
     a_discard_that_may_mean_a_stale_copy_spares_the_kept_one,
 }
 
@@ -136,31 +134,6 @@ async fn a_discard_that_may_mean_a_stale_copy_spares_the_kept_one(mut cluster: C
     assert_eq!(cluster.stored_record("db").await.kept_copies().count(), 0);
 }
 
-fn recovery() -> RecoverDisk {
-    RecoverDisk {
-        new_name: name("new"),
-        from: None,
-    }
-}
-
-async fn a_deletion_keeps_a_copy_that_was_recovered_before_its_last_writes(mut cluster: Cluster) {
-    let disk = cluster.create("db", "ash").await;
-    cluster.protect("db", Some("birch"), false).await;
-    cluster
-        .client
-        .recover_disk(&disk.name, &recovery())
-        .await
-        .unwrap();
-    cluster.until_served_by("new", "birch").await;
-    cluster.hand_over("db", "birch").await;
-    cluster.client.remove_standby(&disk.name).await.unwrap();
-    cluster.hand_over("db", "beech").await;
-    cluster.agent("beech").revert(Default::default()).await;
-    until(async || cluster.alert(AlertKind::CopyMissing).await).await;
-    cluster.client.delete_disk(&disk.name).await.unwrap();
-    assert_eq!(keepers(&cluster, disk.id).await, ["birch"]);
-}
-
 async fn a_deletion_keeps_the_destination_of_a_move_that_a_waiver_has_ended(mut cluster: Cluster) {
     let disk = cluster.create("db", "ash").await;
     let mut request = move_to("db", "birch");
@@ -184,22 +157,6 @@ async fn a_deletion_keeps_the_destination_of_a_move_that_a_waiver_has_ended(mut 
     .await;
     cluster.client.delete_disk(&disk.name).await.unwrap();
     assert_eq!(keepers(&cluster, disk.id).await, ["ash", "birch"]);
-}
-
-async fn a_new_leader_does_not_recover_past_a_former_owner_that_is_down(mut cluster: Cluster) {
-    let disk = cluster.create("db", "ash").await;
-    cluster.protect("db", Some("beech"), false).await;
-    cluster.agent("beech").stop().await;
-    cluster.hand_over("db", "birch").await;
-    cluster.agent("ash").stop().await;
-    cluster.agent("birch").stop().await;
-    cluster.replace_leader().await;
-    cluster.agent("beech").start();
-    until(async || cluster.host("beech").await.up.then_some(())).await;
-    assert_refused(
-        cluster.client.recover_disk(&disk.name, &recovery()).await,
-        "ash is down",
-    );
 }
 
 /// Leaves the disk on birch, which is stopped, and its stale copy on ash, which has not heard that it is a seed.

@@ -38,6 +38,9 @@ const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
 /// The text of a mark that was set in doubt.
 const UNSEEN_CHANGE: &str = "The domain changed, and its host stopped before that was looked at.";
 
+/// What is added to a mark once its VM has been given to another host.
+const OUTLIVED: &str = "The VM has since been given to another host, without those writes.";
+
 fn mark(host: &Host, disk: &DiskName) -> Mark {
     Mark(host.state_dir.join("bypassed").join(disk.as_str()))
 }
@@ -62,7 +65,16 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
     let mark = mark(host, disk);
     if !mark.is_set()? {
         return Ok(());
-    } else if fs::read_to_string(&mark.0).is_ok_and(|text| text.trim() == UNSEEN_CHANGE) {
+    }
+    let text = fs::read_to_string(&mark.0).unwrap_or_default();
+    if text.contains(OUTLIVED) {
+        return Err(format!(
+            "an earlier guest of {disk} left writes on other storage here, and its VM was then given to another \
+             host without them. If it has run since, copying them to {disk} would corrupt that. Save what you \
+             need of them elsewhere, and remove {}",
+            mark.0.display()
+        ));
+    } else if text.trim() == UNSEEN_CHANGE {
         return Err(format!(
             "{disk} may lack the guest's latest writes, because the domain was changed shortly before \
              this host stopped, or while tidewater-libvirt was down. If that was a snapshot or a block \
@@ -77,6 +89,15 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
          plugged in in its place, copy nothing and only remove {path}",
         path = mark.0.display()
     ))
+}
+
+/// Notes that the VM of `disk` has been given to another host, so that any writes which bypassed it here no longer fit it.
+pub(crate) fn note_departure(host: &Host, disk: &DiskName) -> Outcome<()> {
+    let mark = mark(host, disk);
+    match fs::read_to_string(&mark.0) {
+        Ok(text) if !text.contains(OUTLIVED) => mark.set(&format!("{} {OUTLIVED}", text.trim())),
+        _ => Ok(()),
+    }
 }
 
 /// Brings the marks up to date with a `domain` that is running, or has just stopped. Returns its watched disks.

@@ -102,8 +102,10 @@ pub(super) async fn migrate(
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
     let mut is_suspended = false;
     let watch_for_pause = async {
-        await_operators_pause(virsh, vm).await;
-        is_suspended = true;
+        let live_time = live_time(&config.migrate_options).unwrap_or(Duration::MAX);
+        is_suspended = timeout(live_time, await_operators_pause(virsh, vm))
+            .await
+            .is_ok();
         std::future::pending().await
     };
     let output = tokio::select! {
@@ -126,6 +128,13 @@ pub(super) async fn migrate(
             Ok(output)
         }
     }
+}
+
+/// The time after which virsh itself pauses a guest that migrates with these `options`.
+fn live_time(options: &[String]) -> Option<Duration> {
+    let mut words = options.iter().flat_map(|it| it.split('='));
+    words.find(|it| *it == "--timeout")?;
+    words.next()?.parse().ok().map(Duration::from_secs)
 }
 
 /// Completes if somebody pauses `vm` while it migrates. libvirt gives that pause the same reason as the migration's own.

@@ -4,6 +4,7 @@ use tidewater_api::libvirt::{DomainState, Exports};
 
 use super::migration::keep;
 use super::{Run, ledger};
+use crate::adoption::bypass;
 use crate::virsh::{Outcome, Virsh};
 use crate::xml::{DomainXml, Nvram};
 use crate::{handovers, lives, variables};
@@ -26,11 +27,13 @@ pub(super) async fn restart(
     let is_return = (run.service.orders.borrow().returning.iter()).any(|it| it == vm);
     let hazards = define(&mut run, vm, exports, is_return).await?;
     let virsh = &run.virsh;
+    if !is_return && (!autostart || !hazards.is_empty()) {
+        // The domain may be marked from an earlier stay.
+        virsh.on(vm, "autostart", &["--disable"]).await?;
+    }
     if has_memory || virsh.names("--with-managed-save").await?.contains(vm) {
         tracing::info!(vm, "a domain that was to restart has saved its memory");
     } else if !hazards.is_empty() && !is_return {
-        // The domain may be marked from an earlier stay.
-        virsh.on(vm, "autostart", &["--disable"]).await?;
         return Err(format!(
             "it has {}. To start it regardless, run `virsh start {vm}` on {}. If its old host is \
              back, run `tidewater vm move {vm} --to` that host",
@@ -128,6 +131,9 @@ pub(super) async fn remove(run: &Run, vm: &str) -> Outcome<()> {
         virsh.on(vm, "destroy", &[]).await?;
     }
     if virsh.state(vm).await?.is_some() {
+        for disk in DomainXml::parse(&virsh.definition(vm).await?, &host.vhost_dir)?.disk_names() {
+            bypass::note_departure(host, &disk)?;
+        }
         undefine(virsh, vm).await?;
     }
     lives::forget(host, vm);

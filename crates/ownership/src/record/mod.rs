@@ -100,6 +100,9 @@ pub struct DiskRecord {
     pub backups: Vec<Backup>,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
+    /// Whether the disk was deleted while its record was provisional, and so may have lacked some of its copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_deleted_in_doubt: bool,
     /// Set while the owner is written off, if `epoch` and the owner's host are not the last that the
     /// disk is known to have had. See [`DiskRecord::last_known_owner`].
     #[serde(default)]
@@ -302,6 +305,7 @@ impl DiskRecord {
             provisioning: Provisioning::Thin,
             backups: Vec::new(),
             deleted: false,
+            was_deleted_in_doubt: false,
             known_owner: None,
             unheard_destination: None,
             protected_with: Vec::new(),

@@ -39,6 +39,9 @@ pub struct Retired {
     /// and its files until the owner has reported that they no longer do.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_awaited: bool,
+    /// The last disk that was recovered from the copy since it was retired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_as: Option<crate::DiskId>,
 }
 
 impl Retired {

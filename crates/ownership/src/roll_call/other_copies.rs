@@ -43,17 +43,20 @@ impl DiskRecord {
         }
     }
 
-    /// Keeps the retired copies that cannot be opened, unless they are from before `chosen`, which an operator has
-    /// started. Their hosts cannot tell what they hold, and so would not spare them once they expire.
+    /// Keeps the retired copies that cannot be opened, or whose hosts are silent, unless they are from before `chosen`,
+    /// which an operator has started. A host that cannot tell what such a copy holds would not spare it once it expires.
     pub(super) fn keep_unreadable_copies(&mut self, chosen: &Answer, call: &RollCall) {
         let epoch = chosen.position.epoch;
-        for location in call.unreadable {
-            let retired = (self.retired_copy(location.copy))
-                .filter(|old| old.location == *location && old.is_expendable());
-            if let Some(owned) = retired.map(|old| old.owned.unwrap_or(epoch))
-                && owned >= epoch
-            {
-                self.keep_copy(location, owned, KeepReason::AheadOfOwner, call);
+        for old in self
+            .retired
+            .clone()
+            .iter()
+            .filter(|old| old.is_expendable())
+        {
+            let is_silent = old.owned.is_some() && !call.has_answered(&old.location.host);
+            let owned = old.owned.unwrap_or(epoch);
+            if (is_silent || call.unreadable.contains(&old.location)) && owned >= epoch {
+                self.keep_copy(&old.location, owned, KeepReason::AheadOfOwner, call);
             }
         }
     }
@@ -134,11 +137,14 @@ impl DiskRecord {
                 || is_passed_over
                 || (furthest.epoch >= self.epoch && furthest > left)
         });
+        let was_overlooked =
+            is_unknown && self.was_deleted_in_doubt && furthest > Position::default();
         let may_be_ahead = is_ahead || (would_expire && may_be_newest);
         answer
             .kept
             .or(has_diverged.then_some(KeepReason::Diverged))
             .or(may_be_ahead.then_some(KeepReason::AheadOfOwner))
+            .or(was_overlooked.then_some(KeepReason::DeletedWhileAway))
     }
 
     pub(super) fn keep_copy(

@@ -42,6 +42,7 @@ impl DiskRecord {
             is_tracked: false,
             successor: None,
             is_awaited: false,
+            recovered_as: None,
         })
     }
 

@@ -12,7 +12,15 @@ use super::system;
 #[derive(Debug)]
 pub(crate) struct Settings {
     path: PathBuf,
-    lines: Vec<String>,
+    entries: Vec<Entry>,
+}
+
+/// A comment, or a setting with all of its lines.
+#[derive(Debug, Default)]
+struct Entry {
+    text: String,
+    name: String,
+    value: String,
 }
 
 impl Settings {
@@ -22,23 +30,19 @@ impl Settings {
         })?;
         Ok(Self {
             path: path.to_owned(),
-            lines: text.lines().map(str::to_owned).collect(),
+            entries: entries(&text),
         })
     }
 
     /// The value of a setting, or nothing if it is not set. As in systemd, the last one counts.
     pub(crate) fn get(&self, name: &str) -> &str {
-        let value = self
-            .lines
-            .iter()
-            .rev()
-            .find_map(|line| value_in(line, name));
-        value.unwrap_or_default().trim().trim_matches(['"', '\''])
+        let entry = self.entries.iter().rfind(|it| it.name == name);
+        entry.map_or("", |it| it.value.trim())
     }
 
     /// The values of `flag` in a setting that holds flags, such as `OPTIONS`.
     pub(crate) fn flag_values(&self, name: &str, flag: &str) -> Vec<&str> {
-        let words = self.get(name).split([' ', '=']);
+        let words = self.get(name).split([' ', '\t', '\n', '=']);
         let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
         let pairs = words.windows(2).filter(|pair| pair[0] == flag);
         pairs.map(|pair| pair[1]).collect()
@@ -57,17 +61,18 @@ impl Settings {
     }
 
     pub(super) fn set(&mut self, name: &str, value: &str) {
-        let line = match value.contains(' ') {
-            true => format!("{name}=\"{value}\""),
-            false => format!("{name}={value}"),
+        let escaped = value.replace('\\', "\\\\").replace('"', "\\\"");
+        let entry = Entry {
+            text: match value.contains([' ', '\'']) {
+                true => format!("{name}=\"{escaped}\""),
+                false => format!("{name}={escaped}"),
+            },
+            name: name.to_owned(),
+            value: value.to_owned(),
         };
-        match self
-            .lines
-            .iter_mut()
-            .rfind(|old| value_in(old, name).is_some())
-        {
-            Some(old) => *old = line,
-            None => self.lines.push(line),
+        match self.entries.iter_mut().rfind(|old| old.name == name) {
+            Some(old) => *old = entry,
+            None => self.entries.push(entry),
         }
     }
 
@@ -87,17 +92,89 @@ impl Settings {
     }
 
     pub(super) fn save(&self) -> Result<()> {
-        system::write_public(&self.path, &(self.lines.join("\n") + "\n"))
+        let lines = self.entries.iter().flat_map(|it| [&it.text, "\n"]);
+        system::write_public(&self.path, &String::from_iter(lines))
     }
 }
 
-fn value_in<'a>(line: &'a str, name: &str) -> Option<&'a str> {
-    line.trim_start().strip_prefix(name)?.strip_prefix('=')
+/// Divides `text` as systemd does. A value goes on past its line inside quotes, or after a backslash.
+fn entries(text: &str) -> Vec<Entry> {
+    let (mut all, mut lines) = (Vec::new(), text.lines());
+    while let Some(line) = lines.next() {
+        let mut entry = Entry {
+            text: line.to_owned(),
+            ..Entry::default()
+        };
+        let is_comment = line.trim_start().starts_with(['#', ';']);
+        if let Some((name, mut rest)) = line.split_once('=').filter(|_| !is_comment) {
+            name.trim().clone_into(&mut entry.name);
+            let mut place = Place::Before;
+            while read_value(rest, &mut place, &mut entry.value)
+                && let Some(next) = lines.next()
+            {
+                entry.text.extend(["\n", next]);
+                rest = next;
+            }
+        }
+        all.push(entry);
+    }
+    all
+}
+
+/// Where a character is in a value. A quote counts only before its unquoted part.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Before,
+    Quoted(char),
+    Unquoted,
+}
+
+/// Adds one `line` to `value`, and returns whether that goes on in the next.
+fn read_value(line: &str, place: &mut Place, value: &mut String) -> bool {
+    let mut characters = line.chars();
+    while let Some(character) = characters.next() {
+        if *place == Place::Before && !" \t\"'".contains(character) {
+            *place = Place::Unquoted;
+        }
+        match (*place, character) {
+            (Place::Before, '"' | '\'') => *place = Place::Quoted(character),
+            (Place::Before, _) => {}
+            (Place::Quoted(quote), _) if character == quote => *place = Place::Before,
+            (Place::Quoted('"') | Place::Unquoted, '\\') => match characters.next() {
+                None => return true,
+                Some(next) if *place == Place::Unquoted || "\"\\`$".contains(next) => {
+                    value.push(next)
+                }
+                Some(next) => value.extend(['\\', next]),
+            },
+            _ => value.push(character),
+        }
+    }
+    let goes_on = matches!(place, Place::Quoted(_));
+    value.extend(goes_on.then_some('\n'));
+    goes_on
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_value_is_read_as_systemd_reads_it() {
+        for form in ["A = \"a b\"", "A=\"\n a\n b\n\"", "A=a \\\n b", "A='a b'\r"] {
+            let found = entries(&format!("# A=\"\n{form}\nB=c"));
+            let values = Vec::from_iter(
+                found
+                    .iter()
+                    .map(|it| (&*it.name, Vec::from_iter(it.value.split_whitespace()))),
+            );
+            assert_eq!(
+                values,
+                [("", vec![]), ("A", vec!["a", "b"]), ("B", vec!["c"])],
+                "{form}"
+            );
+        }
+    }
 
     #[test]
     fn a_change_keeps_the_comments_and_the_other_settings() {
@@ -118,9 +195,9 @@ mod tests {
     #[test]
     fn a_flag_is_replaced_however_it_was_written() {
         for old in ["", "--uplink 1Gbit", "--uplink=1Gbit", "--uplink  1Gbit"] {
-            let lines = vec![format!("OPTIONS=\"{old} --drive /a\"")];
+            let entries = entries(&format!("OPTIONS=\"{old} --drive /a\""));
             let path = PathBuf::new();
-            let mut settings = Settings { path, lines };
+            let mut settings = Settings { path, entries };
             settings.set_flag("OPTIONS", "--uplink", "25Gbit");
             assert_eq!(settings.get("OPTIONS"), "--drive /a --uplink 25Gbit");
         }

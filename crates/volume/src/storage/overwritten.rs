@@ -93,7 +93,14 @@ impl Overwritten {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed,
         };
-        match OVERWRITTEN_FILES.iter().rev().try_for_each(remove) {
+        // XFS frees the blocks of a deleted file only later, and those of a truncated one at once.
+        let data = self
+            .directory
+            .open(Path::new(OVERWRITTEN_FILES[0]))
+            .ok()
+            .flatten();
+        let removed = OVERWRITTEN_FILES.iter().rev().try_for_each(remove);
+        match removed.and_then(|()| data.map_or(Ok(()), |it| it.set_length(0))) {
             Ok(()) => tracing::info!(why, "deleted the blocks that a comparison had overwritten"),
             Err(error) => tracing::debug!(%error, "cannot delete overwritten blocks"),
         }

@@ -77,10 +77,15 @@ async fn recover_disk(
             owner,
             None,
         )?;
+        let mut noted = old.value.clone();
+        if let Some(retired) = noted.retired.iter_mut().find(|it| it.location == *source) {
+            retired.recovered_as = Some(new.id);
+            noted.version += 1;
+        }
         // Rewriting the old record makes a concurrent update that would discard the source
         // conflict, and be decided again.
         Ok((
-            insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
+            insertion(cluster, &new)?.replace(&old.id, Some(old), &noted),
             (new.id, from, (old.id, source.clone())),
         ))
     });
@@ -198,7 +203,7 @@ fn choose_discard<'a>(
     ))
 }
 
-/// Whether a move may have left a copy beside `kept`, which has since expired or given way.
+/// Whether a move may have left `kept` itself, or a copy beside it which has since expired or given way.
 fn may_have_had_stale_copy(cluster: &Cluster, record: &DiskRecord, kept: &Retired) -> bool {
     let host = &kept.location.host;
     let kept_at = clock::from_unix_seconds(kept.since);
@@ -209,7 +214,9 @@ fn may_have_had_stale_copy(cluster: &Cluster, record: &DiskRecord, kept: &Retire
                 .ending
                 .as_ref()
                 .is_some_and(|ending| match ending.state {
-                    MoveState::Completed => entry.from == *host && ending.at >= kept_at,
+                    MoveState::Completed => {
+                        entry.from == *host && (kept.stopped_first || ending.at >= kept_at)
+                    }
                     _ => {
                         entry.job.to.host == *host
                             && entry.job.to != kept.location

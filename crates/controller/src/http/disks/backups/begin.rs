@@ -144,17 +144,13 @@ fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>>
             lost.name, lost.owner.host
         )));
     }
-    let bypass = records.iter().find_map(|record| {
-        let machine = cluster.catalog.machines.get(record.vm.as_ref()?)?;
-        let is_reported = (cluster.libvirt(&machine.host))
-            .is_some_and(|it| it.report.bypassed.contains(&record.name));
-        (is_reported || machine.bypassed.as_ref() == Some(&record.name)).then_some(&record.name)
-    });
-    if let Some(disk) = bypass {
-        return Err(ApiError::conflict(format!(
-            "cannot back up {disk}: a snapshot or a block copy has put its guest on other storage, which has the \
-             latest writes. Run `virsh blockcommit --active --pivot` first"
-        )));
+    for record in &records {
+        if let Some(why) = crate::vms::why_guest_differs(cluster, record) {
+            return Err(ApiError::conflict(format!(
+                "cannot back up {}: {why}",
+                record.name
+            )));
+        }
     }
     if !has_one_owner(&records) {
         return Err(ApiError::conflict(
