@@ -179,6 +179,19 @@ impl Client {
         self.call(RetryPolicy::Brief, Method::GET, &path, fill)
             .await
     }
+
+    /// Like [`Client::locate_id`], but fails if the registry only answers reads, as a full etcd does.
+    pub async fn locate_to_change(
+        &self,
+        id: DiskId,
+        name: &DiskName,
+    ) -> ClientResult<LocatedRecord> {
+        let path = format!("/v1/disks/{name}/location");
+        let fill =
+            |request: RequestBuilder| request.query(&[("id", id)]).query(&[("to_change", true)]);
+        self.call(RetryPolicy::Brief, Method::GET, &path, fill)
+            .await
+    }
 }
 
 /// Calls for operators. Each retries for long enough to outlast an election, and makes its change

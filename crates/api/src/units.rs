@@ -32,14 +32,21 @@ pub enum BadQuantity {
     Comma,
 }
 
-/// Parses a size such as `4096`, `1.5G`, `10Gi` or `2 TB` into bytes.
+/// Parses a size such as `4096`, `1.5G`, `10Gi` or `2 TB` into bytes. From `M` upwards, one that is no whole number of
+/// bytes is rounded up to 4 KiB.
 pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     let (number, unit) = Decimal::split(text, BadQuantity::Size)?;
     let size = || {
         let unit = unit.to_ascii_lowercase();
         let (power, _) = scale(without(&unit, &["bytes", "byte", "b"]).unwrap_or(&unit))?;
         let (bytes, is_exact) = number.times(1024_u64.pow(power))?;
-        is_exact.then_some(bytes)
+        match is_exact {
+            true => Some(bytes),
+            false => bytes
+                .checked_add(1)?
+                .checked_next_multiple_of(4096)
+                .filter(|_| power > 1),
+        }
     };
     size().ok_or(BadQuantity::Size)
 }
@@ -239,6 +246,8 @@ mod tests {
             ("4K", 4096),
             ("512m", 512 << 20),
             ("1.5GiB", 3 << 29),
+            ("0.1G", 26_215 * 4096),
+            ("1.92T", 515_396_076 * 4096),
         ];
         for (text, bytes) in good.into_iter().chain([("2T", 2 << 40), ("0", 0)]) {
             assert_eq!(parse_size(text), Ok(bytes), "{text}");

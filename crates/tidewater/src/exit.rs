@@ -28,6 +28,7 @@ pub(crate) fn unparsed(error: &clap::Error) -> ! {
 
 /// Prints the command's error, if it failed, and returns its exit code.
 pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode {
+    crate::daemon::finish_log();
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;
     };

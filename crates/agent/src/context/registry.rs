@@ -71,6 +71,19 @@ impl Context {
         .await
     }
 
+    /// Like [`Context::locate`], but fails if the registry takes no change.
+    pub(crate) async fn locate_to_change(
+        self: &Arc<Self>,
+        id: DiskId,
+        name: &DiskName,
+    ) -> Result<CachedRecord, ClientError> {
+        let (context, name) = (Arc::clone(self), name.clone());
+        self.decide(async move {
+            Ok(context.cache_located(context.client.locate_to_change(id, &name).await?))
+        })
+        .await
+    }
+
     /// Reads the record of whichever disk has this name now. It is only for names that come from outside.
     pub(crate) async fn locate_name(
         self: &Arc<Self>,

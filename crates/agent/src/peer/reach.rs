@@ -1,8 +1,9 @@
 //! Finds out, before a handoff, whether the hosts of the disk's guests can reach its destination.
 //!
-//! The source knows those hosts from its sessions. The leader names those that have none just now, as after a restart
+//! The source knows those hosts from its sessions and from the disk's attachments. The leader names those that have none just now, as after a restart
 //! of the source. The source asks each to probe the destination. For a guest of its own it
-//! probes too, because the move's stream has brought only small packets back. Only a clear "no" stops the handoff: a
+//! probes too, because the move's stream is an old connection, and has brought only small packets back.
+//! Only a clear "no" stops the handoff: a
 //! host that does not answer the source cannot reach that either, and must not keep the disk there.
 
 use std::collections::BTreeSet;
@@ -39,12 +40,21 @@ pub(super) fn echo() -> PeerResponse {
 }
 
 /// Fails if a guest on this host, or on one of `guests_hosts`, could not reach the destination of `job`.
+///
+/// Returns false if a guest here needs a connection, and the destination takes none. It may then simply be down.
 pub(crate) async fn expect_reachable(
     context: &Context,
     record: &DiskRecord,
     job: &Move,
     mut guests_hosts: BTreeSet<HostName>,
-) -> Result<(), HandoffAbort> {
+) -> Result<bool, HandoffAbort> {
+    // An idle guest on NBD has no connection after its agent's restart.
+    let running = record
+        .attachments
+        .live()
+        .iter()
+        .filter(|it| it.has_local_process());
+    guests_hosts.extend(running.map(|it| it.host.clone()));
     guests_hosts.extend(reported_guests_hosts(context, record).await);
     guests_hosts.remove(&job.to.host);
     let has_own_guest = guests_hosts.remove(context.name())
@@ -54,9 +64,7 @@ pub(crate) async fn expect_reachable(
         true => PROMOTION_ANSWER_TIMEOUT,
         false => ANSWER_TIMEOUT,
     };
-    if has_own_guest && drops_large_packets(context, record, job).await {
-        return Err(HandoffAbort::Unreached(context.name().clone()));
-    }
+    let has_connected = !has_own_guest || probe_for_own_guest(context, record, job).await?;
     let hello = PeerHello {
         disk: record.id,
         copy: job.to.copy,
@@ -73,7 +81,7 @@ pub(crate) async fn expect_reachable(
         }
     };
     let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
-    try_join_all(answers).await.map(drop)
+    try_join_all(answers).await.map(|_| has_connected)
 }
 
 /// The hosts that have told the leader of a guest of the disk. A leader that does not answer holds up no handoff.
@@ -85,14 +93,17 @@ async fn reported_guests_hosts(context: &Context, record: &DiskRecord) -> Vec<Ho
     }
 }
 
-/// Whether the destination of `job` answers only with small packets. If it answers with none, the handoff
-/// finds that out by itself, and says so.
-async fn drops_large_packets(context: &Context, record: &DiskRecord, job: &Move) -> bool {
+/// Returns whether the destination of `job` takes a new connection. Fails if it answers only with small packets.
+async fn probe_for_own_guest(
+    context: &Context,
+    record: &DiskRecord,
+    job: &Move,
+) -> Result<bool, HandoffAbort> {
     let to = &job.to.host;
     // Packets that stay in this machine pass nothing that has a smaller MTU.
     let is_local = |it: &str| it.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
     let Some(address) = context.address_of(to).filter(|it| !is_local(it)) else {
-        return false;
+        return Ok(true);
     };
     let probe = PeerHello {
         disk: record.id,
@@ -105,11 +116,32 @@ async fn drops_large_packets(context: &Context, record: &DiskRecord, job: &Move)
         TIMEOUT
     };
     let dialled = timeout(limit, dial_at(context, to, address, &probe)).await;
-    let is_unanswered = (dialled.ok()).is_none_or(|it| it.is_err_and(|it| it.is_timeout()));
-    let drops =
-        is_unanswered && matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(())));
-    context.health.outages.note_probe(to, !drops);
-    drops
+    let is_unanswered = match dialled {
+        Ok(Ok(_)) => {
+            context.health.outages.note_probe(to, true);
+            return Ok(true);
+        }
+        Ok(Err(error)) => error.is_timeout(),
+        Err(_elapsed) => true,
+    };
+    if !matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(()))) {
+        return Ok(false);
+    }
+    context.health.outages.note_probe(to, !is_unanswered);
+    match is_unanswered {
+        true => Err(HandoffAbort::Unreached(context.name().clone())),
+        false => Ok(true),
+    }
+}
+
+/// Fails if `to`, which is known to be running, takes no new connection from this host.
+pub(crate) async fn expect_connection(
+    context: &Context,
+    to: &HostName,
+) -> Result<(), HandoffAbort> {
+    let has_connected = matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(())));
+    context.health.outages.note_probe(to, has_connected);
+    (has_connected.then_some(())).ok_or_else(|| HandoffAbort::Unreached(context.name().clone()))
 }
 
 /// Answers the [`PeerRequest::Reach`] in `hello`, which `caller` has sent, by probing `to`.
@@ -120,7 +152,8 @@ pub(super) async fn answer(
     caller: Option<&Identity>,
 ) -> PeerResponse {
     let context = &host.context;
-    if !context.has_guest(hello.disk) || caller.is_some_and(|it| context.security.is_revoked(it)) {
+    let is_used = context.has_guest(hello.disk) || host.attached.lock().contains_key(&hello.disk);
+    if !is_used || caller.is_some_and(|it| context.security.is_revoked(it)) {
         return PeerResponse::Refused("no guest here uses that disk".into());
     }
     let Some(address) = find_address(context, to).await else {

@@ -46,7 +46,7 @@ use crate::store::{FailoverEntry, FailoverStage, RegistryUpdate};
 pub(crate) const DISKS_PER_STEP_MAX: usize = 40;
 
 /// The update that orders the failover of `host`. If an earlier order is still active, its groups carry
-/// on under the new one, except that those which have ended and still depend on the host are tried again.
+/// on under the new one, except that those which have ended or only wait, and depend on the host, are tried again.
 pub(crate) fn order(
     cluster: &Cluster,
     host: &HostName,
@@ -54,12 +54,19 @@ pub(crate) fn order(
 ) -> ApiResult<RegistryUpdate> {
     let earlier = cluster.catalog.failovers.get(host);
     let active = earlier.filter(|earlier| earlier.is_active());
+    let untaken = groups(cluster, host)
+        .into_iter()
+        .filter(|it| !is_taken(cluster, it));
+    let untaken = BTreeSet::from_iter(untaken.flat_map(|it| it.disks).map(|record| record.id));
     let remaining = groups(cluster, host)
         .into_iter()
         .flat_map(|group| group.disks);
     let remaining = BTreeSet::from_iter(remaining.map(|record| record.id));
     let groups = active.iter().flat_map(|earlier| &earlier.groups);
-    let groups = groups.filter(|group| group.is_active() || group.disks.is_disjoint(&remaining));
+    let groups = groups.filter(|group| match group.is_active() {
+        true => group.disks.is_disjoint(&untaken),
+        false => group.disks.is_disjoint(&remaining),
+    });
     let entry = FailoverEntry {
         id: uuid::Uuid::new_v4(),
         is_automatic,
@@ -76,6 +83,16 @@ pub(crate) fn order(
     Ok(update.note(format!("{host} is to be failed over{how}")))
 }
 
+/// Whether an earlier order is still dealing with `group`. One that only waits does not, if the VM has a disk or an
+/// attachment on the host again.
+fn is_taken(cluster: &Cluster, group: &Group) -> bool {
+    let (host, earlier) = (group.host, cluster.catalog.failovers.get(group.host));
+    let is_back =
+        (group.disks.iter()).any(|it| it.owner.host == *host || it.attachments.on(host).is_some());
+    let mut taken = (group.disks.iter()).filter_map(|record| earlier?.group_of(record.id));
+    taken.any(|it| stages::is_at_work(cluster, it) || (it.is_active() && !is_back))
+}
+
 /// Whether `host` is to be failed over now, by controllers that do so after `limit` seconds of silence.
 ///
 /// The count starts afresh after automatic failovers were held back, because hosts that were cut off do
@@ -83,13 +100,10 @@ pub(crate) fn order(
 pub(crate) fn is_due(cluster: &Cluster, host: &HostName, limit: Seconds) -> bool {
     let soft = &cluster.fleet.failovers;
     let earlier = cluster.catalog.failovers.get(host);
-    let is_taken = |group: &Group| {
-        let mut taken = (group.disks.iter()).filter_map(|record| earlier?.group_of(record.id));
-        taken.any(|taken| taken.is_active())
-    };
     let is_promotable = |group: &Group| {
         let mut disks = group.disks.iter();
-        !is_taken(group) && disks.all(|record| obstacle(cluster, group, record, true).is_none())
+        !is_taken(cluster, group)
+            && disks.all(|record| obstacle(cluster, group, record, true).is_none())
     };
     cluster.seconds_silent(host) >= limit
         && cluster.now - soft.held_back_at.max(soft.seen_at(host)) >= limit

@@ -117,7 +117,21 @@ pub(super) fn advance(
     }
     let is_ready =
         |record: &DiskRecord| cluster.is_serving(record) && cluster.are_fences_enforced(record);
-    (records.iter().all(|record| is_ready(record))).then_some((FailoverStage::Done, None))
+    // A disk that has been taken out of the VM no longer keeps it down.
+    let mut needed = records
+        .iter()
+        .filter(|it| group.vm.is_none() || it.vm == group.vm);
+    (needed.all(|record| is_ready(record))).then_some((FailoverStage::Done, None))
+}
+
+/// Whether the group is still promoting or has yet to fence. After that it only waits for its disks to be served, which
+/// may never happen, and so it must not keep a later failover from them.
+pub(super) fn is_at_work(cluster: &Cluster, group: &FailoverGroup) -> bool {
+    let mut records = cluster.catalog.records(&group.disks);
+    let may_be_promoted =
+        |it: &DiskRecord| promotion(group, it).is_some() || !cluster.catalog.is_settled(it);
+    group.stage == FailoverStage::Preparing
+        || (group.is_active() && records.any(|it| may_be_promoted(it)))
 }
 
 /// The change that fences the guest on `host`, if the disk has one there.

@@ -377,6 +377,9 @@ struct LocationQuery {
     /// The disk's id. If it is given, the name in the path does not matter.
     #[param(value_type = Option<String>)]
     id: Option<DiskId>,
+    /// Fail if the registry takes no change. A source asks this before it closes its gate for a handoff.
+    #[serde(default)]
+    to_change: bool,
 }
 
 /// A disk's record as it is now, and the addresses of the hosts in it.
@@ -388,6 +391,11 @@ async fn locate(
     Query(query): Query<LocationQuery>,
 ) -> Reply<LocatedRecord> {
     let store = &controller.store;
+    if query.to_change && store.registry.refuses_changes().await {
+        return Err(ApiError::unavailable(
+            "the registry takes no change. `tidewater alerts` says why",
+        ));
+    }
     let ((generation, head), name) = tokio::try_join!(
         current_generation(&controller),
         store.get::<NameEntry>(&disk)

@@ -23,6 +23,28 @@ async fn a_full_etcd_raises_an_alert_and_fails_the_health_check() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_full_etcd_fails_the_check_before_a_handoff_and_no_other_look_up() {
+    let cluster = patiently(Cluster::start(Kind::Etcd)).await;
+    cluster.create("db", "ash").await;
+    let (client, record) = (&cluster.client, cluster.record("db").await);
+    patiently(until(async || {
+        client.locate_to_change(record.id, &record.name).await.ok()
+    }))
+    .await;
+    cluster.etcd.as_ref().unwrap().declare_full();
+    assert!(
+        client
+            .locate_to_change(record.id, &record.name)
+            .await
+            .is_err()
+    );
+    patiently(until(async || {
+        client.locate_id(record.id, &record.name).await.ok()
+    }))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_nobody_can_reach_makes_way_for_another() {
     ensure_each_leads(Cluster::without_hosts(Kind::Etcd, Security::insecure()).await).await;
 }

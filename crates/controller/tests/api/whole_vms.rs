@@ -36,6 +36,7 @@ on_both_registries! {
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
     a_vm_with_a_disk_on_every_host_is_brought_together_on_one,
     the_standbys_of_a_vm_win_their_disks_in_one_transaction,
+    a_failover_that_only_waits_keeps_no_vm_from_the_next,
     a_failover_of_a_live_host_commits_its_handoffs_in_one_transaction,
 }
 
@@ -522,4 +523,32 @@ async fn assert_no_standby_wins_alone(
         cluster.until_served_by(disk, standby).await;
     }
     order.abort();
+}
+
+async fn a_failover_that_only_waits_keeps_no_vm_from_the_next(cluster: Cluster) {
+    // The first disk is promoted, but is never said to be served.
+    cluster.agents["birch"].script(|report| {
+        let owners = report
+            .copies
+            .iter_mut()
+            .filter(|it| it.state == agent::CopyState::Serving);
+        owners.for_each(|it| it.state = agent::CopyState::Closed);
+    });
+    let fail_over = async |disk, standby: &str| {
+        cluster.protect(disk, Some(standby), true).await;
+        cluster.standby_until(disk, |it| it.can_promote).await;
+        cluster.client.start_failover(&name("ash")).await.unwrap();
+        cluster
+            .disk_until(disk, |it| it.owner.as_str() == standby)
+            .await;
+    };
+    for disk in ["root", "data"] {
+        cluster.create_for(Some("web"), disk, "ash").await;
+    }
+    cluster.protect("root", Some("birch"), true).await;
+    cluster.standby_until("root", |it| it.can_promote).await;
+    fail_over("data", "beech").await;
+    until(async || cluster.client.remove_standby(&name("data")).await.ok()).await;
+    cluster.relocate("data", "ash").await;
+    fail_over("data", "aspen").await;
 }

@@ -12,7 +12,7 @@ use tidewater_api::{
 use tidewater_ownership::{DiskName, HostName, Provisioning};
 
 use super::{attachments, disk_io};
-use crate::output::Output;
+use crate::output::{ForPeople, Output};
 use crate::wait::until_created;
 
 #[derive(Debug, Subcommand)]
@@ -308,7 +308,15 @@ impl DiskCommand {
             }
             Self::Verify { disk, repair } => {
                 let verification = client.verify_disk(&disk, VerifyOptions { repair }).await?;
-                output.show(&verification)?;
+                let mut result = serde_json::to_value(&verification)?;
+                if repair {
+                    let differing = verification
+                        .compared
+                        .iter()
+                        .filter(|it| it.bytes_different > 0);
+                    result["overwritten_on"] = differing.map(|it| it.host.as_str()).collect();
+                }
+                output.answer(&result, verification.for_people())?;
                 let advice = if repair {
                     "The owner is sending those blocks again, and each replica keeps its own version in the \
                      files `replaced-*` of its copy's directory. Verify again to confirm the repair"

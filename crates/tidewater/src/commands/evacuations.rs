@@ -223,12 +223,19 @@ pub(super) async fn follow(
             "{host} must stay on for now: {reasons}. `tidewater host wait {host} --safe` waits for that"
         ));
     }
+    let moved = (evacuation.moves.iter())
+        .filter(|it| it.state == tidewater_api::MoveState::Completed)
+        .count();
+    let cordons = match (&evacuation.returns, &evacuation.vm, &evacuation.drive) {
+        (None, None, None) => ", and `tidewater host list` shows which hosts are still cordoned",
+        _ => "",
+    };
     ensure!(
         matches!(
             evacuation.state,
             EvacuationState::Completed | EvacuationState::Prepared
         ),
-        "the {} {}, so {}{}",
+        "the {} {}, so {}{}. {moved} of its moves have completed{cordons}",
         evacuation.vm.as_ref().map_or("evacuation", |_| "move"),
         if evacuation.state == EvacuationState::Cancelled {
             "was cancelled"

@@ -35,11 +35,16 @@ impl FailOver {
         let failover = self.follow(client, ordered).await?;
         output.show(&failover)?;
         let (host, count) = (&self.host, failover.refused.len());
-        ensure!(count == 0, "{count} of the disks of {host} were refused");
+        let (promoted, fenced) = (failover.promoted.len(), failover.fenced.len());
+        let changed = format!("{promoted} of its disks have been promoted, and {fenced} fenced");
+        ensure!(
+            count == 0,
+            "{count} of the disks of {host} were refused. {changed}"
+        );
         let count = failover.vms.iter().filter(|vm| vm.error.is_some()).count();
         ensure!(
             count == 0 || !self.wait,
-            "{count} of the VMs of {host} have not started"
+            "{count} of the VMs of {host} have not started. {changed}"
         );
         Ok(())
     }

@@ -54,7 +54,15 @@ fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Re
         };
         assert_eq!(byte_of(&image)?, 2);
 
-        cluster.refusal("disk verify db --repair")?;
+        let repair = cluster
+            .cli()
+            .command(&["disk", "verify", "db", "--repair", "--json"])
+            .output()?;
+        let result: Value = serde_json::from_slice(&repair.stdout)?;
+        assert_eq!(
+            (repair.status.code(), &result["overwritten_on"][0]),
+            (Some(1), &"cedar".into())
+        );
         cluster.cli().disk_verify("db")?;
         await_no_alerts(cluster)?;
         let files = fs::read_dir(path.parent().context("no directory")?)?;

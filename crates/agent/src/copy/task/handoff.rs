@@ -231,7 +231,7 @@ fn command_failed(error: CommandError) -> HandoffAbort {
     HandoffAbort::StreamEnded
 }
 
-/// Checks that a controller can be reached and that guests can follow, and has the destination get ready for the cutover.
+/// Checks that the registry takes changes and that guests can follow, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     // The destination gets any block that was passed on as lost, and that can be read by now.
     if (copy.mirror(attempt.to)).is_some_and(|it| !it.peers_unreadable().is_empty()) {
@@ -240,10 +240,13 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     }
     check_registry(copy).await?;
     let checked_at = Instant::now();
-    check_guests(copy, attempt).await?;
-    let mirror = outgoing_move(copy, attempt)?.mirror;
+    let has_connected = check_guests(copy, attempt).await?;
+    let OutgoingMove { mirror, to, .. } = outgoing_move(copy, attempt)?;
     let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
     prepared.await.map_err(command_failed)?;
+    if !has_connected {
+        reach::expect_connection(&copy.context, &to.host).await?;
+    }
     if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
         check_registry(copy).await?;
     }
@@ -251,13 +254,14 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
 }
 
 async fn check_registry(copy: &LocalCopy) -> Result<(), HandoffAbort> {
-    let located = copy.locate().await;
+    let (id, name) = (copy.volume.identity().disk, copy.disk_name());
+    let located = copy.context.locate_to_change(id, &name).await;
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     Ok(())
 }
 
-async fn check_guests(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
+async fn check_guests(copy: &LocalCopy, attempt: Attempt) -> Result<bool, HandoffAbort> {
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
     let guests_hosts = copy.context.sessions.forwarders_to(copy.id());

@@ -231,7 +231,7 @@ impl<'a> ControlLoop<'a> {
             // A verification step just ahead of the cutover would add the peer's read to the
             // guest's pause.
             if self.prepared.is_none() && self.final_throttle.is_none() {
-                while let Some(mode) = self.verification_mode() {
+                while let Some(mode) = self.verification_mode(outbound, now) {
                     let action = outbound.verify(mode, now, unix_millis, &allowance)?;
                     self.advance_verification(action);
                     if !self.verifying.is_empty() {
@@ -355,9 +355,10 @@ impl<'a> ControlLoop<'a> {
     }
 
     /// Returns the mode of the verification that is running, or else of the one that is to begin now.
-    fn verification_mode(&mut self) -> Option<VerifyMode> {
+    fn verification_mode(&mut self, outbound: &mut Outbound, now: Instant) -> Option<VerifyMode> {
         if self.verifying.is_empty() {
-            let (next, _) = *self.to_verify.first()?;
+            let mut modes = self.to_verify.iter().map(|(mode, _)| *mode);
+            let next = modes.find(|mode| outbound.may_begin_verification(*mode, now))?;
             (self.verifying).extend(self.to_verify.extract_if(.., |(mode, _)| *mode == next));
         }
         Some(self.verifying[0].0)

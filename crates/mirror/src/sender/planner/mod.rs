@@ -22,6 +22,7 @@ mod mending;
 mod outrun;
 pub(crate) mod pre_sync;
 mod round;
+mod scrub_rest;
 mod slow_peer;
 mod sparing;
 mod sync_wait;
@@ -166,6 +167,7 @@ pub struct Outbound {
     preparation: Preparation,
     run_up: RunUp,
     verification: Option<Verification>,
+    scrub_rest: scrub_rest::ScrubRest,
     /// Set while the peer is known to differ.
     sparing: Option<Sparing>,
     /// The blocks that the peer has asked for, and that this copy cannot read either.
@@ -310,6 +312,7 @@ impl Outbound {
             preparation: Preparation::Done,
             run_up: RunUp::default(),
             verification: None,
+            scrub_rest: Default::default(),
             sparing: None,
             unmended: BlockSet::default(),
             heartbeat_at: now,

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use super::Outbound;
 use super::in_flight::{AckAction, Exchange};
-use super::lateness::Lateness;
+use super::lateness::{LATE_AFTER, Lateness};
+use crate::sender::verification::VerifyMode;
 
 impl Outbound {
     /// Times a frame that has just been acknowledged. Call it before the frame's `action` is carried out.
@@ -20,7 +21,17 @@ impl Outbound {
                 .time_ended_by(*progress, exchange.took, now);
             let is_excused = has_other_work || standby.is_catching_up;
             standby.lateness.count_point(exchange, is_excused, waited);
+            if exchange.took >= LATE_AFTER && !waited.is_zero() {
+                let mode = self.verification.as_ref().map(|it| it.mode);
+                let is_scrubbing = matches!(mode, Some(VerifyMode::Scrub { .. }));
+                self.scrub_rest.note_held(is_scrubbing, now);
+            }
         }
+    }
+
+    /// Returns whether a verification in `mode` may begin now.
+    pub(crate) fn may_begin_verification(&mut self, mode: VerifyMode, now: Instant) -> bool {
+        !matches!(mode, VerifyMode::Scrub { .. }) || self.scrub_rest.allows_part(now)
     }
 
     /// Returns what a standby's confirmations have shown since the last call.
