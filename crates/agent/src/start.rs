@@ -1,7 +1,7 @@
 //! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tidewater_api::agent::{AgentId, AgentKey, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
-use tidewater_transport::{Role, Security, reset_half_open};
+use tidewater_transport::{Role, Security};
 use tidewater_volume::storage::{
     LocalDirectory, Reserve, Slot, forget_earlier_flushes, record_flushes, remove_orphaned_memory,
     sync_plain,
@@ -175,7 +175,9 @@ pub async fn run(
     let cluster_version = standing.borrow().map(|it| it.cluster_version);
     host.context.cluster_version.send_replace(cluster_version);
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
-    services.spawn(free_stranded_clients(
+    services.spawn(host.remote_clients.keep_stored());
+    services.spawn(crate::export::remote_clients::free_stranded_clients(
+        &host,
         nbd_listener.as_fd().try_clone_to_owned(),
     ));
     services.spawn(tidewater_nbd::serve(
@@ -240,13 +242,6 @@ pub async fn run(
 /// for as long as it lives.
 fn aside<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| scope.spawn(work).join()).expect("the work does not panic")
-}
-
-/// Makes the NBD clients dial again that reached the last agent just as it ended, and still wait for its greeting.
-async fn free_stranded_clients(listener: io::Result<OwnedFd>) {
-    if let Err(error) = async { reset_half_open(listener?).await }.await {
-        tracing::warn!(%error, "cannot look for NBD clients that still wait for the last agent");
-    }
 }
 
 /// Keeps the last agent's failed flushes on record until each of `disks` has stored what they may have cost it.

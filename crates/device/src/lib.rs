@@ -6,12 +6,14 @@
 
 mod buffer;
 mod polling;
+mod zeroing;
 
 use std::ops::Range;
 
 pub use buffer::Buffer;
 use bytes::Bytes;
 pub use polling::{Polling, give_way};
+pub use zeroing::zero_in_place;
 
 /// The size of a sector. Every request's offset and length is a multiple of it.
 pub const SECTOR_BYTES: u64 = 512;
@@ -39,16 +41,23 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Returns whether every write to this device is refused.
     fn is_read_only(&self) -> bool;
 
-    /// Returns whether a request for zeroes that forbids holes must give the range's holes their space.
-    fn must_fill_holes(&self) -> bool {
-        true
-    }
-
     /// Carries out one request. Several may be in progress at once, and may finish in any order.
     ///
     /// The caller must have passed the request through [`Request::check`]. It must poll the future
     /// to its end, even if the guest has disconnected.
     fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
+
+    /// Carries out a request for zeroes that forbids holes. It must have been checked like a [`Request::Zero`].
+    fn zero_in_place(
+        &self,
+        bytes: Range<u64>,
+        fua: bool,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send
+    where
+        Self: Sized,
+    {
+        zero_in_place(self, bytes, fua, true)
+    }
 
     /// Describes which parts of `bytes` have changed since an earlier backup, in one or more consecutive
     /// extents that may stop short of its end. Only a backup's export knows that. It never blocks.
@@ -217,6 +226,16 @@ impl Request {
     /// Returns whether this request changes the disk's contents.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+}
+
+impl Error {
+    /// Whether this promises that its request has had no effect.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::NotOwner | Self::ReadOnly | Self::Fenced | Self::Invalid { .. } => true,
+            Self::NoSpace | Self::Io(_) | Self::MustDisconnect(_) => false,
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub struct ConnectionNumber(pub u64);
 ///
 /// 1. The write's client has shown that it was still alive after the connection that
 ///    [`ConnectionOrder::begin_write`] returned had been opened.
-/// 2. [`ConnectionOrder::is_clear`] is true of the write's own connection.
+/// 2. [`ConnectionOrder::is_clear`] is true of the write's own connection. The write begins only then.
 ///
 /// A connection counts as opened at its first read or write, and its first read waits for the second
 /// condition too. So the writes of a client that has died by then either end before that request starts,

@@ -37,6 +37,7 @@ mod guests;
 mod ids;
 mod io_limits;
 mod machine;
+mod newcomers;
 mod provisioning;
 mod record;
 mod refusal;
@@ -68,6 +69,7 @@ pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation
 pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
+pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use provisioning::Provisioning;
 pub use record::{
     CopyLocation, Difference, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome,

@@ -212,3 +212,15 @@ fn a_hypervisor_whose_guest_has_begun_is_known_for_that_when_it_connects_again()
     host.connect(QEMU).unwrap();
     assert!(host.guests.has_begun(&host.record, run, QEMU));
 }
+
+#[test]
+fn a_goodbye_lets_no_boot_in_if_an_older_agent_may_have_run_since() {
+    let mut host = Host::new(1);
+    host.visit(Process::Remote);
+    host.guests.doubt_goodbyes();
+    assert_eq!(
+        host.connect(QEMU),
+        Err(Refusal::Running(ash(), Process::Remote))
+    );
+    host.connect(Process::Remote).unwrap();
+}

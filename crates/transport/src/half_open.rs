@@ -1,4 +1,4 @@
-//! Resets the connections that clients on this machine still have to an earlier listener, which has forgotten them.
+//! Resets the connections that clients still have to an earlier listener, which has forgotten them.
 //!
 //! Linux drops the last packet of a handshake, and sends no reset, if that arrives just as the listener is closed. A
 //! dying process invites this, because its clients dial again while it closes its other sockets. In NBD the server
@@ -25,11 +25,17 @@ use tokio::time::sleep;
 const INTERVAL: Duration = Duration::from_secs(2);
 /// The first look is enough, unless the kernel limits its acknowledgements just then. The value is a judgement.
 const LOOKS_MAX: usize = 5;
+/// A client on another machine may be out of reach, so it is tried this often, at doubling intervals. That takes half an hour.
+const TRIES_ELSEWHERE: u32 = 10;
 /// How the kernel's table shows an established connection.
 const ESTABLISHED: &str = "01";
 
 /// Resets this machine's half-open connections to the address of `listener`, which has just begun to listen.
-pub async fn reset_half_open(listener: OwnedFd) -> io::Result<()> {
+/// So it does to the `earlier` connections from other machines, each of which is a client's address and a server's.
+pub async fn reset_half_open(
+    listener: OwnedFd,
+    earlier: &[(SocketAddr, SocketAddr)],
+) -> io::Result<()> {
     let address = SocketAddr::try_from(net::getsockname(&listener)?)?;
     for _ in 0..LOOKS_MAX {
         sleep(INTERVAL).await;
@@ -37,17 +43,25 @@ pub async fn reset_half_open(listener: OwnedFd) -> io::Result<()> {
         if found.is_empty() {
             break;
         }
-        // Another socket can have a listener's address only while both have this option.
-        sockopt::set_socket_reuseport(&listener, true)?;
-        for (client, server) in found {
-            match send_syn(server, client) {
-                Ok(()) => tracing::info!(%client, "resetting a half-open connection"),
-                Err(error) => tracing::debug!(%client, %error, "cannot reset a connection"),
-            }
-        }
-        sockopt::set_socket_reuseport(&listener, false)?;
+        reset(&listener, &found)?;
+    }
+    for tries in (0..TRIES_ELSEWHERE).filter(|_| !earlier.is_empty()) {
+        sleep(INTERVAL * ((1 << tries) - 1)).await;
+        reset(&listener, earlier)?;
     }
     Ok(())
+}
+
+fn reset(listener: &OwnedFd, connections: &[(SocketAddr, SocketAddr)]) -> io::Result<()> {
+    // Another socket can have a listener's address only while both have this option.
+    sockopt::set_socket_reuseport(listener, true)?;
+    for &(client, server) in connections {
+        match send_syn(server, client) {
+            Ok(()) => tracing::info!(%client, "resetting a connection that may be half-open"),
+            Err(error) => tracing::debug!(%client, %error, "cannot reset a connection"),
+        }
+    }
+    Ok(sockopt::set_socket_reuseport(listener, false)?)
 }
 
 /// Returns those of the `sockets` that may be connected to `listener`, and whose other end is not among them.
@@ -136,7 +150,7 @@ mod tests {
         let new = TcpListener::bind(address).await.unwrap();
         let mut served = TcpStream::connect(address).await.unwrap();
         let duplicate = new.as_fd().try_clone_to_owned().unwrap();
-        reset_half_open(duplicate).await.unwrap();
+        reset_half_open(duplicate, &[]).await.unwrap();
         let read = timeout(Duration::from_secs(60), forgotten.read_u8()).await;
         let error = read.expect("it still waits").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);

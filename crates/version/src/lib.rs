@@ -102,6 +102,12 @@ impl Version {
     /// The first version in which the registry has the lock of an agent without a network card.
     pub const STORED_LOCKS: Self = Self(11);
 
+    /// The first version whose agents keep a list of their guests.
+    pub const GUEST_LISTS: Self = Self(11);
+
+    /// The first version in which an owner says whether a plain export has had a newcomer.
+    pub const STAMPS: Self = Self(11);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(11);
 

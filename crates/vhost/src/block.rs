@@ -39,6 +39,8 @@ const DISCARD_ALIGNMENT_SECTORS: u32 = 8;
 pub(crate) enum Command {
     /// A read, write, flush, discard or write of zeroes, which the device executes.
     Disk(Request),
+    /// A [`Request::Zero`] that must not free any space.
+    ZeroInPlace(Request),
     /// A request for the disk's serial number.
     Identify,
     /// A type of request, or a flag, that this device does not offer.
@@ -148,15 +150,19 @@ pub(crate) fn command(
             read(HEADER_BYTES, &mut range)?;
             let [sector @ .., n0, n1, n2, n3, f0, f1, f2, f3] = range;
             let may_unmap = u32::from(kind == VIRTIO_BLK_T_WRITE_ZEROES);
-            if u32::from_le_bytes([f0, f1, f2, f3]) & !may_unmap != 0 {
+            let flags = u32::from_le_bytes([f0, f1, f2, f3]);
+            if flags & !may_unmap != 0 {
                 return Ok(Command::Unsupported);
             }
-            let length = u64::from(u32::from_le_bytes([n0, n1, n2, n3])) * SECTOR_BYTES;
-            Request::Zero {
+            let zeroing = Request::Zero {
                 offset: offset_of(sector)?,
-                length,
+                length: u64::from(u32::from_le_bytes([n0, n1, n2, n3])) * SECTOR_BYTES,
                 fua,
+            };
+            if flags != may_unmap {
+                return Ok(Command::ZeroInPlace(zeroing));
             }
+            zeroing
         }
         VIRTIO_BLK_T_GET_ID => return Ok(Command::Identify),
         _ => return Ok(Command::Unsupported),

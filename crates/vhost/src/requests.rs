@@ -216,7 +216,7 @@ impl<D: Disk> Requests<D> {
             writable: chain.writable,
             held_bytes,
         };
-        if let Ok(Command::Disk(request)) = &command
+        if let Ok(Command::Disk(request) | Command::ZeroInPlace(request)) = &command
             && std::mem::take(&mut self.is_beginning)
             && let SessionState::Bound(id) = setup.session_state()
             && !(self.disk).may_begin(id, matches!(request, Request::Read { offset: 0, .. }))
@@ -229,7 +229,13 @@ impl<D: Disk> Requests<D> {
                 let outcome = async move { execute(&*device, request).await }.boxed();
                 return self.running.push(Running { job, outcome });
             }
-            (Ok(Command::Disk(_)), None) => Err(WritesLost("it has no write session".to_owned())),
+            (Ok(Command::ZeroInPlace(request)), Some(device)) => {
+                let outcome = async move { zero_in_place(&*device, request).await }.boxed();
+                return self.running.push(Running { job, outcome });
+            }
+            (Ok(Command::Disk(_) | Command::ZeroInPlace(_)), None) => {
+                Err(WritesLost("it has no write session".to_owned()))
+            }
             (Ok(Command::Identify), _) => Ok(Outcome::Done(block::serial(&self.disk.serial()))),
             (Ok(Command::Unsupported), _) => Ok(Outcome::Unsupported),
             (Err(_), _) => Ok(Outcome::Failed),
@@ -287,7 +293,26 @@ pub(crate) async fn execute(
         tracing::debug!(%error, "a guest's request is invalid");
         return Ok(Outcome::Failed);
     }
-    match device.execute(request).await {
+    outcome_of(device.execute(request).await)
+}
+
+/// Like [`execute`], for zeroes that neither free space nor take any.
+async fn zero_in_place(device: &impl BlockDevice, request: Request) -> Result<Outcome, WritesLost> {
+    match request {
+        Request::Zero {
+            offset,
+            length,
+            fua,
+        } if request.check(device).is_ok() => {
+            let bytes = offset..offset + length;
+            outcome_of(tidewater_device::zero_in_place(device, bytes, fua, false).await)
+        }
+        other => execute(device, other).await,
+    }
+}
+
+fn outcome_of(result: Result<Reply, Error>) -> Result<Outcome, WritesLost> {
+    match result {
         Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
         Err(Error::MustDisconnect(why)) => Err(WritesLost(why)),

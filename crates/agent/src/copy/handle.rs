@@ -68,6 +68,8 @@ pub(crate) struct LocalCopy {
     pub(super) lanes: LaneTable,
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
+    /// The connections to the disk's plain exports, once they have stamps, which must outlast each of them.
+    pub plain_group: std::sync::OnceLock<Arc<crate::export::Group>>,
     pub(super) backups: OpenBackups,
     /// Each instant that is held for a new disk has a clone of this, so that they can be counted.
     pub(super) lent: Arc<()>,

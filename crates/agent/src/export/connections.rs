@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Requester,
+    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Newcomers, Requester,
 };
 use tidewater_transport::LivenessProbe;
 use tidewater_waits::Waits;
@@ -42,11 +42,14 @@ type GroupKey = (DiskId, Option<AttachmentNumber>);
 
 /// The connections that share a disk and an attachment, or that use its plain exports.
 #[derive(Debug)]
-pub(super) struct Group {
+pub(crate) struct Group {
     order: Mutex<ConnectionOrder>,
     write_ended: Notify,
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
     newest_by_host: Mutex<HashMap<Option<HostName>, ConnectionNumber>>,
+    newcomers: Mutex<Newcomers>,
+    /// Whether a connection that is no relay has begun, and `newcomers` has yet to be told.
+    has_local_newcomer: AtomicBool,
     /// One for each relay that was opened to send a write again, until that has ended. A new connection waits for
     /// them, or a series of such could have the write refused for ever. No promise about data depends on this.
     retries: Mutex<Vec<CancellationToken>>,
@@ -91,7 +94,7 @@ fn next(last_number: &AtomicU64) -> u64 {
 }
 
 impl Connections {
-    pub(super) fn group(&self, disk: DiskId, requester: Requester) -> Arc<Group> {
+    pub(crate) fn group(&self, disk: DiskId, requester: Requester) -> Arc<Group> {
         let key = (disk, requester.attachment());
         let mut groups = self.groups.lock();
         groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -99,6 +102,8 @@ impl Connections {
                 order: Mutex::default(),
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
+                newcomers: Mutex::default(),
+                has_local_newcomer: false.into(),
                 retries: Mutex::default(),
                 session_number: next(&self.last_number).into(),
                 last_number: Arc::clone(&self.last_number),
@@ -145,6 +150,15 @@ impl Group {
         let newest = self.newest_by_host.lock();
         let others = (newest.iter()).filter(|(other, _)| other.as_ref() != Some(host));
         others.map(|(_, number)| *number).max().unwrap_or_default()
+    }
+
+    /// What this host, which is `here`, knows of the group's newcomers.
+    pub(crate) fn newcomers(&self, here: &HostName) -> MutexGuard<'_, Newcomers> {
+        let mut newcomers = self.newcomers.lock();
+        if self.has_local_newcomer.swap(false, Ordering::SeqCst) {
+            newcomers.note(here.clone());
+        }
+        newcomers
     }
 
     async fn await_retries(&self) {
@@ -272,8 +286,14 @@ impl Client {
     fn numbers(&self) -> (ConnectionNumber, ConnectionNumber) {
         *self.numbers.get_or_init(|| {
             let mut order = self.group.order.lock();
-            let number = ConnectionNumber(next(&self.group.last_number));
             let host = self.relay.get().cloned();
+            // A session that is opened after this number has been given out must find it in its stamp.
+            let mut newcomers = self.group.newcomers.lock();
+            match host.clone() {
+                Some(host) => newcomers.note(host),
+                None => self.group.has_local_newcomer.store(true, Ordering::SeqCst),
+            }
+            let number = ConnectionNumber(next(&self.group.last_number));
             self.group.newest_by_host.lock().insert(host, number);
             (number, order.begin_use(number))
         })
@@ -305,20 +325,13 @@ impl Client {
     }
 }
 
-impl<D: BlockDevice> BlockDevice for Ordered<D> {
-    fn size_bytes(&self) -> u64 {
-        self.device.size_bytes()
-    }
-
-    fn is_read_only(&self) -> bool {
-        self.device.is_read_only()
-    }
-
-    fn must_fill_holes(&self) -> bool {
-        self.device.must_fill_holes()
-    }
-
-    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+impl<D: BlockDevice> Ordered<D> {
+    /// Has `run` carry out `request`, once its turn has come.
+    async fn in_order<F: Future<Output = Result<Reply, Error>>>(
+        &self,
+        request: Request,
+        run: impl FnOnce(Request) -> F,
+    ) -> Result<Reply, Error> {
         let stopwatch = (self.waits.as_ref()).map(|waits| Stopwatch::start(waits, &request));
         let counted = |reply| {
             stopwatch.into_iter().for_each(|it| it.stop(&reply));
@@ -331,19 +344,19 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             let retry = self.client.group.await_retries();
             Box::pin(self.hung_up.run_until_cancelled(retry)).await;
         }
+        // A write begins only after this. Otherwise connections that begin together would each wait for the one before.
+        if !self.is_clear.load(Ordering::Relaxed)
+            && (request.is_write() || matches!(request, Request::Read { .. }))
+        {
+            let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
+            (clear.await).ok_or_else(|| Error::MustDisconnect("the guest has gone".into()))?;
+        }
         if !request.is_write() {
-            if matches!(request, Request::Read { .. }) && !self.is_clear.load(Ordering::Relaxed) {
-                let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
-                (clear.await).ok_or_else(|| Error::MustDisconnect("the guest has gone".into()))?;
-            }
-            return counted(self.device.execute(request).await);
+            return counted(run(request).await);
         }
         let (number, previous) = self.client.numbers();
         let is_relay = self.client.relay.get().is_some();
-        let (newest_writer, is_clear) = {
-            let mut order = self.client.group.order.lock();
-            (order.begin_write(number), order.is_clear(number))
-        };
+        let newest_writer = self.client.group.order.lock().begin_write(number);
         let since = if let Some(host) = self.client.relay.get() {
             self.client.group.newest_apart_from(host)
         } else if newest_writer == number {
@@ -353,7 +366,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         };
         let is_alive = self.client.is_alive_after(since);
         // Waiting is rare, so its future is kept out of that of every request.
-        let turn = if is_alive && is_clear && !self.hung_up.is_cancelled() {
+        let turn = if is_alive && !self.hung_up.is_cancelled() {
             Some(Ok(()))
         } else if is_relay && !is_alive {
             Some(Err(Error::NotOwner))
@@ -361,16 +374,14 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             let turn = async {
                 self.await_turn_to_probe(since).await;
                 let proved = self.client.await_sign_of_life(since, newest_writer).await;
-                proved.map_err(|error| Error::MustDisconnect(error.to_string()))?;
-                self.await_clear().await;
-                Ok(())
+                proved.map_err(|error| Error::MustDisconnect(error.to_string()))
             };
             Box::pin(self.hung_up.run_until_cancelled(turn)).await
         };
         let reply = match turn {
             Some(Ok(())) => {
                 self.writes_in_device.fetch_add(1, Ordering::SeqCst);
-                let reply = self.device.execute(request).await;
+                let reply = run(request).await;
                 self.writes_in_device.fetch_sub(1, Ordering::SeqCst);
                 self.write_left_device.notify_waiters();
                 reply
@@ -385,6 +396,32 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             self.client.group.write_ended.notify_waiters();
         }
         counted(reply)
+    }
+}
+
+impl<D: BlockDevice> BlockDevice for Ordered<D> {
+    fn size_bytes(&self) -> u64 {
+        self.device.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.device.is_read_only()
+    }
+
+    fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send {
+        self.in_order(request, |request| self.device.execute(request))
+    }
+
+    /// All the steps count as one write, since no reply between them would allow another probe.
+    async fn zero_in_place(&self, bytes: Range<u64>, fua: bool) -> Result<Reply, Error> {
+        let (offset, length) = (bytes.start, bytes.end - bytes.start);
+        let whole = Request::Zero {
+            offset,
+            length,
+            fua,
+        };
+        self.in_order(whole, |_| self.device.zero_in_place(bytes, fua))
+            .await
     }
 
     fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
@@ -471,6 +508,61 @@ mod tests {
         let (probed, waiting, ()) =
             tokio::join!(biased; guest.execute(write()), third.execute(write()), reply);
         assert_eq!((probed, waiting), (Ok(Reply::Done), Ok(Reply::Done)));
+    }
+
+    /// Counts its writes, and ends each once it gets a permit.
+    #[derive(Debug)]
+    struct Turnstile(Arc<(AtomicUsize, tokio::sync::Semaphore)>);
+
+    impl BlockDevice for Turnstile {
+        fn size_bytes(&self) -> u64 {
+            1 << 30
+        }
+
+        fn is_read_only(&self) -> bool {
+            false
+        }
+
+        async fn execute(&self, request: Request) -> Result<Reply, Error> {
+            if let Request::Extents { length, .. } = request {
+                return Ok(Reply::Extents(vec![tidewater_device::Extent {
+                    length,
+                    hole: false,
+                }]));
+            }
+            let (started, permits) = &*self.0;
+            started.fetch_add(1, Ordering::SeqCst);
+            permits.acquire().await.unwrap().forget();
+            Ok(Reply::Done)
+        }
+    }
+
+    #[tokio::test]
+    async fn new_connections_wait_for_a_whole_zeroing_and_not_for_each_other() {
+        use futures_util::FutureExt;
+
+        let shared = Arc::new((AtomicUsize::new(0), tokio::sync::Semaphore::new(0)));
+        let (started, permits) = &*shared;
+        let (connections, (ours, _alive)) = (Connections::default(), UnixStream::pair().unwrap());
+        let [first, second, third] = [(); 3].map(|()| {
+            let connection = connections.add(
+                DiskId::nil(),
+                Requester::Plain,
+                Turnstile(Arc::clone(&shared)),
+            );
+            connection.set_socket(Arc::new(ours.try_clone().unwrap().into()));
+            connection
+        });
+        let mut all = pin!(futures_util::future::join3(
+            first.zero_in_place(0..2 << 20, false),
+            second.zero_in_place(0..512, false),
+            third.zero_in_place(0..512, false),
+        ));
+        for expected in [1, 2, 4] {
+            assert!((&mut all).now_or_never().is_none());
+            assert_eq!(started.load(Ordering::SeqCst), expected);
+            permits.add_permits(1);
+        }
     }
 
     #[tokio::test]

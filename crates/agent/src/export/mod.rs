@@ -14,13 +14,14 @@ mod nbd;
 mod one_disk;
 mod own_copy;
 pub(crate) mod owner_proxy;
+pub(crate) mod remote_clients;
 mod runs;
 mod silence;
 pub(crate) mod snapshot;
 mod sockets;
 mod unix;
 
-pub(crate) use connections::Connections;
+pub(crate) use connections::{Connections, Group};
 pub(crate) use found_sockets::find_sockets;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;

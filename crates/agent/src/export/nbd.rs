@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
@@ -20,6 +20,7 @@ use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
 use super::owner_proxy::{Follower, OwnerProxy};
+use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::{BackupError, OpenBackup};
@@ -46,6 +47,7 @@ pub(crate) struct Export {
     guest: GuestEntry,
     counted: GuestConnection,
     presence: Option<Presence>,
+    listed: OnceLock<Option<Listed>>,
 }
 
 impl Export {
@@ -132,6 +134,7 @@ impl tidewater_nbd::Exports for Exports {
             guest: self.0.context.guests.add(disk, &name),
             counted: self.0.count_guest(disk, &name),
             presence,
+            listed: OnceLock::new(),
         };
         // A client that only asks about the export says no goodbye.
         export.set_leaving(true);
@@ -151,6 +154,7 @@ impl tidewater_nbd::Exports for Exports {
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
+        (device.inner().listed).get_or_init(|| Listed::new(&self.0, socket));
         device.set_socket(socket.try_clone_to_owned()?.into());
         Ok(())
     }
@@ -410,8 +414,12 @@ impl BlockDevice for Export {
         on_any!(self, device => device.is_read_only())
     }
 
-    fn must_fill_holes(&self) -> bool {
-        self.counted.has_thin_disk()
+    async fn zero_in_place(&self, bytes: Range<u64>, fua: bool) -> Result<Reply, Error> {
+        let is_thin = match &self.kind {
+            Kind::Follow(proxy) => proxy.record().provisioning.is_thin(),
+            _ => self.counted.has_thin_disk(),
+        };
+        tidewater_device::zero_in_place(self, bytes, fua, is_thin).await
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {

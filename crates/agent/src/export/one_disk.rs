@@ -1,6 +1,7 @@
 //! The NBD exports on the socket that lies beside an attached disk's vhost-user socket.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
@@ -37,6 +38,10 @@ pub(super) enum Device {
         _guest: GuestEntry,
         _counted: GuestConnection,
     },
+}
+
+fn lost_writes() -> Error {
+    Error::Io("unflushed writes may have been lost".into())
 }
 
 impl OneDisk {
@@ -108,14 +113,17 @@ impl BlockDevice for Device {
         matches!(self, Self::Serving { is_plain: true, .. })
     }
 
-    fn must_fill_holes(&self) -> bool {
-        matches!(self, Self::Serving { export, .. } if export.must_fill_holes())
+    async fn zero_in_place(&self, bytes: Range<u64>, fua: bool) -> Result<Reply, Error> {
+        match self {
+            Self::Serving { export, .. } => export.zero_in_place(bytes, fua).await,
+            Self::Failing { .. } => Err(lost_writes()),
+        }
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         match self {
             Self::Serving { export, .. } => export.execute(request).await,
-            Self::Failing { .. } => Err(Error::Io("unflushed writes may have been lost".into())),
+            Self::Failing { .. } => Err(lost_writes()),
         }
     }
 

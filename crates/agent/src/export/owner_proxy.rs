@@ -7,8 +7,8 @@
 //! acknowledged writes, so no flush hides that loss.
 //!
 //! A guest on a plain export may have been replaced by one on another host, which only the owner sees. So
-//! such a guest must show that it is alive before it writes on a new route, and the owner refuses its writes
-//! on a route that is older than another guest's first request.
+//! such a guest must show that it is alive before it writes on a new route, unless the owner's stamp shows that no
+//! other has begun. The owner refuses its writes on a route that is older than another guest's first request.
 //!
 //! A guest must not depend on a controller for its next request. So it has a route even while it is idle,
 //! and a former owner both ends its sessions and says where the disk has gone.
@@ -23,9 +23,10 @@ use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
-    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, WriteSession,
+    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, WriteSession,
 };
 use tidewater_transport::ClientCertProof;
+use tidewater_version::Version;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -41,6 +42,7 @@ use crate::peer::forwarding::Pacer;
 use crate::peer::handshake::{
     PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing, dial_at,
 };
+use crate::peer::newcomers;
 use crate::peer::socket_route::overhead;
 
 /// After this long without a reply, the registry is asked whether the owner has changed. It is a
@@ -78,10 +80,14 @@ pub(crate) struct OwnerProxy {
     cert_proof: Option<ClientCertProof>,
     /// The guest, if it uses a plain export.
     plain_guest: OnceLock<Arc<Guest>>,
-    /// When the latest route was made, unless the owner has been on this host ever since the guest connected.
+    /// When the latest route was made before which another guest may have begun unseen.
     routed_at: AtomicU64,
-    /// The latest owner that has answered a read or a write on a route that has ended.
+    /// The epoch and the stamp of the latest route, if its owner has given them.
+    stamp: Mutex<Option<(Epoch, Stamp)>>,
+    /// The latest owner that has answered a read or a write on a route that has ended, even with a refusal.
     known_to: Mutex<Option<CopyId>>,
+    /// Whether any owner has served a read or a write, so that the guest is no newcomer to those that follow.
+    is_served: AtomicBool,
     /// Each write holds a reference to this until it has ended.
     writes: Arc<()>,
     /// The owner when the guest connected.
@@ -177,7 +183,9 @@ impl OwnerProxy {
             cert_proof: None,
             plain_guest: OnceLock::new(),
             routed_at: 0.into(),
+            stamp: None.into(),
             known_to: None.into(),
+            is_served: false.into(),
             writes: Arc::default(),
             first_owner,
             forbidden_warning: Once::new(),
@@ -358,11 +366,17 @@ impl OwnerProxy {
                 replaced = self.until_replaced(tried.copy) => replaced.map(|()| None)?,
             };
             match found {
-                Some(route) if route.no_loss_since() > self.write_session.since => break,
-                Some(route) => {
-                    if matches!(route, Route::Remote(..))
-                        || tried.copy != self.first_owner
-                        || self.routed_at.load(Ordering::SeqCst) > 0
+                Some((route, _)) if route.no_loss_since() > self.write_session.since => break,
+                Some((route, stamp)) => {
+                    let before = std::mem::replace(&mut *self.stamp.lock(), stamp);
+                    let has_seen_all = matches!(route, Route::Local(..))
+                        && tried.copy == self.first_owner
+                        && before.is_none()
+                        && self.routed_at.load(Ordering::SeqCst) == 0;
+                    if !has_seen_all
+                        && before
+                            .zip(stamp)
+                            .is_none_or(|((_, old), (_, new))| old != new)
                     {
                         self.routed_at.store(self.group.now().0, Ordering::SeqCst);
                     }
@@ -387,15 +401,22 @@ impl OwnerProxy {
     }
 
     /// Tries to make a route to `owner`. There is none until the owner has
-    /// grown to the size that the guest was told.
-    async fn connect(&self, disk: DiskId, owner: &Redirect, search: &Search) -> Option<Route> {
+    /// grown to the size that the guest was told. A guest on a plain export also gets the owner's stamp.
+    async fn connect(
+        &self,
+        disk: DiskId,
+        owner: &Redirect,
+        search: &Search,
+    ) -> Option<(Route, Option<(Epoch, Stamp)>)> {
         let context = &self.host.context;
         if owner.host == *context.name() {
             search.note_answer();
             let copy = self.host.disk(disk)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
+            let stamp = (self.plain_guest.get())
+                .and_then(|_| newcomers::stamp(&self.host, &copy, context.name()));
             return (self.accepts_size(copy.volume.size_bytes()))
-                .then_some(Route::Local(copy, since));
+                .then_some((Route::Local(copy, since), stamp));
         }
         let session_number = self.group.session_number();
         let session = Session {
@@ -405,8 +426,9 @@ impl OwnerProxy {
             requester: self.requester,
         };
         let cert_proof = self.cert_proof.clone();
+        let is_served = self.is_served.load(Ordering::Relaxed);
         let standing = Standing {
-            is_known: *self.known_to.lock() == Some(owner.copy),
+            is_known: is_served || *self.known_to.lock() == Some(owner.copy),
             has_write: Arc::strong_count(&self.writes) > 1,
         };
         let request = match self.plain_guest.get() {
@@ -426,23 +448,22 @@ impl OwnerProxy {
             request,
         };
         let address = self.address_of(owner)?;
-        let dialled = dial_at(context, &owner.host, address, &hello)
-            .await
-            .map(|(connection, response, _)| (connection, response));
+        let dialled = dial_at(context, &owner.host, address.clone(), &hello).await;
         match &dialled {
             Err(error) if error.is_refusal() => search.note_answer(),
             Err(_) => search.note_failure(&owner.host),
             Ok(_) => {}
         }
-        let (connection, no_loss_since) = match dialled {
+        let (connection, no_loss_since, version) = match dialled {
             Ok((
                 connection,
                 PeerResponse::Forward {
                     no_loss_since,
                     size_bytes,
                 },
-            )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
-            Ok((_, PeerResponse::Moved(redirect))) if redirect.epoch > owner.epoch => {
+                version,
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, version),
+            Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
                 *self.redirect.lock() = Some(redirect);
                 return None;
             }
@@ -458,6 +479,21 @@ impl OwnerProxy {
             }
             Ok(_) => return None,
         };
+        let mut stamp = None;
+        if self.plain_guest.get().is_some() && version >= Version::STAMPS {
+            let asked = newcomers::ask(context, disk, owner, address, self.cert_proof.clone());
+            stamp = Box::pin(asked).await;
+            // A guest that was only refused may have come after that epoch's stamps had been handed over.
+            let is_same_epoch = self
+                .stamp
+                .lock()
+                .zip(stamp)
+                .is_some_and(|((old, _), (new, _))| old == new);
+            if standing.is_known && !is_served && !is_same_epoch {
+                *self.known_to.lock() = None;
+                return None;
+            }
+        }
         let socket = connection.as_fd().try_clone_to_owned().ok()?;
         let abandoned = CancellationToken::new();
         tokio::spawn(abandon_when(
@@ -477,7 +513,7 @@ impl OwnerProxy {
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
         };
-        Some(Route::Remote(Box::new(remote), no_loss_since))
+        Some((Route::Remote(Box::new(remote), no_loss_since), stamp))
     }
 
     fn address_of(&self, owner: &Redirect) -> Option<String> {
@@ -653,7 +689,15 @@ impl BlockDevice for OwnerProxy {
                 Some(Err(Error::NotOwner)) => {}
                 None | Some(Err(Error::MustDisconnect(_))) => may_have_landed |= route.is_some(),
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
-                Some(reply) => return reply,
+                Some(reply) => {
+                    if reply.is_ok()
+                        && self.plain_guest.get().is_some()
+                        && (request.is_write() || matches!(request, Request::Read { .. }))
+                    {
+                        self.is_served.store(true, Ordering::Relaxed);
+                    }
+                    return reply;
+                }
             }
             search.get_or_insert_with(|| self.join_search());
             let searched = self

@@ -30,7 +30,9 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
 use crate::context::{Context, KnownDisks, RecordCache};
+use crate::control::remembered::Remembered;
 use crate::copy::LocalCopy;
+use crate::export::remote_clients::Ends;
 use crate::export::{Connections, GuestList, OldList, Runs, find_sockets};
 use crate::host::disk::Disk;
 
@@ -48,6 +50,8 @@ pub(crate) struct Host {
     pub unsettled: Mutex<BTreeSet<DiskName>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
+    /// The NBD connections from other machines, including those that the last agent has left.
+    pub remote_clients: Remembered<Vec<Ends>>,
     /// The processes that use each disk through an attachment to this host.
     pub runs: Mutex<HashMap<DiskId, Arc<Runs>>>,
     pub old_list: OldList,
@@ -78,6 +82,7 @@ impl Host {
         let found_sockets = context.config.vhost_dir.as_deref().map(find_sockets);
         Arc::new(Self {
             found_sockets: Mutex::new(found_sockets.unwrap_or_default()),
+            remote_clients: Remembered::load(context.config.data.join("clients.json")),
             guest_list: GuestList::load(&context.config),
             old_list: OldList::load(&context.config),
             context,
@@ -250,11 +255,9 @@ impl Host {
 }
 
 impl GuestConnection {
-    /// Whether the guest's disk is thin, as far as this host knows.  
+    /// Whether the guest's disk, of which this host has a copy, is thin.
     pub(crate) fn has_thin_disk(&self) -> bool {
-        let (host, id) = (&self.host, self.disk.1);
-        let attached = || host.attached.lock().get(&id)?.record();
-        let record = (host.disk(id).and_then(|disk| disk.record_cache.record())).or_else(attached);
+        let record = (self.host.disk(self.disk.1)).and_then(|disk| disk.record_cache.record());
         record.is_none_or(|record| record.provisioning.is_thin())
     }
 }

@@ -20,7 +20,7 @@ use crate::peer::handshake::{
     BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
     read_hello, send_response,
 };
-use crate::peer::reach;
+use crate::peer::{newcomers, reach};
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
 /// shorter than the handshake's timeout, so that the peer is told the reason for a refusal.
@@ -268,6 +268,20 @@ impl PeerAuthorizer {
                     }
                     _ => copy.drive.trial.make(&copy.volume).await,
                 }
+                return Err(PeerResponse::Done);
+            }
+            PeerRequest::Stamp {
+                ref through,
+                ref cert_proof,
+            } => {
+                (self.check_forwarder(&disk, peer, cert_proof.as_ref())).await?;
+                return Err(PeerResponse::Stamp(newcomers::stamp(
+                    &self.host, &copy, through,
+                )));
+            }
+            PeerRequest::InheritStamps { ended, ref stamps } => {
+                self.check_forwarder(&disk, peer, None).await?;
+                newcomers::inherit(&self.host, &copy, ended, stamps.clone());
                 return Err(PeerResponse::Done);
             }
             PeerRequest::Template(ref name) => {

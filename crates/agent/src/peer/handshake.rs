@@ -16,7 +16,7 @@ use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
     Attachments, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch, Gaps, HostName,
-    Position, Requester,
+    Position, Requester, Stamp, Stamps,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -158,6 +158,20 @@ pub enum PeerRequest {
         /// The owner's copy.
         from: CopyId,
     },
+    /// A host that has opened a [`PeerRequest::Relay`] wants to know whether its guest must show that it is alive.
+    Stamp {
+        /// That host.
+        through: HostName,
+        /// Proof of the guest's certificate. A host with no part in the disk needs it.
+        cert_proof: Option<ClientCertProof>,
+    },
+    /// The source of a handoff passes its stamps on to the destination.
+    InheritStamps {
+        /// The epoch in which the source serves no more.
+        ended: Epoch,
+        /// The stamps at its end.
+        stamps: Stamps,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -266,6 +280,8 @@ pub enum PeerResponse {
     Done,
     /// The standby accepts the stream. It limps, and has yet to be sound for this long.
     MirrorOnProbation(Duration),
+    /// The copy's latest epoch, and the caller's stamp, unless that cannot be told.
+    Stamp(Option<(Epoch, Stamp)>),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -435,7 +451,12 @@ async fn ask(
     hello: &PeerHello,
     version: Version,
 ) -> io::Result<PeerResponse> {
-    if matches!(hello.request, PeerRequest::Image { .. }) && version < Version::LENT_IMAGES {
+    let needed = match hello.request {
+        PeerRequest::Image { .. } => Version::LENT_IMAGES,
+        PeerRequest::Stamp { .. } | PeerRequest::InheritStamps { .. } => Version::STAMPS,
+        _ => Version::FIRST,
+    };
+    if version < needed {
         return Err(io::ErrorKind::Unsupported.into());
     }
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
@@ -471,6 +492,8 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | Probe(_)
         | TryDrive { .. }
         | Verdict { .. }
+        | PeerRequest::Stamp { .. }
+        | InheritStamps { .. }
         | RetiredIsGuestRunning
         | RetiredBoot
         | RetiredHasHypervisor => false,

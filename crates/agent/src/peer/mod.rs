@@ -8,6 +8,7 @@ pub(crate) mod access;
 mod authorize;
 pub(crate) mod forwarding;
 pub mod handshake;
+pub(crate) mod newcomers;
 pub(crate) mod reach;
 pub(crate) mod sessions;
 pub(crate) mod socket_route;

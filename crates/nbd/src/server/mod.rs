@@ -8,7 +8,6 @@ mod budget;
 mod exports;
 mod handshake;
 mod hang_up;
-mod no_hole;
 mod reply;
 mod request_reader;
 mod transmission;

@@ -2,7 +2,9 @@
 //!
 //! A *command* is what the client sends. Normally it becomes one request to the device. If the
 //! memory for it cannot be borrowed (see `budget.rs`), it is run as a series of smaller *pieces*.
+//! Commands without a payload wait for their memory in a queue, so that a flush can pass them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -58,6 +60,8 @@ pub(super) struct RequestReader<'a, Device> {
     /// How many bytes have arrived of the header or the payload that is awaited.
     arrived_bytes: usize,
     awaiting: Awaiting,
+    /// The commands that wait for memory, oldest first. Nothing is read beyond a write or a goodbye.
+    queue: VecDeque<Piece>,
 }
 
 /// What the reader is waiting for.
@@ -140,6 +144,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             header: [0; Command::BYTES],
             arrived_bytes: 0,
             awaiting: Awaiting::Header,
+            queue: VecDeque::new(),
         }
     }
 
@@ -153,10 +158,24 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         loop {
             match &mut self.awaiting {
                 Awaiting::Device => return Poll::Ready(Ok(Arrival::NoRoom)),
-                Awaiting::Header if load.requests >= REQUESTS_IN_FLIGHT_MAX => {
-                    return Poll::Ready(Ok(Arrival::NoRoom));
-                }
                 Awaiting::Header => {
+                    if let Some(&next) = self.queue.front() {
+                        if next.command.kind == command::DISCONNECT {
+                            return Poll::Ready(Ok(Arrival::End));
+                        } else if load.requests == 0
+                            || self.budget.try_grow_to(load.bytes + next.buffer_bytes())
+                        {
+                            self.queue.pop_front();
+                            self.awaiting = Awaiting::Room(next);
+                            continue;
+                        }
+                    }
+                    let last = self.queue.back().map(|it| it.command.kind);
+                    if load.requests + self.queue.len() >= REQUESTS_IN_FLIGHT_MAX
+                        || matches!(last, Some(command::WRITE | command::DISCONNECT))
+                    {
+                        return Poll::Ready(Ok(Arrival::NoRoom));
+                    }
                     let Some(command) = ready!(self.poll_command(context, stream))? else {
                         return Poll::Ready(Ok(Arrival::End));
                     };
@@ -165,10 +184,13 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
                         start: 0,
                         length: command.length,
                     };
-                    self.awaiting = match self.check(&whole) {
-                        Ok(()) => Awaiting::Room(whole),
-                        Err(error) => refuse(command, command.length, error),
-                    };
+                    match (command.kind, self.check(&whole)) {
+                        (command::FLUSH, Ok(())) => {
+                            return Poll::Ready(Ok(self.deliver(whole, None)));
+                        }
+                        (command::DISCONNECT, _) | (_, Ok(())) => self.queue.push_back(whole),
+                        (_, Err(error)) => self.awaiting = refuse(command, command.length, error),
+                    }
                 }
                 &mut Awaiting::Room(piece) => {
                     if !self.budget.try_grow_to(load.bytes + piece.buffer_bytes()) {
@@ -266,7 +288,6 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         let command = decode_command(&self.header)?;
         if command.kind == command::DISCONNECT {
             self.device.note_goodbye();
-            return Poll::Ready(Ok(None));
         }
         Poll::Ready(Ok(Some(command)))
     }

@@ -17,7 +17,6 @@ use tidewater_device::{BlockDevice, Error, Extent, Polling, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
-use super::no_hole::zero_in_place;
 use super::reply::{self, Dialect};
 use super::request_reader::{Arrival, Load, Piece, RequestReader};
 use crate::outbox::{Frame, Outbox};
@@ -72,7 +71,7 @@ pub(super) async fn run(
                 fua,
             } if piece.command.has(command_flag::NO_HOLE) => {
                 // The box keeps the future of every other request small.
-                let zeroing = zero_in_place(device, offset..offset + length, fua);
+                let zeroing = device.zero_in_place(offset..offset + length, fua);
                 (piece, Box::pin(zeroing).await)
             }
             request => (piece, device.execute(request).await),
@@ -108,7 +107,7 @@ struct Session<'a, Stream, Device, Running> {
     hang_up: HangUpWatch,
     /// The client has disconnected or hung up, so no more requests are read.
     client_finished: bool,
-    /// The client has since closed at least its sending side, and has been probed.
+    /// The client has closed at least its sending side, and has been probed.
     is_half_closed: bool,
     running: FuturesUnordered<Running>,
     /// The memory that is set aside for the running requests.
@@ -149,7 +148,10 @@ where
             }
         }
         self.device.probe_client(|| self.probe_for_write(context));
-        if let Poll::Ready(error) = self.poll_gone_after_goodbye(context) {
+        if self.client_finished
+            && !self.running.is_empty()
+            && let Poll::Ready(error) = self.poll_gone(context)
+        {
             self.fail(error);
         }
         let unsent = self.outbox.len();
@@ -212,6 +214,11 @@ where
             }
             Ok(Arrival::Refused(command, error)) => self.refuse(&command, &error),
             Ok(Arrival::End) => self.client_finished = true,
+            // A goodbye may be among the unread requests. An agent sends none.
+            Ok(Arrival::NoRoom) if !self.dialect.is_for_agent => match self.poll_gone(context) {
+                Poll::Pending => return false,
+                Poll::Ready(error) => self.fail(error),
+            },
             Ok(Arrival::NoRoom) => match self.hang_up.poll_close(context, stream.get_ref()) {
                 Poll::Pending => return false,
                 // Nobody waits for what is still unread, so it must not start.
@@ -226,15 +233,12 @@ where
         true
     }
 
-    /// Is ready once a client that sends nothing more can no longer receive its replies either.
+    /// Is ready once a client from which nothing is being read can no longer receive its replies.
     ///
     /// A client may say goodbye, close its sending side and wait, as libnbd does. On TCP that looks
     /// just like a client that has died, until a probe is answered with a reset.
-    fn poll_gone_after_goodbye(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
-        while self.client_finished
-            && !self.running.is_empty()
-            && let Ok(stream) = &self.stream
-        {
+    fn poll_gone(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        while let Ok(stream) = &self.stream {
             if self.is_half_closed {
                 let reset = ready!(self.hang_up.poll_reset(context, stream.get_ref()));
                 return Poll::Ready(reset.err().unwrap_or(io::ErrorKind::ConnectionReset.into()));
@@ -396,14 +400,6 @@ fn encode(
 fn would_mislead(piece: &Piece, error: &Error) -> bool {
     match error {
         Error::MustDisconnect(_) => true,
-        _ => piece.start > 0 && (is_refusal(error) || piece.command.kind == command::READ),
-    }
-}
-
-/// Whether `error` promises that its request has had no effect.
-pub(super) fn is_refusal(error: &Error) -> bool {
-    match error {
-        Error::NotOwner | Error::ReadOnly | Error::Fenced | Error::Invalid { .. } => true,
-        Error::NoSpace | Error::Io(_) | Error::MustDisconnect(_) => false,
+        _ => piece.start > 0 && (error.is_refusal() || piece.command.kind == command::READ),
     }
 }

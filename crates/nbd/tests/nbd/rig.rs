@@ -124,8 +124,9 @@ impl BlockDevice for Disk {
         DISK_BYTES
     }
 
-    fn must_fill_holes(&self) -> bool {
-        !self.is_sparse.load(Ordering::SeqCst)
+    async fn zero_in_place(&self, bytes: std::ops::Range<u64>, fua: bool) -> Result<Reply, Error> {
+        tidewater_device::zero_in_place(self, bytes, fua, !self.is_sparse.load(Ordering::SeqCst))
+            .await
     }
 
     fn is_read_only(&self) -> bool {

@@ -12,8 +12,8 @@ use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::raw::{DISCONNECT, FLUSH, READ, TRIM, remainder, request};
-use crate::rig::{Disk, assert_usable, until};
+use crate::raw::{DISCONNECT, FLUSH, READ, Raw, TRIM, remainder, request};
+use crate::rig::{Disk, STALLING_OFFSET, Server, assert_usable, until};
 
 /// A running `transmit`, and the client's end of its stream.
 struct Served {
@@ -296,4 +296,37 @@ async fn zeroes_that_may_make_no_hole_are_refused_only_if_none_has_landed() {
         assert_eq!(reply.is_ok(), is_answered);
         assert_eq!(disk.read(0, 512) == [7; 512], is_answered);
     }
+}
+
+#[tokio::test]
+async fn every_request_before_a_goodbye_is_answered_even_if_the_server_was_full() {
+    let server = Server::insecure().await;
+    server.disk("db").stalled.send_replace(true);
+    let mut client = Raw::attached(server.address, "db").await;
+    client
+        .send(&[request(FLUSH, 0, 0).repeat(600), request(DISCONNECT, 0, 0)].concat())
+        .await;
+    client.0.shutdown().await.unwrap();
+
+    // The server has seen the close once it probes.
+    let probe = tokio::time::timeout(crate::rig::TIMEOUT, client.take(1))
+        .await
+        .unwrap();
+    server.disk("db").stalled.send_replace(false);
+    assert_eq!(probe.len() + remainder(client.0).await.len(), 600 * 16);
+}
+
+#[tokio::test]
+async fn a_flush_passes_reads_that_wait_for_memory() {
+    let disk = Disk::default();
+    disk.stalled.send_replace(true);
+    let mut served = serve_disk(&disk);
+    let reads = request(READ, STALLING_OFFSET, 1 << 20).repeat(48);
+    let requests = [reads, request(FLUSH, 0, 0), request(DISCONNECT, 0, 0)].concat();
+    served.stream.write_all(&requests).await.unwrap();
+
+    until("the flush starts", async || disk.started.get() == 33).await;
+    disk.stalled.send_replace(false);
+    remainder(served.stream).await;
+    assert_eq!((disk.finished.get(), disk.flushes.get()), (49, 1));
 }

@@ -11,6 +11,7 @@ mod agent;
 mod common;
 mod driver;
 mod fence;
+mod newcomers;
 mod promises;
 mod registry;
 mod scenario;

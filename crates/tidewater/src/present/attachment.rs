@@ -49,7 +49,7 @@ QEMU over NBD instead. This name is refused once it is fenced, or writes may hav
 export={nbd_export},reconnect-delay=60,discard=unmap
   -device virtio-blk-pci,drive=disk0
 
-A client on another machine, which needs `disk attach --new` for each boot{certificates}:
+A client on another machine, which needs TCP keepalive, and `disk attach --new` for each boot{certificates}:
   {uri}"
         )
     }

@@ -199,7 +199,14 @@ impl BlockDevice for Ram {
                 state.bytes[range(offset, data.len() as u64)].copy_from_slice(&data);
             }
             Request::Zero { offset, length, .. } => state.bytes[range(offset, length)].fill(0),
-            Request::Flush | Request::Extents { .. } => {}
+            Request::Extents { length, .. } => {
+                let hole = false;
+                return Ok(Reply::Extents(vec![tidewater_device::Extent {
+                    length,
+                    hole,
+                }]));
+            }
+            Request::Flush => {}
         }
         Ok(Reply::Done)
     }

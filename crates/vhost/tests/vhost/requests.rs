@@ -45,6 +45,27 @@ fn every_kind_of_request_works_on_any_ring() {
 }
 
 #[test]
+fn zeroes_free_no_space_without_the_flag_unmap() {
+    let disk = Ram::new();
+    let mut driver = Driver::on(&disk);
+    for (kind, data) in [
+        (VIRTIO_BLK_T_OUT, vec![7; 1024]),
+        (VIRTIO_BLK_T_WRITE_ZEROES, range(1, 1, 0)),
+    ] {
+        let ticket = driver.request(kind, 0, &data, 0);
+        assert_eq!(driver.status(ticket), OK);
+    }
+    let state = disk.state.lock();
+    assert_eq!(state.bytes[..1024], [[7; 512], [0; 512]].concat());
+    assert!(
+        !state
+            .executed
+            .iter()
+            .any(|it| matches!(it, Request::Zero { .. }))
+    );
+}
+
+#[test]
 fn a_request_may_be_cut_anywhere_and_come_by_an_indirect_table() {
     let disk = Ram::new();
     let mut driver = Driver::on(&disk);

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
-use crate::peer::reach;
+use crate::peer::{newcomers, reach};
 
 /// After a preparation that has taken this long, the registry is asked again whether it works. A guest
 /// waits for a whole election if etcd has lost its leader between that answer and the commit.
@@ -293,6 +293,7 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .switching_since
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
+    newcomers::hand_over(copy, attempt.from, outgoing_move.to.clone());
     let sent = (outgoing_move.mirror).send_cutover(attempt, move_stats, others);
     let (seed, answer) = sent.map_err(command_failed)?;
     if let Some(seed) = seed {

@@ -127,6 +127,7 @@ pub(crate) fn start(
         lanes: LaneTable::default(),
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
+        plain_group: Default::default(),
         backups: OpenBackups::default(),
         lent: Arc::default(),
         verifications: watch::Sender::default(),

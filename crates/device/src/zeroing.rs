@@ -1,14 +1,11 @@
-//! Writes zeroes for a client that sets `NO_HOLE`, so that a later write to them needs no space.
-//!
-//! Holes are filled too, unless [`BlockDevice::must_fill_holes`] says otherwise.
+//! Writes zeroes for a guest that forbids holes, so that a later write to them needs no space.
 
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use tidewater_device::{BlockDevice, Buffer, Error, Extent, Reply, Request};
 
-use super::transmission::is_refusal;
+use crate::{BlockDevice, Buffer, Error, Extent, Reply, Request};
 
 /// The data of the largest write that is made. All connections share it.
 static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
@@ -17,17 +14,18 @@ static ZEROES: LazyLock<Bytes> = LazyLock::new(|| {
     buffer.freeze()
 });
 
-/// Makes `bytes` read as zeroes, by writing them.
+/// Makes `bytes` read as zeroes, by writing them. Their holes are left alone, unless it `must_fill` those.
 ///
 /// A refusal would tell the client that nothing has changed, so after the first step it closes the connection.
-pub(super) async fn zero_in_place(
+pub async fn zero_in_place(
     device: &impl BlockDevice,
     bytes: Range<u64>,
     fua: bool,
+    must_fill: bool,
 ) -> Result<Reply, Error> {
     let mut has_begun = false;
-    let result = zero_in_steps(device, bytes, fua, &mut has_begun).await;
-    result.map_err(|error| match has_begun && is_refusal(&error) {
+    let result = zero_in_steps(device, bytes, fua, must_fill, &mut has_begun).await;
+    result.map_err(|error| match has_begun && error.is_refusal() {
         true => Error::MustDisconnect(format!("a range was zeroed only in part: {error}")),
         false => error,
     })
@@ -37,9 +35,10 @@ async fn zero_in_steps(
     device: &impl BlockDevice,
     bytes: Range<u64>,
     fua: bool,
+    must_fill: bool,
     has_begun: &mut bool,
 ) -> Result<Reply, Error> {
-    let (mut offset, must_fill) = (bytes.start, device.must_fill_holes());
+    let mut offset = bytes.start;
     while offset < bytes.end {
         let length = bytes.end - offset;
         let Reply::Extents(extents) = device.execute(Request::Extents { offset, length }).await?
