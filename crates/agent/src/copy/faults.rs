@@ -2,6 +2,7 @@
 //!
 //! An idle copy learns of no fault by itself. So before the leader gives up another copy, it has this one *examined*.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -161,7 +162,11 @@ impl LocalCopy {
     fn look_at_image(&self) {
         let is_deleted = self.volume.is_image_deleted();
         self.findings.is_deleted.store(is_deleted, SeqCst);
-        if !is_deleted && let Err(error) = self.volume.image().check_length() {
+        if is_deleted && self.volume.gate().is_open() {
+            // The move that saves the disk needs a place for its logs.
+            let directory = tidewater_api::agent::copy_directory(&self.drive.path, self.id());
+            let _exists = std::fs::DirBuilder::new().mode(0o700).create(directory);
+        } else if !is_deleted && let Err(error) = self.volume.image().check_length() {
             tracing::debug!(%error, "an image may have been cut short");
         }
     }

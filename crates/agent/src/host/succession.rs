@@ -53,7 +53,10 @@ impl Disk {
     /// Closes a former owner, and returns what its successor may assume about its image.
     async fn close_for_succession(&self, copy: &LocalCopy, retired: &Retired) -> Succession {
         crash::point("predecessor-before-close");
-        let is_sound = self.close(copy.id()).await;
+        let volume = Arc::clone(&copy.volume);
+        // The successor gets whichever file has the image's name.
+        let is_sound =
+            self.close(copy.id()).await && !unblock(move || volume.is_image_deleted()).await;
         let seed = (copy.standby_seed())
             .filter(|seed| is_sound && Some(seed.successor) == retired.successor);
         let after_restart = || {

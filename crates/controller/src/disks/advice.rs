@@ -25,6 +25,9 @@ pub(crate) fn recovery_advice(cluster: &Cluster, record: &DiskRecord) -> String 
     let ways = Vec::from_iter(ways.map(|it| way(cluster, record, it))).join(", or ");
     match standbys::vm_recovery_command(cluster, record) {
         _ if ways.is_empty() => "restore a backup, because no other copy of it is known".to_owned(),
+        Some(_) if has_last_writes(cluster, record) => format!(
+            "make a new disk {ways}. Its VM's common point may lack flushed writes that the sync standbys have"
+        ),
         Some(command) => format!(
             "make new disks from the standbys' common point with `{command}`. A disk that is recovered \
              alone may not fit its VM's others, but one can be made {ways}"
@@ -102,16 +105,20 @@ pub(crate) fn why_start_tears(
     host: &HostName,
 ) -> Option<String> {
     let vm = record.vm.as_ref().filter(|_| record.needs_common_point())?;
-    let has_last_writes = |member: &DiskRecord| {
-        member.in_sync().is_some() || (member.id != record.id && cluster.is_serving(member))
-    };
-    let tears = record.standby_locations().any(|at| at.host == *host)
-        && !standbys::unit(cluster, record).all(|member| has_last_writes(member));
+    let tears =
+        record.standby_locations().any(|at| at.host == *host) && !has_last_writes(cluster, record);
     tears.then(|| {
         format!(
             "the standby on {host} would start from its own point, which may not fit the other disks of \
              {vm}, and {vm} would lose any common point"
         )
+    })
+}
+
+/// Whether the disk has a standby in sync, and each other disk of its VM has one or is served.
+fn has_last_writes(cluster: &Cluster, record: &DiskRecord) -> bool {
+    standbys::unit(cluster, record).all(|member| {
+        member.in_sync().is_some() || (member.id != record.id && cluster.is_serving(member))
     })
 }
 
