@@ -26,10 +26,11 @@ use super::switch::stored_xml;
 use super::watermark::{self, Watermark};
 use super::{renamed, running_xml};
 use crate::config::Host;
-use crate::ends::last_change;
+use crate::ends::{self, last_change};
 use crate::marks::Mark;
 use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};
+use crate::xml::DomainXml;
 
 /// How often libvirt's files of the running domains are looked at. Until then the controllers know nothing of a snapshot.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -110,8 +111,19 @@ fn note_bypasses(host: &Host, vm: &str, domain: &Definition) -> Outcome<Vec<Disk
         }
         Ok(disk)
     };
-    let bypasses = domain.bypasses(&renamed::read(host, vm)?);
-    bypasses.into_iter().map(note).collect()
+    let mut watched = renamed::read(host, vm)?;
+    // The stored definition may have been edited just before the snapshot, or while the service was down.
+    let mut unseen = domain.buried_disks();
+    unseen.retain(|target, disk| {
+        let stored =
+            ends::definition(vm).and_then(|it| DomainXml::parse(&it, &host.vhost_dir).ok());
+        !watched.contains_key(target) && stored.is_some_and(|it| it.disk_names().contains(disk))
+    });
+    if !unseen.is_empty() {
+        watched.extend(unseen);
+        renamed::write(host, vm, &watched)?;
+    }
+    domain.bypasses(&watched).into_iter().map(note).collect()
 }
 
 /// Marks the adopted disks of `vm`, which is not running, if it had changed unseen before it stopped.

@@ -238,6 +238,23 @@ impl<'a> Definition<'a> {
         self.disks().filter(|_| is_own).filter_map(named).collect()
     }
 
+    /// Like [`Self::nbd_disks`], for those that lie under a writable overlay.
+    pub(super) fn buried_disks(&self) -> Renamed {
+        let named = |disk: Node| {
+            let mut layers = disk
+                .descendants()
+                .filter(|it| it.has_tag_name("backingStore"));
+            Some((
+                target_of(disk)?.to_owned(),
+                layers.find_map(nbd_disk_of)?.parse().ok()?,
+            ))
+        };
+        self.disks()
+            .filter(|it| crate::xml::is_writable(*it))
+            .filter_map(named)
+            .collect()
+    }
+
     /// Whether `target` has been unplugged from this running domain, or is on the same export and server as in `stored`.
     pub(super) fn agrees_with(&self, stored: &Self, target: &str) -> bool {
         let Some(disk) = self.disk(target) else {

@@ -1,7 +1,7 @@
 """A host that returns after a failover calls a disk outdated for ever, and advises copying an old overlay over it.
 
-The adopted VM `db` gets an external snapshot on ash, as from a nightly job, just after ash has been cut off. The operator knows of
-none, restarts the VM on birch, and it runs on there. ash returns and removes its leftover, but keeps the note `bypassed/db-vda`.
+The adopted VM `db` gets an external snapshot on ash, as from a nightly job, and ash fails three seconds later. The operator gives
+those up, and restarts the VM on birch as the failover says. ash returns and removes its leftover, but keeps the note `bypassed/db-vda`.
 Each later start there, or migration to it, is refused: the disk "lacks the guest's latest writes ... Copy those writes to db-vda".
 The story does so as docs/adoption.md says, which destroys what the guest has synced on birch.
 
@@ -21,13 +21,13 @@ def story(site, is_control):
     site.boot("ash", "db", [site.file_device("ash", "db", "vda")])
     site.tw("vm adopt db --host ash --wait", quiet=True)
     site.protect("db-vda", "birch")
-    # A paused guest has no request that would wait for the standby, and so hold the snapshot up.
-    site.sh("ash", "virsh suspend db")
-    site.link("ash", "down")
+    xml = site.put("stored.xml", site.sh("ash", "virsh dumpxml --inactive db", quiet=True).stdout)
     if not is_control:
-        site.sh("ash", f"virsh snapshot-create-as db --disk-only --no-metadata --diskspec vda,file={OVERLAY}", seconds=30)
-    site.sh("ash", "virsh resume db; sleep 12")
+        site.sh("ash", f"virsh snapshot-create-as db --disk-only --no-metadata --diskspec vda,file={OVERLAY}; sleep 3")
+    site.link("ash", "down")
+    site.sh("ash", "kill -KILL $(cat /run/libvirt/qemu/db.pid); sleep 12")
     site.tw("failover --host ash --wait", check=False)
+    site.sh("birch", f"virsh define {xml}; sleep 2")
     site.tw("vm restart db --host birch")
     expect(until(lambda: site.boots("db") == 2, 60), "a boot on birch")
     site.link("ash", "up")
@@ -35,7 +35,6 @@ def story(site, is_control):
     site.sh("birch", "sleep 8; virsh destroy db")
     synced = int(re.findall(r"synced vda (\d+)\s", site.console("db"))[-1])
     site.tw("host uncordon ash", check=False, quiet=True)
-    xml = site.put("stored.xml", site.sh("birch", "virsh dumpxml --inactive db", quiet=True).stdout)
     start = site.sh("ash", f"sleep 2; virsh define {xml}; virsh start db", check=False)
     if "Copy those writes to db-vda" not in start.text:
         return None
