@@ -196,6 +196,9 @@ pub struct Report {
     /// Whether the machine is shutting down, or has been told to do so later.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shutting_down: bool,
+    /// Whether any VM on the machine has a network interface, whoever manages that VM.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub runs_vms: bool,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
     /// Rises with each report of an incarnation. A report that arrives after a later one is
@@ -442,6 +445,9 @@ pub struct RegistryMark {
 /// The leader's response to a [`Report`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The [`Orders::fill_limit`] as it follows from this report.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fill_limit: Option<crate::drives::FillLimit>,
     /// The time on the leader's clock, which the agent returns in [`Report::echo`].
     pub stamp: MonotonicTimestamp,
     /// The report was not applied, because the leader lacks the one that [`Report::changed_since`]
@@ -511,6 +517,9 @@ pub struct CopyReport {
     pub open_id: u64,
     /// The space that the sparse image takes up.
     pub allocated_bytes: u64,
+    /// For a thick copy, an estimate of how much of that is data. Only data is sent to another copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_bytes: Option<u64>,
     /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
     /// How many write requests the guest makes each second.
@@ -831,6 +840,9 @@ pub struct Orders {
     /// The drive for each replica that this host has yet to make. This does not change the token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub placements: BTreeMap<CopyId, Placement>,
+    /// How much room the host's imports have, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fill_limit: Option<crate::drives::FillLimit>,
     /// Those of `peers` that have several drives, so that two streams to one need not compete there.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub peers_with_drives: BTreeSet<HostName>,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, DriveId};
+use tidewater_ownership::{CopyId, DiskId, DriveId};
 
 /// The drives that a host has, and those that it has had.
 ///
@@ -110,6 +110,15 @@ pub struct Placement {
     pub drive: DriveId,
     /// The space that the copy is expected to take.
     pub bytes: u64,
+}
+
+/// Keeps new disks whose size was not known beforehand out of the room that other copies have been promised.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillLimit {
+    /// The disks that it binds.
+    pub disks: BTreeSet<DiskId>,
+    /// The free space that their filling must leave on each drive, or on a host that has only its data directory.
+    pub free_bytes_min: Vec<(Option<DriveId>, u64)>,
 }
 
 #[cfg(test)]

@@ -381,6 +381,12 @@ impl Cluster<'_> {
             .map_or(0, |copy| copy.allocated_bytes)
     }
 
+    /// How much of the copy would be sent or copied to make another, or zero if it has not been reported.
+    pub(crate) fn bytes_of_data(&self, location: &CopyLocation) -> u64 {
+        (self.copy_report(location))
+            .map_or(0, |copy| copy.data_bytes.unwrap_or(copy.allocated_bytes))
+    }
+
     /// The highest position at which the copy has been seen, by this leader or an earlier one. A
     /// copy that comes back below it has been rolled back.
     pub(crate) fn high_water_mark(&self, location: &CopyLocation) -> Option<Position> {

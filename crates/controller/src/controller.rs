@@ -352,7 +352,7 @@ impl Controller {
     }
 
     /// Commits the update that `decision` builds from the current state, and decides again after a
-    /// conflict, and while the update is held back.
+    /// conflict, while the update is held back, and once it has its turn if it takes room.
     ///
     /// The result is stored with the update under the request's id, so a request that arrives again
     /// gets the same result. The refusal of a retry is stored too, which stops an earlier attempt
@@ -366,7 +366,7 @@ impl Controller {
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
         let requested_at = Some(self.read_briefly(|cluster| cluster.fleet.stamp()));
-        let (began, mut conflicts) = (Instant::now(), 0);
+        let (began, mut conflicts, mut turn) = (Instant::now(), 0, None);
         while conflicts < CONFLICTS_MAX {
             self.catch_up().await?;
             let (mark, (mut update, outcome)) = {
@@ -400,7 +400,11 @@ impl Controller {
                 (mark, decided)
             };
             if let Some(why) = update.why_held_back() {
+                turn = None;
                 pause_for_answer(began, why).await?;
+                continue;
+            } else if update.takes_room() && turn.is_none() {
+                turn = Some(self.planning.lock().await);
                 continue;
             }
             if let (Some(order), Ok(result)) = (&caller.order, &outcome) {

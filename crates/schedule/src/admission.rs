@@ -1,5 +1,7 @@
 //! Decides which hosts go out, and which go down.
 
+use std::collections::BTreeSet;
+
 use crate::choice::Effort;
 use crate::fleet::{Slot, Stage};
 use crate::packing::Obstacle;
@@ -12,7 +14,7 @@ impl Planner<'_> {
     /// Takes out as many hosts as the limits and the room allow, in the strategy's order.
     pub(crate) fn admit(&mut self, efforts: &[Effort]) {
         let (mut out, mut places) = (self.count(Stage::is_out), self.free_places());
-        let mut is_worth_waiting = false;
+        let (mut is_worth_waiting, senders) = (false, self.waiting_senders());
         for &effort in efforts {
             if out >= self.terms.limits.max_out {
                 return;
@@ -34,7 +36,10 @@ impl Planner<'_> {
                 } else if let Some(obstacle) = self.hindrance(host) {
                     self.round.blocked.insert(host, obstacle);
                     continue;
-                } else if places == 0 && !self.has_begun(host) {
+                } else if !senders.contains(&host)
+                    && ((places == 0 && !self.has_begun(host))
+                        || (!senders.is_empty() && !self.may_have_place(host)))
+                {
                     continue;
                 } else if !self.layout.books[host].arriving.is_empty()
                     || !self.has_quorum_without(host, Stage::is_out)
@@ -73,10 +78,50 @@ impl Planner<'_> {
                 || evicted.any(|place| place.host == host && place.berth.is_some()))
     }
 
+    /// The waiting hosts that VMs are leaving now, in a rollout that returns them. Each counts against the limit for
+    /// as long as that lasts.
+    fn waiting_senders(&self) -> BTreeSet<usize> {
+        let layout = &self.layout;
+        let moving = layout
+            .moving
+            .iter()
+            .take_while(|_| self.terms.limits.go_home);
+        let owners = moving.filter(|slot| slot.is_owner() && !layout.group(**slot).is_pinned);
+        let hosts = owners.map(|slot| layout.place(*slot).host);
+        hosts
+            .filter(|host| layout.fleet.hosts[*host].stage == Stage::Waiting)
+            .collect()
+    }
+
+    /// Whether the waiting `host` has a place among those that are out, or can have one.
+    pub(crate) fn may_have_place(&self, host: usize) -> bool {
+        let senders = self.waiting_senders();
+        senders.contains(&host)
+            || (self.count(Stage::is_out) + senders.len() < self.terms.limits.max_out
+                && (self.has_begun(host) || self.free_places() > 0))
+    }
+
+    /// The host of `slot`, if that is waiting and would need a place to send it.
+    pub(crate) fn waiting_source(&self, slot: Slot) -> Option<usize> {
+        let host = self.layout.place(slot).host;
+        (slot.is_owner() && self.layout.fleet.hosts[host].stage == Stage::Waiting).then_some(host)
+    }
+
+    /// Whether `slot` would leave a waiting host for which there is no place.
+    pub(crate) fn lacks_place(&self, slot: Slot) -> bool {
+        self.waiting_source(slot)
+            .is_some_and(|host| !self.may_have_place(host))
+    }
+
     /// How many more hosts may begin to send.
     pub(crate) fn free_places(&self) -> usize {
-        let hosts = self.layout.fleet.hosts.iter().enumerate();
-        let taken = hosts.filter(|(host, it)| it.stage.is_out() || self.has_begun(*host));
+        let (hosts, senders) = (
+            self.layout.fleet.hosts.iter().enumerate(),
+            self.waiting_senders(),
+        );
+        let taken = hosts.filter(|(host, it)| {
+            it.stage.is_out() || self.has_begun(*host) || senders.contains(host)
+        });
         self.terms.limits.max_out.saturating_sub(taken.count())
     }
 

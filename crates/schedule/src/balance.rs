@@ -300,6 +300,25 @@ impl Planner<'_> {
         true
     }
 
+    /// Sends VMs home from waiting hosts. They get the free places before any further host goes out, whose VMs would
+    /// take their room.
+    pub(crate) fn bring_home_from_waiting_hosts(&mut self) {
+        let homes = (0..self.layout.books.len())
+            .filter(|it| self.layout.fleet.hosts[*it].stage.is_lasting());
+        let mut absent = Vec::from_iter(homes.flat_map(|home| self.layout.absent_from(home)));
+        absent.retain(|slot| self.waiting_source(*slot).is_some());
+        for slot in absent {
+            let to = self.layout.place(slot).home;
+            if self
+                .layout
+                .may_go_now(self.rules, slot, to, Effort::MoreHandoffs)
+                && !self.lacks_place(slot)
+            {
+                self.order(Move { slot, to });
+            }
+        }
+    }
+
     /// Sends every copy home that can go. Returns whether all are there or on their way.
     fn bring_all_home(&mut self) -> bool {
         let homes = (0..self.layout.books.len())
@@ -310,7 +329,8 @@ impl Planner<'_> {
                 let to = self.layout.place(slot).home;
                 let may_go = (effort < Effort::SharedRack
                     || (self.terms.may_compromise && self.is_idle()))
-                    && self.layout.may_go_now(self.rules, slot, to, effort);
+                    && self.layout.may_go_now(self.rules, slot, to, effort)
+                    && !self.lacks_place(slot);
                 may_go.then(|| self.order(Move { slot, to })).is_none()
             });
         }

@@ -88,20 +88,20 @@ impl Planner<'_> {
     pub(crate) fn follow_plan(&mut self) {
         let mut claims = vec![Claims::default(); self.layout.books.len()];
         let mut held_back: Vec<Option<Move>> = vec![None; self.layout.fleet.groups.len()];
-        let mut visits = Vec::new();
-        let mut places = match self.terms.may_start {
-            true => (self.terms.limits.max_out).saturating_sub(self.count(Stage::is_out)),
-            false => 0,
-        };
+        let (mut visits, mut last_stops) = (Vec::new(), std::collections::BTreeMap::new());
+        let mut may_start = self.terms.may_start;
         let mut plan = std::mem::take(&mut self.strategy.plan);
         plan.retain(|step| match *step {
             Step::Out(host) => {
-                if places > 0 && !claims[host].has_arrival && self.is_free_to_go_out(host) {
-                    places -= 1;
+                if may_start
+                    && self.may_have_place(host)
+                    && !claims[host].has_arrival
+                    && self.is_free_to_go_out(host)
+                {
                     self.put_out(host);
                     return false;
                 }
-                (places, claims[host].goes_out) = (0, true);
+                (may_start, claims[host].goes_out) = (false, true);
                 true
             }
             Step::Leave(order @ Move { slot, to }) | Step::Shift(order @ Move { slot, to }) => {
@@ -117,6 +117,13 @@ impl Planner<'_> {
                         visits.push(first.slot);
                     }
                 }
+                // A later host may wait for this step, and so must not take the place that its source will need.
+                let source = last_stops
+                    .insert(slot, to)
+                    .or(self.layout.place(slot).target());
+                let source = source.unwrap_or(self.layout.place(slot).host);
+                may_start &=
+                    !slot.is_owner() || self.layout.fleet.hosts[source].stage != Stage::Waiting;
                 claims[to].has_arrival = true;
                 claims[to].bytes += self.layout.need(slot, to);
                 true
@@ -134,6 +141,7 @@ impl Planner<'_> {
             && self.may_begin(slot, to)
             && fits(layout.need(slot, to))
             && self.is_due(slot, to)
+            && !self.lacks_place(slot)
             && layout.effort_for(slot, to) == Some(Effort::Prompt)
             && self.rules.refusal(layout, slot, to).is_none()
     }

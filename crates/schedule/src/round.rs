@@ -187,6 +187,9 @@ impl<'a> Planner<'a> {
     }
 
     fn follow_berths(&mut self) {
+        if self.terms.limits.go_home {
+            self.bring_home_from_waiting_hosts();
+        }
         if self.terms.may_start {
             self.admit(Effort::USUAL);
         }

@@ -1,6 +1,7 @@
 //! A copy's image, which is a sparse file with the disk's raw contents.
 
 mod bad_sectors;
+mod density;
 mod failed_reads;
 mod lost_blocks;
 mod thick;

@@ -88,6 +88,11 @@ impl NewImage {
         self.image.allocated_bytes()
     }
 
+    /// Returns the further space that the image would take if it were thick.
+    pub fn hole_bytes(&self) -> u64 {
+        self.image.size_bytes() - self.image.allocated_bytes()
+    }
+
     /// Makes `bytes` a hole again.
     pub fn erase(&self, bytes: ByteRange) -> io::Result<()> {
         self.image.apply(&WriteOp::zero(bytes))

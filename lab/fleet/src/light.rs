@@ -320,6 +320,7 @@ impl Agent {
             forwarding_demand: Default::default(),
             addresses: Vec::new(),
             is_shutting_down: false,
+            runs_vms: false,
             changed_since: (!is_full).then(|| number - 1),
             copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
             moves,
@@ -456,6 +457,7 @@ fn current_standbys(record: &DiskRecord) -> impl Iterator<Item = StandbyReport> 
 fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
     let is_owner = role == Role::Owner;
     CopyReport {
+        data_bytes: None,
         disk: record.id,
         name: record.name.clone(),
         copy,

@@ -12,3 +12,4 @@ mod processors;
 pub(crate) mod remembered;
 pub(crate) mod report;
 pub(crate) mod revocations;
+mod taps;

@@ -71,6 +71,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         drives,
         drive_orders,
         placements,
+        fill_limit,
         peers_with_drives,
         replica_proofs,
         host_tasks,
@@ -86,6 +87,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     context
         .drives
         .learn_orders(&drives, placements, drive_orders);
+    context.drives.learn_fill_limit(fill_limit);
     *context.peers_with_drives.lock() = peers_with_drives;
     *context.replica_proofs.lock() = replica_proofs;
     context.links.set_rack_grant(rack_grant);

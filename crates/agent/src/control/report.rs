@@ -83,6 +83,7 @@ pub(crate) async fn keep_reporting(
     let mut wants_fewer_reports = false;
     loop {
         positions.raise(&reporter.host).await;
+        let begun_at = Instant::now();
         let mut report = reporter.measure();
         report.activity = activity.measure(&reporter.host);
         let lacking = lacking_common_points(&reporter.host, &report);
@@ -107,6 +108,7 @@ pub(crate) async fn keep_reporting(
         }
         report.standing = *standing.borrow();
         report.is_shutting_down = is_shutting_down();
+        report.runs_vms = super::taps::has_vm("/sys/class/net".as_ref());
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -132,10 +134,12 @@ pub(crate) async fn keep_reporting(
                 let version = (standing.borrow()).map_or(Version::FIRST, |it| it.cluster_version);
                 let raise = |known: &mut Option<_>| known.replace(version) != Some(version);
                 context.cluster_version.send_if_modified(raise);
+                context.drives.learn_fill_limit(receipt.fill_limit);
                 wants_fewer_reports = receipt.wants_fewer_reports;
                 // A leader that has not taken the report in has not learnt the earlier verdicts either.
                 if !receipt.wants_every_copy {
                     *context.health.verdicts.lock() = receipt.verdicts;
+                    context.sessions.note_reported(begun_at);
                 }
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
@@ -334,6 +338,7 @@ impl Reporter {
             agent: self.agent.clone(),
             addresses: Vec::new(),
             is_shutting_down: false,
+            runs_vms: false,
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),
@@ -360,7 +365,7 @@ impl Reporter {
             unwritten_runs: host.guest_list.unwritten_runs(host),
             found_sockets: host.found_sockets.lock().clone(),
             mute_guests: context.guests.mute(&known),
-            forwarders: context.sessions.forwarders(),
+            forwarders: context.sessions.to_report(),
             sockets: host.sockets.lock().clone(),
             longest_socket_name: Some(longest_socket_name(host)),
             attachments,
@@ -436,6 +441,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             epochs: DurableEpochs::default(),
             durable: Position::default(),
             allocated_bytes: 0,
+            data_bytes: None,
             write_bytes_per_second: 0,
             writes_per_second: 0,
             flushes_per_second: 0,

@@ -79,6 +79,10 @@ pub(crate) struct LocalCopy {
     pub(super) provisioning_due: tokio::sync::Notify,
     pub migrating: Migrating,
     pub probation: Probation,
+    /// How much of a thick image is data, and when that is to be counted again.
+    pub counted_data: parking_lot::Mutex<Option<(u64, std::time::Instant)>>,
+    /// The free space for lack of which the last stream to this copy has ended, or zero.
+    pub awaited_free_bytes: std::sync::atomic::AtomicU64,
     pub(super) findings: super::faults::Findings,
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:

@@ -80,6 +80,21 @@ impl InboundSlot {
     }
 }
 
+/// Whether a new stream would end as the last one did, having sent the same data in vain.
+async fn still_lacks_room(copy: &LocalCopy) -> bool {
+    let (awaited, drive) = (
+        copy.awaited_free_bytes.load(Relaxed),
+        Arc::clone(&copy.drive),
+    );
+    let is_short =
+        awaited > 0 && tidewater_volume::unblock(move || drive.available_bytes()).await < awaited;
+    match is_short {
+        true => copy.drive.want_free(&copy.context, awaited),
+        false => copy.awaited_free_bytes.store(0, Relaxed),
+    }
+    is_short
+}
+
 /// Takes a stream from the owner that `record` names, in place of any other.
 pub(crate) async fn take_stream(
     copy: Arc<LocalCopy>,
@@ -94,6 +109,10 @@ pub(crate) async fn take_stream(
         if let Err(error) = copy.provision().await {
             return send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await;
         }
+    }
+    if copy.volume.replica().point().is_none() && still_lacks_room(&copy).await {
+        let full = io::Error::from(rustix::io::Errno::NOSPC).to_string();
+        return send_response(&mut connection, &PeerResponse::Refused(full)).await;
     }
     let connection = Box::new(connection);
     let registry_epoch = record.epoch;
@@ -154,6 +173,10 @@ impl Receiver {
             .received
             .send_modify(|received| received.last_frame_at = None);
         if (received.as_ref()).is_err_and(tidewater_volume::storage::is_out_of_space) {
+            let reserve = &self.0.drive.reserve;
+            let free_bytes = (reserve.last_refused_bytes())
+                .clamp(reserve.headroom_bytes(), 4 * reserve.headroom_bytes());
+            self.0.awaited_free_bytes.store(free_bytes, Relaxed);
             self.0.drive.want_refused_room(&self.0.context);
         }
         let Some(cutover) = received? else {

@@ -29,7 +29,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_api::drives::{DriveList, DriveOrders, DriveReport, Placement, SpaceReport};
+use tidewater_api::drives::{
+    DriveList, DriveOrders, DriveReport, FillLimit, Placement, SpaceReport,
+};
 use tidewater_mirror::DriveShare;
 use tidewater_ownership::{CopyId, DriveId};
 use tidewater_space::{Margins, copy_bytes};
@@ -79,6 +81,7 @@ struct State {
     /// Whether a drive has been retired since then. Its bare mount point may still be in the flags.
     has_retired: bool,
     placements: BTreeMap<CopyId, Placement>,
+    fill_limit: Option<FillLimit>,
     /// The limit on copying for each device that holds an image, by the device's number.
     shares: HashMap<u64, Arc<DriveShare>>,
 }
@@ -358,6 +361,31 @@ impl Drives {
         };
         let best = self.usable().into_iter().max_by_key(merit);
         best.ok_or(DriveError::NoDrive)
+    }
+
+    /// Takes in what the leader has said. A message without a limit may be older than the disks that need one.
+    pub(crate) fn learn_fill_limit(&self, limit: Option<FillLimit>) {
+        if limit.is_some() {
+            self.state.lock().fill_limit = limit;
+        }
+    }
+
+    /// Whether the filling of `disk` may take `bytes` more of `drive`. It blocks.
+    pub(crate) fn may_fill(
+        &self,
+        disk: tidewater_ownership::DiskId,
+        drive: &Drive,
+        bytes: u64,
+    ) -> bool {
+        let limit = self.state.lock().fill_limit.clone();
+        let floors = limit
+            .filter(|it| it.disks.contains(&disk))
+            .map(|it| it.free_bytes_min);
+        (floors.into_iter().flatten())
+            .find(|(id, _)| *id == drive.id())
+            .is_none_or(|(_, floor)| {
+                available_space(drive).free_bytes >= floor.saturating_add(bytes)
+            })
     }
 
     /// Returns the limit that all copies share whose images are on `device`.

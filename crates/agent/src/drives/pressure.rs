@@ -6,13 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_ownership::CopyId;
-use tidewater_volume::storage::is_out_of_space;
+use tidewater_volume::storage::{RoomMaker, is_out_of_space};
 use tidewater_volume::unblock;
 
 use super::Drive;
@@ -93,7 +93,37 @@ impl Pressure {
     }
 }
 
+/// Has stale copies give way to the writers that run on threads of their own.
+#[derive(Debug)]
+struct StaleCopies {
+    drive: Weak<Drive>,
+    context: Weak<Context>,
+}
+
+impl RoomMaker for StaleCopies {
+    fn await_room(&self, bytes: u64) -> bool {
+        let Some((drive, context)) = self.drive.upgrade().zip(self.context.upgrade()) else {
+            return false;
+        };
+        drive.want_room(&context, bytes);
+        let is_hopeful =
+            drive.pressure.has_stale_copies() && drive.pressure.note_refusal(Instant::now());
+        if is_hopeful {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        is_hopeful
+    }
+}
+
 impl Drive {
+    /// Lets whatever knows only the drive's reserve ask for the space of its stale copies.
+    pub(crate) fn offer_stale_copies(self: &Arc<Self>, context: &Arc<Context>) {
+        self.reserve.set_room_maker(StaleCopies {
+            drive: Arc::downgrade(self),
+            context: Arc::downgrade(context),
+        });
+    }
+
     /// Asks for enough free space that `bytes` can be written, and a standby still has room afterwards.
     pub(crate) fn want_room(&self, context: &Context, bytes: u64) {
         self.want_free(context, bytes + 2 * self.reserve.headroom_bytes());
@@ -104,7 +134,13 @@ impl Drive {
         self.want_free(context, self.reserve.last_refused_bytes());
     }
 
-    fn want_free(&self, context: &Context, free_bytes: u64) {
+    /// The free space, with that which is given up at once. It blocks.
+    pub(crate) fn available_bytes(&self) -> u64 {
+        super::available_space(self).free_bytes
+    }
+
+    /// Asks for this much free space in all.
+    pub(crate) fn want_free(&self, context: &Context, free_bytes: u64) {
         if self.pressure.has_stale_copies() && self.pressure.want(free_bytes, Instant::now()) {
             context.report_due.notify_one();
         }

@@ -403,7 +403,13 @@ impl CopyStore {
                     };
                     marks.pass_on(own_marks, piece.start, &mut data, &mut lost);
                     let writes = Vec::from_iter(WriteOp::sparse(piece.start, &data.into()));
-                    image.write(&writes).map_err(FillError::from)?;
+                    while let Err(error) = image.write(&writes) {
+                        if !tidewater_volume::storage::is_out_of_space(&error)
+                            || !self.drive.reserve.await_room(RECOVERY_PIECE_BYTES)
+                        {
+                            return Err(FillError::from(error).into());
+                        }
+                    }
                 }
             }
         }

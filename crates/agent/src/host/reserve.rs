@@ -80,8 +80,12 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
         };
         let (host, path) = (Arc::clone(&host), drive.path.clone());
         let result;
-        (result, sizes) =
-            chores::run(move || (resize(&host, &drive), watch_growth(&host, &drive, &sizes))).await;
+        (result, sizes) = chores::run(move || {
+            let tended = (resize(&host, &drive), watch_growth(&host, &drive, &sizes));
+            count_data(&host, &drive);
+            tended
+        })
+        .await;
         match (&result, was_short) {
             (Err(error), false) if is_out_of_space(error) => tracing::warn!(
                 ?path,
@@ -98,6 +102,7 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
 
 fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
     let (config, reserve) = (&host.context.config, &drive.reserve);
+    drive.offer_stale_copies(&host.context);
     reserve.reclaim();
     let expired = (UNIX_EPOCH.elapsed().unwrap_or_default()).saturating_sub(KEEP_OVERWRITTEN);
     reserve
@@ -118,6 +123,31 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
         bytes = bytes.max(reserve.wanted_bytes());
     }
     (reserve.resize(bytes)).and(keep_spares(drive, &space, disks.len()))
+}
+
+/// Estimates how much data each thick copy has. A count that takes long is repeated seldom.
+fn count_data(host: &Host, drive: &Arc<Drive>) {
+    /// A thousandth of a processor for each copy. It is a judgement.
+    const REST_PER_WORK: u32 = 1000;
+    for copy in host
+        .copies()
+        .iter()
+        .filter(|it| Arc::ptr_eq(&it.drive, drive))
+    {
+        let (image, began, known) = (
+            copy.volume.image(),
+            std::time::Instant::now(),
+            *copy.counted_data.lock(),
+        );
+        if known.is_none_or(|(_, due)| began >= due) {
+            let count = image
+                .is_thick()
+                .then(|| image.estimate_data_bytes(0..image.size_bytes()).ok());
+            *copy.counted_data.lock() = count
+                .flatten()
+                .map(|it| (it, began + began.elapsed() * REST_PER_WORK));
+        }
+    }
 }
 
 /// Asks for room if an owner or a standby has grown since it had the space `before`. Stale copies then give

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_ownership::{CopyId, DiskName, HostName};
@@ -31,7 +32,11 @@ const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_M
 
 /// The sessions that other hosts have open to this one.
 #[derive(Debug, Default)]
-pub(crate) struct Sessions(Mutex<Vec<Weak<OpenSession>>>);
+pub(crate) struct Sessions {
+    open: Mutex<Vec<Weak<OpenSession>>>,
+    /// When each host last began a session of each disk, until a leader has heard of that.
+    unreported: Mutex<BTreeMap<(DiskName, HostName), Instant>>,
+}
 
 /// A session, for as long as any of its requests may run.
 #[derive(Debug)]
@@ -70,6 +75,8 @@ impl Sessions {
             }
         };
         // The former owner's host must stay on until the leader knows that this guest has found the new one.
+        let key = (open.disk.clone(), open.session.through.clone());
+        self.unreported.lock().insert(key, Instant::now());
         copy.context.report_due.notify_one();
         let pacer = Pacer::new(&copy.context, &open.session.through, overhead(&connection));
         let host_revoked = copy.context.security.revoked(connection.peer());
@@ -130,7 +137,7 @@ impl Sessions {
         });
         let mut revoked = Vec::new();
         {
-            let mut sessions = self.0.lock();
+            let mut sessions = self.open.lock();
             sessions.retain(|other| other.strong_count() > 0);
             let of_peer: Vec<_> = (sessions.iter().filter_map(Weak::upgrade))
                 .filter(|other| other.copy == open.copy)
@@ -157,15 +164,33 @@ impl Sessions {
 
     /// The hosts that have sessions with `copy`.
     pub(crate) fn forwarders_to(&self, copy: CopyId) -> BTreeSet<HostName> {
-        let sessions = self.0.lock();
+        let sessions = self.open.lock();
         let own = (sessions.iter().filter_map(Weak::upgrade)).filter(|open| open.copy == copy);
         own.map(|open| open.session.through.clone()).collect()
+    }
+
+    /// Like [`Self::forwarders`], with the sessions that have ended before any leader heard of them. A handoff ends
+    /// a session, and its guest's host may be silent.
+    pub(crate) fn to_report(&self) -> BTreeMap<DiskName, Vec<HostName>> {
+        let mut forwarders = self.forwarders();
+        for (disk, host) in self.unreported.lock().keys() {
+            let hosts = forwarders.entry(disk.clone()).or_default();
+            if !hosts.contains(host) {
+                hosts.push(host.clone());
+            }
+        }
+        forwarders
+    }
+
+    /// Notes that a leader has taken in a report which was begun at `moment`.
+    pub(crate) fn note_reported(&self, moment: Instant) {
+        self.unreported.lock().retain(|_, began| *began >= moment);
     }
 
     /// For each disk, the host at the other end of each session.
     pub(crate) fn forwarders(&self) -> BTreeMap<DiskName, Vec<HostName>> {
         let mut forwarders = BTreeMap::<_, Vec<_>>::new();
-        for open in self.0.lock().iter().filter_map(Weak::upgrade) {
+        for open in self.open.lock().iter().filter_map(Weak::upgrade) {
             let hosts = forwarders.entry(open.disk.clone()).or_default();
             hosts.push(open.session.through.clone());
         }

@@ -1,9 +1,9 @@
 //! Builds a host's [`Ledger`] from its last report and from the records that name it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_api::agent::CopyReport;
-use tidewater_api::drives::Placement;
+use tidewater_api::drives::{FillLimit, Placement};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Epoch, HostName, Origin, Role};
 use tidewater_space::{Account, Margins};
 
@@ -270,7 +270,45 @@ fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     let counted = cluster
         .filling(record)
         .map_or(0, |it| it.bytes_copied.saturating_add(it.bytes_remaining));
-    counted.max(template.map_or(0, |it| cluster.allocated_bytes(&it.owner)))
+    let source = match record.origin {
+        Origin::Recovery { from } | Origin::CommonPoint { from, .. } => Some(CopyLocation {
+            host: record.owner.host.clone(),
+            copy: from,
+        }),
+        _ => template.map(|it| it.owner.clone()),
+    };
+    counted.max(source.map_or(0, |at| cluster.bytes_of_data(&at)))
+}
+
+/// The limit on the new disks of `host` whose need nobody knew when they were ordered. Those are imports, and the
+/// copies of a local template, which may share its blocks. They may take only the room that no other copy was given.
+pub(crate) fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
+    let catalog = cluster.catalog;
+    let is_unannounced = |record: &&Versioned<DiskRecord>| match &record.origin {
+        Origin::Template { disk, .. } => {
+            !record.provisioning.is_thick()
+                && (catalog.disks.get(disk)).is_some_and(|it| it.owner.host == *host)
+        }
+        _ => true,
+    };
+    let filled = records_in_flux(cluster, host).filter(|it| it.is_being_filled());
+    let disks = BTreeSet::from_iter(filled.filter(is_unannounced).map(|it| it.id));
+    let status = cluster.host_status(host).filter(|_| !disks.is_empty())?;
+    let mut ledger = ledger(cluster, host);
+    disks.iter().for_each(|disk| ledger.release(*disk));
+    let floor = |(drive, account): (DriveKey, Account)| {
+        let reported = status.drives.iter().find(|it| it.id == drive);
+        let free_bytes = reported.map_or(status.free_bytes, |it| it.free_bytes);
+        (
+            drive,
+            free_bytes.saturating_sub(account.opened().room_bytes(ledger.fill_max)),
+        )
+    };
+    let free_bytes_min = ledger.accounts().into_iter().map(floor).collect();
+    Some(FillLimit {
+        disks,
+        free_bytes_min,
+    })
 }
 
 /// Chooses a drive for each copy with data that `host` has yet to make, so that queued moves still fit too.

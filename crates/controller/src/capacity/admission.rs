@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use tidewater_api::units::show_size;
-use tidewater_ownership::{DiskId, DiskRecord, HostName, Role};
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Role};
 use tidewater_space::{FillMax, copy_bytes};
 
 use super::accounts::{ledger, thick_bytes};
@@ -102,6 +102,17 @@ pub(crate) fn expect_room(
     }
     let needed_bytes = (sizes.iter().map(|bytes| copy_bytes(*bytes))).fold(0, u64::saturating_add);
     Err(no_room(&ledger, host, what, needed_bytes))
+}
+
+/// Refuses to make new disks, for `what`, from these copies of one host, unless they all fit there.
+pub(crate) fn expect_room_to_recover(
+    cluster: &Cluster,
+    what: impl Display,
+    sources: &[&CopyLocation],
+) -> ApiResult<()> {
+    let sizes = sources.iter().map(|at| cluster.bytes_of_data(at));
+    let sizes = Vec::from_iter(sizes.filter(|bytes| *bytes > 0));
+    (sources.first()).map_or(Ok(()), |at| expect_room(cluster, &at.host, what, &sizes))
 }
 
 /// The refusal of `what`, which needs `needed_bytes` that the `ledger` of `host` does not have.

@@ -47,6 +47,7 @@ pub(crate) struct HostStatus {
     pub agent: Option<AgentId>,
     pub addresses: Vec<IpAddr>,
     pub is_shutting_down: bool,
+    pub runs_vms: bool,
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
     /// The report's sequence number within that run.
@@ -170,6 +171,7 @@ impl HostStatus {
             agent: report.agent,
             addresses,
             is_shutting_down: report.is_shutting_down,
+            runs_vms: report.runs_vms,
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,

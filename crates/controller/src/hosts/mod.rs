@@ -22,7 +22,7 @@ pub(crate) use drives::{
 pub(crate) use drives_view::{drive_alert, drives};
 pub(crate) use orders::orders;
 pub(crate) use power_off::{
-    Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
+    Obstacle, has_awaited_retired_standby, has_libvirt, immovable_guest, power_off_obstacles,
 };
 pub(crate) use removal::removal_steps;
 pub(crate) use retiring::has_retiring_copies;

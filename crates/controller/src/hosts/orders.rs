@@ -111,6 +111,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) 
         token,
         examinations: cluster.questions.for_host(cluster, host),
         high_water_marks: high_water_marks_on(cluster, host),
+        fill_limit: capacity::fill_limit(cluster, host),
         placements: capacity::placements(cluster, host),
         peers_with_drives: with_drives.cloned().collect(),
         deletions: deletions(cluster, &records),

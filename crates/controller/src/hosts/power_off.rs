@@ -94,19 +94,11 @@ pub(super) fn local_obstacles<'a>(
         let obstacles = obstacles.chain(is_absent.then_some(Obstacle::AbsentGuest));
         obstacles.map(|obstacle| (obstacle, Some(record.name.as_str())))
     });
-    let guests = status.into_iter().flat_map(|status| &status.guests);
-    let guests = guests.filter(|(_, connections)| **connections > 0);
-    let absent = status.into_iter().flat_map(|status| &status.absent_guests);
-    let absent = absent.filter(move |disk| {
-        !(cluster.catalog.named(disk)).is_some_and(|record| is_libvirts(cluster, record, host))
-    });
     let forwarded = status.into_iter().flat_map(|it| it.forwarders.keys());
     let has_left = move |disk: &&DiskName| {
         (cluster.catalog.named(disk)).is_some_and(|record| record.owner.host != *host)
     };
     let forwarded = forwarded.filter(has_left);
-    let domains = (cluster.libvirt(host).into_iter()).flat_map(|status| &status.report.domains);
-    let active = domains.filter(|(_, domain)| domain.state.is_active());
     let general = [
         (!cluster.is_up(host)).then_some(Obstacle::Silent),
         (cluster.has_unsettled_disks(host)).then_some(Obstacle::Unsettled),
@@ -116,13 +108,50 @@ pub(super) fn local_obstacles<'a>(
     ];
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)
-        .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
-        .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
+        .chain(guest_obstacles(cluster, host))
         .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
-        .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
-        .chain(nova::power_off_obstacles(cluster, host))
         .chain(forgotten_guests(cluster, host))
         .chain(left_behind(cluster, host))
+}
+
+/// Names something that runs on `host` and that no order would take away, if there is such a thing.
+pub(crate) fn immovable_guest(cluster: &Cluster, host: &HostName) -> Option<String> {
+    let is_machine = |vm: &str| cluster.catalog.machines.get(vm).is_some();
+    let has_machine = |disk: &str| {
+        let record = disk.parse().ok().and_then(|it| cluster.catalog.named(&it));
+        record
+            .and_then(|it| it.vm.as_deref())
+            .is_some_and(is_machine)
+    };
+    guest_obstacles(cluster, host).find_map(|(obstacle, name)| match (obstacle, name?) {
+        (Obstacle::Guest | Obstacle::AbsentGuest, disk) if !has_machine(disk) => Some(format!(
+            "the guest of {disk}, which is neither libvirt's nor Nova's"
+        )),
+        (Obstacle::Domain | Obstacle::Server, vm) if !is_machine(vm) => {
+            Some(format!("{vm}, which has none of Tidewater's disks"))
+        }
+        _ => None,
+    })
+}
+
+/// The obstacles that come from what is reported to run on `host`.
+fn guest_obstacles<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
+    let status = cluster.host_status(host);
+    let guests = status.into_iter().flat_map(|status| &status.guests);
+    let guests = guests.filter(|(_, connections)| **connections > 0);
+    let absent = status.into_iter().flat_map(|status| &status.absent_guests);
+    let absent = absent.filter(move |disk| {
+        !(cluster.catalog.named(disk)).is_some_and(|record| is_libvirts(cluster, record, host))
+    });
+    let domains = (cluster.libvirt(host).into_iter()).flat_map(|status| &status.report.domains);
+    let active = domains.filter(|(_, domain)| domain.state.is_active());
+    (guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
+        .chain(absent.map(|disk| (Obstacle::AbsentGuest, Some(disk.as_str()))))
+        .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+        .chain(nova::power_off_obstacles(cluster, host))
 }
 
 /// The obstacles that come from sockets on `host` which no confirmed record accounts for.

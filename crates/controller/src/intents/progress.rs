@@ -313,7 +313,8 @@ pub(super) fn bytes_seeded_in(cluster: &Cluster, intent: &Intent, groups: &[Grou
             let seeding =
                 (standby.replacement.as_ref()).filter(|_| leaving.contains_key(&record.id));
             if seeding.is_some() || has_seeded(cluster, intent, record, &standby.location.host) {
-                let whole = cluster.copy_report(&record.owner)?.allocated_bytes;
+                cluster.copy_report(&record.owner)?;
+                let whole = cluster.bytes_of_data(&record.owner);
                 let lacking = seeding.map(|at| bytes_lacking(cluster, record, at).unwrap_or(whole));
                 let given = whole.saturating_sub(lacking.unwrap_or(0));
                 // A standby that takes a stale copy over is sent only the changes. Each owner counts its own bytes,

@@ -167,7 +167,7 @@ pub(crate) fn bytes_remaining(
     let report = cluster.move_report(record, job).filter(has_begun);
     (report.map(|report| report.bytes_remaining))
         .or_else(|| standbys::bytes_lacking(cluster, record, &job.to))
-        .unwrap_or_else(|| cluster.allocated_bytes(&record.owner))
+        .unwrap_or_else(|| cluster.bytes_of_data(&record.owner))
 }
 
 /// How fast what the move has left is falling, if it is measured to.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 
 use tidewater_api::AlertKind;
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
 use super::facts::{hosts_of, members, rules_of};
 use super::rule::{Member, Needs, Seat, Unfit, keeps_rules};
@@ -75,6 +75,30 @@ pub(crate) fn guard_move(
         }
         _ => Ok(update),
     }
+}
+
+/// Refuses an `update` that makes the disk part of `vm`, if its owner or its standby is where that VM may not be.
+pub(crate) fn join(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    record: &DiskRecord,
+    vm: Option<&str>,
+) -> ApiResult<RegistryUpdate> {
+    if let Some(vm) = vm.filter(|vm| cluster.catalog.rules.of_vm(vm).is_some()) {
+        let needs = rules_of(cluster, vm);
+        for CopyLocation { host, .. } in record.standby_locations() {
+            if let Some(why) = breach(
+                cluster,
+                host,
+                &needs,
+                Seat::Standby,
+                &members(cluster, &needs),
+            ) {
+                return Err(refusal(format_args!("a standby of {vm}"), host, &why));
+            }
+        }
+    }
+    arrive(cluster, update, vm, &record.owner.host)
 }
 
 fn breach(

@@ -13,7 +13,7 @@ mod rule;
 mod sample;
 mod settings;
 
-pub(crate) use enforcement::{arrive, broken_rule, check_rules, guard_move, refusal};
+pub(crate) use enforcement::{arrive, broken_rule, check_rules, guard_move, join, refusal};
 pub(crate) use facts::{compute, needs, needs_of_vm, traits, wants};
 pub(crate) use questions::Questions;
 pub use rule::{

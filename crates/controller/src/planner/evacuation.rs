@@ -395,9 +395,12 @@ impl Round {
             };
             match self.try_admit(group, &source) {
                 Ok(()) => {}
-                Err(wait @ (Wait::NoDestination(_) | Wait::Tied(_) | Wait::NotServed(_))) => {
-                    self.wait(group, &wait)
-                }
+                Err(
+                    wait @ (Wait::NoDestination(_)
+                    | Wait::Tied(_)
+                    | Wait::NotServed(_)
+                    | Wait::Paused),
+                ) => self.wait(group, &wait),
                 // A later disk may be on a drive that has no move yet.
                 Err(wait @ Wait::SourceLink(_)) if self.disks[group[0]].drive.is_some() => {
                     self.wait(group, &wait)

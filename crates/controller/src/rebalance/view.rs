@@ -73,7 +73,7 @@ pub(super) fn planned(controller: &Controller, plan: &Plan) -> Rebalancing {
                     .steps
                     .extend(step(cluster, put, EvacuationState::Planned, Some(note)));
                 for record in put.group.records(cluster.catalog) {
-                    let bytes_remaining = cluster.allocated_bytes(&record.owner);
+                    let bytes_remaining = cluster.bytes_of_data(&record.owner);
                     if put.owner.is_some() && record.owner.host != to {
                         let job = show_move(
                             cluster,

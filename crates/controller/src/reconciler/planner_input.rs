@@ -131,7 +131,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         drive: owner.and_then(|copy| copy.drive),
         thick_bytes: capacity::thick_bytes(record),
         is_served: cluster.is_serving(record),
-        allocated_bytes: cluster.allocated_bytes(&record.owner),
+        allocated_bytes: cluster.bytes_of_data(&record.owner),
         write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
         writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
         flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),

@@ -9,7 +9,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::round::{Basis, PlannerInput, Steering, carry_out, contenders};
-use super::stepping::{commit, rest, take_steps};
+use super::stepping::{Steps, commit, rest, take_steps};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
@@ -103,7 +103,7 @@ async fn act(controller: &Controller) -> ApiResult<()> {
     // Otherwise the loop would begin the same round, and the request would wait for both.
     let turn = controller.planning.lock().await;
     for _ in 0..TRIES_PER_REQUEST {
-        if !take_steps(controller).await? {
+        if take_steps(controller, Some(&turn)).await? == Steps::None {
             break;
         }
     }

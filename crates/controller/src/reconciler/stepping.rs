@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_registry::Revision;
+use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -47,7 +48,7 @@ pub(crate) async fn run(controller: &Controller) {
     let mut sweep = Sweep::new();
     loop {
         let (began, sweeps) = (Instant::now(), sweep.is_due());
-        if let Err(error) = take_steps(controller).await {
+        if let Err(error) = take_steps_in_turn(controller).await {
             tracing::warn!(%error, "cannot reconcile");
         }
         if sweeps {
@@ -58,8 +59,28 @@ pub(crate) async fn run(controller: &Controller) {
     }
 }
 
-/// Looks at everything that is due, and commits its next steps. Returns whether there were any.
-pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
+/// What a pass has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Steps {
+    None,
+    Taken,
+    /// Some take room, and are left until the caller has its turn.
+    Deferred,
+}
+
+/// Few steps take room, and only a pass that has one waits for the planner.
+async fn take_steps_in_turn(controller: &Controller) -> ApiResult<()> {
+    if take_steps(controller, None).await? == Steps::Deferred {
+        take_steps(controller, Some(&controller.planning.lock().await)).await?;
+    }
+    Ok(())
+}
+
+/// Looks at everything that is due, and commits its next steps.
+pub(crate) async fn take_steps(
+    controller: &Controller,
+    turn: Option<&MutexGuard<'_, ()>>,
+) -> ApiResult<Steps> {
     let agenda = &controller.agenda;
     let mut term = agenda.pass.lock().await;
     controller.notice_pause();
@@ -77,18 +98,25 @@ pub(crate) async fn take_steps(controller: &Controller) -> ApiResult<bool> {
         }
         cluster.catalog.revision
     });
-    let Some(pass) = decide(controller) else {
-        return Ok(false);
+    let Some(mut pass) = decide(controller) else {
+        return Ok(Steps::None);
     };
     if !pass.notes.is_empty() {
         take_notes(&mut controller.state.write().fleet, pass.notes);
     }
     controller.reconciled.send_replace(());
-    let has_steps = !pass.updates.is_empty();
-    if commit(controller, as_of, pass.updates, &mut std::iter::empty()).await? {
+    let must_wait = |update: &RegistryUpdate| update.takes_room() && turn.is_none();
+    let steps = match pass.updates.iter().any(must_wait) {
+        true => Steps::Deferred,
+        false if pass.updates.is_empty() => Steps::None,
+        false => Steps::Taken,
+    };
+    pass.updates.retain(|update| !must_wait(update));
+    let has_conflict = commit(controller, as_of, pass.updates, &mut std::iter::empty()).await?;
+    if has_conflict || steps == Steps::Deferred {
         agenda.wake(pass.changing);
     }
-    Ok(has_steps)
+    Ok(steps)
 }
 
 /// Commits `updates`, and each part of `more` as soon as it has been made. All were decided from the revision `as_of`.

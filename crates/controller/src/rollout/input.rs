@@ -95,7 +95,7 @@ fn journey(entry: &JourneyEntry) -> Option<Journey> {
     })
 }
 
-fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage {
+pub(super) fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage {
     let turn = rollout.turn(host);
     match turn.stage {
         // Emptying a host that may not go down would only tie up its space.
@@ -115,8 +115,19 @@ fn stage(cluster: &Cluster, rollout: Stored, host: &HostName) -> schedule::Stage
                 .map_or(0.0, |at| clock::age(at).as_secs_f64()),
         },
         Stage::Done => schedule::Stage::Done,
-        Stage::Failed => schedule::Stage::Failed,
-        Stage::Skipped => schedule::Stage::Skipped,
+        Stage::Failed | Stage::Skipped => match is_given_up(cluster, rollout, host) {
+            true => schedule::Stage::Failed,
+            false => schedule::Stage::Skipped,
+        },
+    }
+}
+
+/// Whether nothing is to return to `host`, because it has failed, or was skipped and is not back in use.
+pub(super) fn is_given_up(cluster: &Cluster, rollout: Stored, host: &HostName) -> bool {
+    match rollout.turn(host).stage {
+        Stage::Failed => true,
+        Stage::Skipped => cluster.is_closed(host) || cluster.is_known_down(host),
+        _ => false,
     }
 }
 

@@ -53,8 +53,17 @@ impl Outlook {
             let foreseen = foreseen
                 .remove(host)
                 .filter(|_| held.is_none())
-                .filter(|_| stage == Stage::Done || cluster.is_up(host));
-            let is_unforeseen = foreseen.is_none();
+                .filter(|_| Stage::ENDED.contains(&stage) || cluster.is_up(host));
+            // Once every host has had its turn, nothing that the scheduler expects will end a wait.
+            let is_last = rollout.hosts_left() == 0;
+            let is_unforeseen = foreseen.is_none() || is_last;
+            let foreseen = foreseen.map(|why| match is_last {
+                true => format!(
+                    "{why}. `tidewater rollout cancel {}` leaves it where it is",
+                    rollout.id()
+                ),
+                false => why,
+            });
             if let Some(why) = foreseen
                 .or(held)
                 .or_else(|| trouble(cluster, rollout, host))
@@ -138,9 +147,14 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
         Stage::Waiting | Stage::Draining if cluster.is_known_down(host) => Some(format!(
             "it does not report. Bring it back, or run `tidewater rollout skip {id} --host {host}`"
         )),
-        Stage::Waiting if !options.allow_controller_outage => {
-            hosts::indispensable(cluster, Some(rollout), host)
-        }
+        Stage::Waiting => (hosts::indispensable(cluster, Some(rollout), host))
+            .filter(|_| !options.allow_controller_outage)
+            .or_else(|| {
+                Some(format!(
+                    "a rollout cannot move {}. Move or stop that yourself",
+                    hosts::immovable_guest(cluster, host)?
+                ))
+            }),
         Stage::Draining | Stage::Clearing if rollout.entry.state == RolloutState::Running => {
             let is_idle = !cluster.catalog.on_host(host).any(|it| is_leaving(it));
             let facts = is_idle.then(|| facts(cluster, rollout, host))?;

@@ -16,7 +16,7 @@ use super::{input, puts, strays, update, view};
 use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
 use crate::failure::ApiResult;
-use crate::schedule::{self, Roll, Scheduler};
+use crate::schedule::{Roll, Scheduler};
 use crate::store::{RegistryUpdate, Versioned};
 
 /// What would become of a rollout that is not stored.
@@ -88,21 +88,12 @@ pub(super) async fn steer(
         })
         .await?;
     }
-    let seen = |stage| roll.hosts.values().filter(|it| **it == stage).count();
-    let ended = [
-        schedule::Stage::Done,
-        schedule::Stage::Failed,
-        schedule::Stage::Skipped,
-    ]
-    .map(seen);
     step(controller, id, |cluster, mut draft| {
         skip_removed(cluster, &mut draft);
         // The scheduler must have seen each host as it is now, because one that is back may be due its VMs.
-        let is_seen = ended.iter().sum::<usize>() == roll.hosts.len()
-            && Stage::ENDED
-                .iter()
-                .map(|it| draft.stored.count(&[*it]))
-                .eq(ended);
+        let is_seen = draft.stored.hosts_left() == 0
+            && (roll.hosts.iter())
+                .all(|(host, seen)| *seen == input::stage(cluster, draft.stored, host));
         if next.is_settled && is_seen && puts::of(cluster, draft.stored).is_empty() {
             let is_running = draft.entry.state == RolloutState::Running;
             if is_running && let Some(update) = strays::send_home(cluster, draft.stored) {

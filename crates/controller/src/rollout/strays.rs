@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ownership::DiskId;
 
-use super::entries::{JourneyEntry, Stage, journey_id};
+use super::entries::{JourneyEntry, journey_id};
+use super::input::is_given_up;
 use super::puts::INTENTS_PER_STEP_MAX;
 use super::stored::Stored;
 use super::update;
@@ -45,7 +46,7 @@ pub(super) fn send_home(cluster: &Cluster, rollout: Stored) -> Option<RegistryUp
     let strays = homes.iter().filter_map(|(disk, home)| {
         let (record, home) = (catalog.disks.get(disk)?, home.owner.as_ref()?);
         let is_due = !record.deleted && record.owner.host != *home;
-        (is_due && rollout.turn(home).stage != Stage::Failed).then(|| Group::of(record))
+        (is_due && !is_given_up(cluster, rollout, home)).then(|| Group::of(record))
     });
     let strays = strays.filter(|group| journeys.get(group).is_none_or(|it| !it.is_over));
     let strays = BTreeSet::from_iter(strays.take(INTENTS_PER_STEP_MAX));
@@ -53,10 +54,7 @@ pub(super) fn send_home(cluster: &Cluster, rollout: Stored) -> Option<RegistryUp
     strays
         .into_iter()
         .try_fold(update::in_sequence(cluster), |update, group| {
-            let has_failed = |home: &Home| {
-                home.hosts()
-                    .any(|it| rollout.turn(it).stage == Stage::Failed)
-            };
+            let has_failed = |home: &Home| home.hosts().any(|it| is_given_up(cluster, rollout, it));
             let records = || group.records(catalog);
             let disks = records().filter_map(|it| Some((it.id, (*homes.get(&it.id)?).clone())));
             let put = Put {

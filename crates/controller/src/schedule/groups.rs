@@ -222,7 +222,7 @@ impl Context<'_> {
                 .iter()
                 .filter(|it| host_of(it, is_owner).is_some_and(|at| Some(at) != to))
             {
-                let data_bytes = cluster.allocated_bytes(&record.owner);
+                let data_bytes = cluster.bytes_of_data(&record.owner);
                 place.data_bytes += data_bytes as f64;
                 place.space_bytes += signed(capacity::copy_bytes(cluster, record));
                 // Of a stale copy, only the image counts as room.
@@ -305,7 +305,7 @@ fn is_sent_whole(cluster: &Cluster, record: &DiskRecord) -> bool {
             return !record.has_seed_on(&job.to.host) && seeds(record).all(|it| *it != job.to.host);
         };
         let bytes = (report.move_stats.bytes_sent).saturating_add(report.bytes_remaining);
-        !report.is_comparing && bytes > cluster.allocated_bytes(&record.owner) / 2
+        !report.is_comparing && bytes > cluster.bytes_of_data(&record.owner) / 2
     })
 }
 

@@ -34,6 +34,8 @@ use crate::{health, standbys};
 const SEEDINGS_PER_OWNER_MAX: usize = 2;
 /// A standby is replaced once it has been slow for this long. The verdict on a passing slowness has ended by then.
 const SLOW_SECONDS: Seconds = 30.0;
+/// Standbys that hold an order up are brought together after this long, in which the order itself may do that.
+const AWAITED_SECONDS: Seconds = 3.0;
 /// How many of one slow host's standbys are replaced at once. Few hosts count as slow at a time, so this
 /// bounds the seedings in the whole fleet.
 const REPLACEMENTS_PER_SLOW_HOST_MAX: usize = 4;
@@ -49,16 +51,27 @@ pub(crate) fn lacks_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_need = match &record.standby {
         None => (cluster.catalog.lost_standbys.get(&record.id)).is_some_and(|it| it.mode.is_some()),
         Some(standby) => {
-            let replacement =
-                (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
-            (must_leave(cluster, record, &standby.location.host)
-                || is_scattered(cluster, record, &standby.location.host))
-                && replacement.is_none_or(|at| {
-                    is_failing(cluster, record, at) || is_parted(cluster, record, &at.host)
-                })
+            let (host, target) = (&standby.location.host, target_host(cluster, record));
+            let is_astray = |host| target.is_some_and(|target| target != host);
+            (must_leave(cluster, record, host)
+                || (is_astray(host) && is_scattered(cluster, record)))
+                && active_replacement(record)
+                    .is_none_or(|at| is_failing(cluster, record, at) || is_astray(&at.host))
         }
     };
-    has_need && cluster.replace_standby_after.is_some()
+    has_need && (cluster.replace_standby_after.is_some() || holds_up_order(cluster, record))
+}
+
+/// Where the standbys of the record's unit belong, if it is part of one.
+fn target_host<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> Option<&'a HostName> {
+    standbys::standbys_host(standbys::unit(cluster, record))
+}
+
+/// Whether a host cannot be emptied until the standbys of the record's unit have been brought together.
+fn holds_up_order(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let mut standbys = standbys::unit(cluster, record).filter_map(|it| it.standby.as_ref());
+    is_scattered(cluster, record)
+        && standbys.any(|it| cluster.catalog.emptying(&it.location.host).is_some())
 }
 
 fn is_failing(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
@@ -95,23 +108,16 @@ pub(crate) fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
         && (record.moving.as_ref()).is_none_or(|job| !job.may_fail_over)
 }
 
-/// Whether the record's unit gets no common point only because some of its standbys are not on `host`, and
-/// nothing is about to change that. The promotion of a single disk can leave it so.
-fn is_scattered(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+/// Whether the record's unit gets no common point only because its standbys are on several hosts, and no move is about
+/// to change that. The promotion of a single disk can leave it so.
+fn is_scattered(cluster: &Cluster, record: &DiskRecord) -> bool {
     let members = || standbys::unit(cluster, record);
-    let is_at_rest = |member: &DiskRecord| {
-        member.foreground_move().is_none()
-            && active_replacement(member).is_none_or(|at| is_out_of_service(cluster, member, at))
-    };
-    members().any(|member| (member.standby.as_ref()).is_some_and(|it| it.location.host != *host))
+    let mut hosts = members().filter_map(|it| Some(&it.standby.as_ref()?.location.host));
+    hosts
+        .next()
+        .is_some_and(|first| hosts.any(|host| host != first))
         && !standbys::is_unit_apart(cluster, record)
-        && members().all(|member| is_at_rest(member))
-}
-
-/// Whether another disk of the record's unit is getting its replacement on another host than `host`.
-fn is_parted(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
-    let mut replacements = unit(cluster, record).filter_map(active_replacement);
-    replacements.any(|at| at.host != *host)
+        && members().all(|member| member.foreground_move().is_none())
 }
 
 /// Divides the disks that have been unprotected for `--replace-standby-after` into groups, and returns those whose
@@ -132,11 +138,14 @@ pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
     };
     let due = cluster.fleet.unprotected.iter().filter(|(disk, known)| {
         let seconds = cluster.now - known.since;
-        delay.is_some_and(|delay| {
-            seconds >= delay
-                || was_due(disk).is_some()
-                || (seconds >= SLOW_SECONDS && slow_host(disk).is_some())
-        })
+        let is_awaited =
+            || (cluster.catalog.disks.get(disk)).is_some_and(|it| holds_up_order(cluster, it));
+        (seconds >= AWAITED_SECONDS && is_awaited())
+            || delay.is_some_and(|delay| {
+                seconds >= delay
+                    || was_due(disk).is_some()
+                    || (seconds >= SLOW_SECONDS && slow_host(disk).is_some())
+            })
     });
     let mut groups = BTreeMap::<_, Group>::new();
     for record in cluster.catalog.records(due.map(|(disk, _)| disk)) {
@@ -294,6 +303,7 @@ pub(crate) fn wants_replacement(
         || unit(cluster, record).filter_map(|it| Some((it, &it.standby.as_ref()?.location)));
     // The standbys of a unit stay together, so they all follow once one has been replaced.
     let is_overtaken = standbys::is_caught_up(cluster, record, old)
+        && !is_scattered(cluster, record)
         && standbys().all(|(it, at)| at.host != new.host && !is_failing(cluster, it, at));
     // Only mending goes on after a cancellation, and it has no use for a replacement unless a standby is away.
     let is_in_service = |(member, at): (&DiskRecord, &CopyLocation)| {
@@ -311,7 +321,7 @@ pub(crate) fn unit<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
 ) -> impl Iterator<Item = &'a DiskRecord> {
-    let others = cluster.catalog.records(&record.protected_with);
+    let others = standbys::unit(cluster, record).filter(|it| it.id != record.id);
     std::iter::once(record).chain(others.map(|other| &other.value))
 }
 
@@ -345,7 +355,8 @@ fn count_leaving(cluster: &Cluster, host: &HostName) -> usize {
     cluster.catalog.on_host(host).filter(is_leaving).count()
 }
 
-/// The hosts of the prepared replacements of `records`, and then those that protect other disks of their VM.
+/// The host on which the scattered standbys of `records` belong, those of their prepared replacements, and then those
+/// that protect other disks of their VM.
 /// A host on which one of `records` has a copy that is out of service is left out.
 fn preferred_hosts<'a>(
     cluster: &'a Cluster,
@@ -366,7 +377,12 @@ fn preferred_hosts<'a>(
             copies.any(|at| at.host == *host && is_failing(cluster, record, at))
         })
     };
-    let mut hosts = Vec::from_iter(prepared.chain(sound).map(|at| &at.host));
+    let target = target_host(cluster, records[0]).filter(|_| is_scattered(cluster, records[0]));
+    let mut hosts = Vec::from_iter(
+        target
+            .into_iter()
+            .chain(prepared.chain(sound).map(|at| &at.host)),
+    );
     hosts.dedup();
     hosts.retain(|host| !has_failed(host));
     hosts

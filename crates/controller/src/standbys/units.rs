@@ -2,9 +2,12 @@
 //!
 //! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
 
+use std::collections::BTreeMap;
+
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired, Role};
 
+use super::protection::active_replacement;
 use super::state::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
 use crate::store::Versioned;
@@ -19,19 +22,20 @@ pub(crate) fn unit<'a>(
     listed.filter(|member| member.vm == record.vm && member.protected_with.contains(&record.id))
 }
 
-/// The host that has, or is getting, the standbys of most of `records`.
+/// The one host on which the standbys of `records` belong. That is where most of their replacements are being seeded,
+/// or else where most of them are.
 pub(crate) fn standbys_host<'a>(
     records: impl Iterator<Item = &'a Versioned<DiskRecord>>,
 ) -> Option<&'a HostName> {
-    let target = |record: &'a Versioned<DiskRecord>| {
-        let standby = record.standby.as_ref()?;
-        let replacement =
-            (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
-        Some(&replacement.unwrap_or(&standby.location).host)
-    };
-    let hosts = Vec::from_iter(records.filter_map(target));
-    let count = |host: &&HostName| hosts.iter().filter(|other| *other == host).count();
-    hosts.iter().copied().max_by_key(count)
+    let mut counts = BTreeMap::<&HostName, (usize, usize)>::new();
+    for record in records {
+        match (active_replacement(record), &record.standby) {
+            (Some(new), _) => counts.entry(&new.host).or_default().0 += 1,
+            (None, Some(standby)) => counts.entry(&standby.location.host).or_default().1 += 1,
+            (None, None) => {}
+        }
+    }
+    Some(counts.into_iter().max_by_key(|(_, count)| *count)?.0)
 }
 
 /// The copies on `host` that are standbys of the record's unit, if every disk of the unit has one there.

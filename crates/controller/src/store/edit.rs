@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use tidewater_api::MoveState;
-use tidewater_ownership::{Applied, Change, DiskRecord, Move, MoveId, MoveStats, Outcome, Refusal};
+use tidewater_ownership::{
+    Applied, Change, CopyLocation, DiskRecord, Move, MoveId, MoveStats, Origin, Outcome, Refusal,
+};
 use tidewater_registry::{Revision, Transaction};
 
 use super::catalog::Catalog;
@@ -28,6 +30,8 @@ pub(crate) struct RegistryUpdate {
     notes: Vec<Note>,
     /// What must be known before this may be committed. See [`Self::held_back`].
     awaited: Option<String>,
+    /// See [`Self::takes_room`].
+    takes_room: bool,
 }
 
 /// A log line that describes one change, with the disk and the move that it concerns.
@@ -40,6 +44,17 @@ pub(crate) struct Note {
     pub by: Option<&'static str>,
 }
 
+/// Whether the disk is larger or thicker `after` a change than `before`, or is to have a copy on a further host.
+fn needs_more_room(before: &DiskRecord, after: &DiskRecord) -> bool {
+    fn places(record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
+        let destination = record.moving.iter().map(|job| &job.to);
+        (record.standby_locations().chain(destination)).chain([&record.owner])
+    }
+    after.size_bytes > before.size_bytes
+        || (after.provisioning.is_thick() && !before.provisioning.is_thick())
+        || places(after).any(|new| places(before).all(|old| old.host != new.host))
+}
+
 impl RegistryUpdate {
     /// Starts an update that expects `generation` to be current, so that nothing which was decided
     /// before a cold start can take effect afterwards.
@@ -49,6 +64,7 @@ impl RegistryUpdate {
             run: generation.map(|generation| generation.identity.clone()),
             notes: Vec::new(),
             awaited: None,
+            takes_room: false,
         };
         edit.expect(Generation::ID, generation)
     }
@@ -95,6 +111,7 @@ impl RegistryUpdate {
         self.transaction = self.transaction.and(other.transaction);
         self.notes.extend(other.notes);
         self.awaited = self.awaited.or(other.awaited);
+        self.takes_room |= other.takes_room;
         self
     }
 
@@ -108,6 +125,18 @@ impl RegistryUpdate {
     /// What the update waits for, if it is held back.
     pub(crate) fn why_held_back(&self) -> Option<&str> {
         self.awaited.as_deref()
+    }
+
+    /// Whether the update makes or grows a copy. Two such updates need not conflict, although they count on the same
+    /// room. So each must be decided and committed under [`crate::controller::Controller::planning`].
+    pub(crate) fn takes_room(&self) -> bool {
+        self.takes_room
+    }
+
+    /// Has [`Self::takes_room`] hold if the update `is_scarce` in a way that its records do not show.
+    pub(crate) fn taking_room_if(mut self, is_scarce: bool) -> Self {
+        self.takes_room |= is_scarce;
+        self
     }
 
     /// Whether the two updates are independent, and fit into one transaction.
@@ -146,7 +175,8 @@ impl RegistryUpdate {
 
     /// Adds a new disk record, provided that its name is free.
     pub(crate) fn create(self, record: &DiskRecord) -> Self {
-        self.replace(&record.id, None, record)
+        self.taking_room_if(record.origin != Origin::Zeroes || record.provisioning.is_thick())
+            .replace(&record.id, None, record)
             .replace(&record.name, None, &NameEntry(record.id))
             .note_about(record, None, format!("created on {}", record.owner.host))
     }
@@ -220,7 +250,7 @@ impl RegistryUpdate {
         if needs_no_standby && catalog.lost_standbys.contains_key(&record.id) {
             self = self.delete::<LostStandby>(&record.id);
         }
-        self = self.expect(&record.id, Some(read));
+        self = (self.expect(&record.id, Some(read))).taking_room_if(needs_more_room(read, &record));
         let edit = match record.is_gone() {
             true => self
                 .delete::<DiskRecord>(&record.id)

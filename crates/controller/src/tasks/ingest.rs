@@ -70,6 +70,7 @@ fn receive(
     // A waiver ends when its host is heard, unless that host still cannot answer a roll call.
     let ends_waiver = state.catalog.waivers.contains_key(host)
         && (state.fleet.can_date(&report) || !state.current().lacks_receipts(host));
+    let is_filling = !report.fillings.is_empty();
     let affected = wakeups::of_report(&state.current(), host, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
@@ -120,7 +121,8 @@ fn receive(
     let generation = catalog.mark().generation;
     let lag_bounds = fleet.lag_bounds(host);
     let stamp = fleet.stamp();
-    IngestResult::Answered(Receipt {
+    let receipt = Receipt {
+        fill_limit: None,
         stamp,
         wants_every_copy,
         generation,
@@ -129,5 +131,11 @@ fn receive(
         lag_bounds,
         standing,
         arrivals,
+    };
+    IngestResult::Answered(Receipt {
+        fill_limit: is_filling
+            .then(|| crate::capacity::fill_limit(&state.current(), host))
+            .flatten(),
+        ..receipt
     })
 }

@@ -34,7 +34,10 @@ pub(crate) fn choose_host(
     let is_apart = |host: &&HostName| {
         is_open(host) && cluster.catalog.of_vm(vm).any(|it| it.owner.host != **host)
     };
-    let to = to.or(vms::vm_host(cluster, vm).filter(is_apart));
+    let own = vms::vm_host(cluster, vm).filter(|host| to.is_none() && is_apart(host));
+    if let Some(host) = own.and_then(|host| choose_host(cluster, vm, Some(host)).ok()) {
+        return Ok(host);
+    }
     let takes_machine = machine.is_some_and(|it| Some(&it.host) != to);
     let leaving = cluster
         .catalog

@@ -55,6 +55,7 @@ mod replaced_hosts;
 mod requests;
 mod restores;
 mod rollouts;
+mod room;
 mod slow_machines;
 mod standbys;
 mod survivors;

@@ -8,6 +8,7 @@ use crate::evacuations::{evacuation_until, of};
 
 on_both_registries! {
     every_request_that_names_a_host_keeps_the_rules,
+    a_disk_joins_no_vm_whose_rules_its_owner_or_standby_would_break,
     members_that_are_sent_to_one_host_at_once_do_not_both_go,
     an_evacuation_parts_members_and_hands_none_to_a_standby_beside_another,
     an_evacuation_that_would_break_a_rule_is_refused_with_that_rule,
@@ -282,4 +283,29 @@ async fn a_return_that_a_rule_holds_up_says_so_and_goes_on_once_it_may(cluster: 
     label(&cluster, "ash", "eu").await.unwrap();
     complete(&cluster, Ok(back)).await;
     assert_eq!(owner(&cluster, "one").await, "ash");
+}
+
+async fn a_disk_joins_no_vm_whose_rules_its_owner_or_standby_would_break(cluster: Cluster) {
+    label(&cluster, "ash", "east").await.unwrap();
+    cluster.create_for(Some("web"), "root", "ash").await;
+    require(&cluster, "web", "east").await.unwrap();
+    cluster.create("a", "birch").await;
+    cluster.create("b", "ash").await;
+    cluster.protect("b", Some("birch"), false).await;
+    let join = async |disk| {
+        cluster
+            .client
+            .set_vm(
+                &name(disk),
+                &SetVm {
+                    vm: Some("web".into()),
+                },
+            )
+            .await
+    };
+    assert_refused(join("a").await, "may not go to birch");
+    assert_refused(join("b").await, "may not go to birch");
+    label(&cluster, "birch", "east").await.unwrap();
+    join("a").await.unwrap();
+    join("b").await.unwrap();
 }

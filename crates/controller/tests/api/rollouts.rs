@@ -413,3 +413,87 @@ async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_roll
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_return_gives_up_a_skipped_host_and_promises_no_time_while_it_waits_for_another() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, returns) = (
+            &cluster.client,
+            RolloutOptions {
+                returns: true,
+                ..Default::default()
+            },
+        );
+        cluster.create("a", "ash").await;
+        let id = start(&cluster, &["ash"], returns.clone()).await;
+        until(async || take(&cluster, &id, "ash").await.ok()).await;
+        client.skip_host(&id, &name("ash")).await.unwrap();
+        until(async || client.rollout(&id).await.ok()?.ended_at).await;
+
+        cluster.create("b", "aspen").await;
+        let (id, aspen) = (start(&cluster, &["aspen"], returns).await, name("aspen"));
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+        client.cordon_host(&aspen).await.unwrap();
+        client
+            .finish_host(&id, &aspen, &Default::default())
+            .await
+            .unwrap();
+        let shown = until(async || {
+            let shown = client.rollout(&id).await.ok()?;
+            let is_advised = shown.hosts[0]
+                .blocked_by
+                .as_ref()?
+                .contains("rollout cancel");
+            is_advised.then_some(shown)
+        });
+        assert_eq!(shown.await.seconds_left, None);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dry_run_names_a_guest_that_no_rollout_can_move() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        (cluster.agent("ash")).script(|report| _ = report.guests.insert(name("db"), 1));
+        until(async || (cluster.host("ash").await.guests == 1).then_some(())).await;
+        let request = StartRollout {
+            dry_run: true,
+            ..of(&[], RolloutOptions::default())
+        };
+        let plan = cluster.client.start_rollout(&request).await.unwrap();
+        assert_eq!(plan.seconds_left, None);
+        assert!(
+            plan.hosts[0]
+                .blocked_by
+                .as_ref()
+                .unwrap()
+                .contains("guest of db")
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_is_not_handed_out_while_a_vm_there_may_have_a_controller() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster
+            .agent("ash")
+            .script(|report| (report.runs_vms, report.free_bytes) = (true, 7));
+        until(async || (cluster.host("ash").await.free_bytes == 7).then_some(())).await;
+        let id = start(&cluster, &["ash"], RolloutOptions::default()).await;
+        let why = until(async || {
+            host_in(&cluster, &id, RolloutHostState::Draining)
+                .await
+                .blocked_by
+        })
+        .await;
+        assert!(why.contains("a VM still runs there"), "{why}");
+        cluster.agent("ash").script(|_| {});
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+    })
+    .await;
+}

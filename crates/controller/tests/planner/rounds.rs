@@ -333,3 +333,17 @@ fn small_returns_leave_their_sources_link_to_a_copy() {
         assert_eq!(disk.job.unwrap().stage, MoveStage::Copying);
     }
 }
+
+#[test]
+fn the_queued_move_of_a_paused_order_holds_up_no_other_from_its_host() {
+    let mut all = plan(sites(["s", "a"]), disks("s", 0..8)).disks;
+    all.retain(|disk| {
+        disk.job
+            .as_ref()
+            .is_some_and(|job| job.stage == MoveStage::Queued)
+    });
+    all.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+    assert!(all.len() > 1);
+    all[0].order.as_mut().unwrap().paused = true;
+    assert!(!admitted(&plan(sites(["s", "a"]), all).disks).is_empty());
+}

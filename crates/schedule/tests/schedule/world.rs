@@ -157,7 +157,11 @@ impl World {
         let is_return = |it: &Move| limits.go_home && groups[it.slot.group].places[0].home == it.to;
         let owners = (round.moves.iter()).filter(|it| it.slot.is_owner() && !is_return(it));
         (self.sources).extend(owners.map(|it| groups[it.slot.group].places[0].host));
-        let sources = self.sources.iter();
+        let moving = groups
+            .iter()
+            .filter(|it| !it.is_pinned && it.places[0].transfer.is_some());
+        let sending = BTreeSet::from_iter(moving.map(|it| it.places[0].host));
+        let sources = self.sources.union(&sending);
         let out = self.count(Stage::is_out)
             + sources
                 .filter(|it| hosts[**it].stage == Stage::Waiting)

@@ -33,7 +33,7 @@ impl Image {
     }
 
     /// Whether the image is to be thick.
-    pub(crate) fn is_thick(&self) -> bool {
+    pub fn is_thick(&self) -> bool {
         self.thickness.is_wanted.load(SeqCst)
     }
 

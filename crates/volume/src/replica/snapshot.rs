@@ -494,10 +494,13 @@ impl SnapshotReader {
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
         let reserve = self.directory.reserve();
         reserve.overwritten.give_way_to(bytes);
-        match self.directory.free_bytes()? >= bytes + reserve.headroom_bytes() {
-            true => Ok(()),
-            false => Err(VolumeError::SnapshotWithoutRoom.into()),
+        while self.directory.free_bytes()? < bytes + reserve.headroom_bytes() {
+            // Whoever only checks may hold a lock, or have a write that cannot wait.
+            if bytes == 0 || !reserve.await_room(bytes) {
+                return Err(VolumeError::SnapshotWithoutRoom.into());
+            }
         }
+        Ok(())
     }
 
     /// Makes every later read fail with the reason `why`, and frees the reader's space. It blocks.

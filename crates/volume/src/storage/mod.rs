@@ -54,9 +54,9 @@ pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ri
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};
-pub use reserve::expect_room;
 pub(crate) use reserve::{Borrower, Reservation};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
+pub use reserve::{RoomMaker, expect_room};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 pub use witness::Witness;

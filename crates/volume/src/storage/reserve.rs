@@ -63,12 +63,19 @@ pub struct Reserve {
     spares: Mutex<Option<Spares>>,
     is_withheld: AtomicBool,
     borrowers: Mutex<Vec<Weak<dyn Borrower>>>,
+    room_maker: OnceLock<Box<dyn RoomMaker>>,
     /// This is here because a file system has one reserve, which all of its copies know.
     pub(crate) crowded_catch_ups: CrowdedCatchUps,
     /// This is here for the same reason.
     pub(crate) unreadable_times: UnreadableTimes,
     /// The space that is given up before any of the reserve or the headroom.
     pub overwritten: OverwrittenOnDrive,
+}
+
+/// Whoever can have other files on a reserve's file system deleted.
+pub trait RoomMaker: std::fmt::Debug + Send + Sync {
+    /// Asks for room for `bytes`, and blocks for a moment. Returns false if waiting longer is of no use.
+    fn await_room(&self, bytes: u64) -> bool;
 }
 
 /// Something that may use free space only until the guests need it, as a snapshot does.
@@ -135,6 +142,16 @@ impl Reserve {
     /// The free space that would have let in the last write which the headroom has kept out.
     pub fn last_refused_bytes(&self) -> u64 {
         self.refused_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Says whom [`Reserve::await_room`] asks. Only the first call counts.
+    pub fn set_room_maker(&self, maker: impl RoomMaker + 'static) {
+        self.room_maker.get_or_init(|| Box::new(maker));
+    }
+
+    /// See [`RoomMaker::await_room`].
+    pub fn await_room(&self, bytes: u64) -> bool {
+        self.room_maker.get().is_some_and(|it| it.await_room(bytes))
     }
 
     /// Whether the reserve has its full size. This never waits.

@@ -28,11 +28,6 @@ const SLOW_RUNS_MAX: usize = 4;
 /// A dirty run this long may be part of a trim, which is far quicker to skip than to read. The
 /// value is a judgement, and was not measured.
 const TRIM_BLOCKS_MIN: u64 = 16;
-/// What is left of a first pass is estimated from this many equal slices, and from the first
-/// [`SAMPLED_EXTENTS`] of each. A thin disk of 2 TiB can have tens of millions of extents, and the
-/// peer would give the stream up before all were counted. Both values are judgements.
-const SAMPLED_SLICES: u64 = 128;
-const SAMPLED_EXTENTS: usize = 32;
 /// A stream's planning round takes less than this, unless it waits for the drive.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 
@@ -158,28 +153,10 @@ impl PeerTracker {
     /// Estimates how much data, not counting holes, the first pass has yet to reach.
     pub fn unscanned_data_bytes(&self) -> io::Result<u64> {
         let unscanned = self.backlog().unscanned();
-        if unscanned.start == 0 {
-            return Ok(self.image.allocated_bytes());
+        match unscanned.start == 0 && !self.image.is_thick() {
+            true => Ok(self.image.allocated_bytes()),
+            false => self.image.estimate_data_bytes(self.bytes(unscanned)),
         }
-        let slices = unscanned.pieces(unscanned.len().div_ceil(SAMPLED_SLICES).max(1));
-        let estimates = slices.map(|slice| self.estimate_data_bytes(self.bytes(slice)));
-        let estimate: u64 = estimates.sum::<io::Result<_>>()?;
-        Ok(estimate.min(self.image.allocated_bytes()))
-    }
-
-    /// Counts the data in the first extents of `slice`, and assumes that the rest is as dense.
-    fn estimate_data_bytes(&self, slice: ByteRange) -> io::Result<u64> {
-        let mut data_bytes = 0;
-        for (index, data) in self.image.data_in(slice.clone()).enumerate() {
-            let data = data?;
-            if index == SAMPLED_EXTENTS {
-                let scaled = u128::from(data_bytes) * u128::from(slice.end - slice.start);
-                let estimate = u64::try_from(scaled / u128::from(data.start - slice.start));
-                return Ok(estimate.expect("the data is no longer than the slice"));
-            }
-            data_bytes += data.end - data.start;
-        }
-        Ok(data_bytes)
     }
 
     /// Takes about `bytes_max` of data from `backlog`, which must be this peer's. The caller must

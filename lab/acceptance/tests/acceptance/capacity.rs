@@ -306,3 +306,34 @@ fn a_clone_that_is_made_thick_shares_no_block_and_frees_space_once_it_is_thin_ag
         })
     })
 }
+
+#[test]
+fn an_import_leaves_the_room_that_a_move_was_given() -> Result<()> {
+    on_drives(FileSystem::Ext4, &["--fill-max", "50"], |cluster| {
+        disk(cluster, "a", "ash", 80)?;
+        cluster.operate("move start a --to birch --limit 100KB")?;
+        let file = cluster.node("birch").import_dir().join("file");
+        fs::write(&file, vec![7; 60 << 20])?;
+        let import = format!("disk import b --host birch --path {}", file.display());
+        let refusal = cluster.refusal(&import)?;
+        ensure!(refusal.contains("too little free space"), refusal);
+        fs::write(&file, vec![7; 4 << 20])?;
+        wait_for("the smaller import", TIMEOUT, || cluster.operate(&import)).map(drop)
+    })
+}
+
+#[test]
+fn a_stale_copy_gives_way_to_a_recovery_and_to_a_backup() -> Result<()> {
+    on_drives(FileSystem::Ext4, &[], |cluster| {
+        stale_copy(cluster, "a", 50, "birch")?;
+        let image = stale_copy(cluster, "b", 125, "cedar")?;
+        await_reclaimable(cluster, "ash", 175)?;
+        cluster.operate("disk recover a --from ash --as copy")?;
+        ensure!(!image.exists());
+
+        stale_copy(cluster, "c", 70, "birch")?;
+        cluster.operate("backup begin copy --name monday")?;
+        fill(&connect(cluster, "copy", "ash")?, 0..50)?;
+        cluster.operate("backup end copy --name monday").map(drop)
+    })
+}

@@ -135,6 +135,8 @@ pub(crate) fn start(
         migrating: Default::default(),
         shared_attachments: Default::default(),
         probation: super::limping::Probation::default(),
+        awaited_free_bytes: 0.into(),
+        counted_data: None.into(),
         findings: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),

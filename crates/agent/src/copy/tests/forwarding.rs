@@ -140,3 +140,23 @@ async fn a_former_owner_sends_a_guest_on_while_no_controller_answers() {
     written.unwrap().unwrap();
     assert_eq!(cluster.birch.read().await, 7);
 }
+
+#[tokio::test]
+async fn a_session_that_a_handoff_has_ended_is_reported_until_a_leader_has_heard_of_it() {
+    let cluster = Cluster::start().await;
+    let guest = connect(&cluster).await;
+    guest.execute(write()).await.unwrap();
+    move_to_birch(&cluster).await;
+    until("the session has ended", || !has_session(&cluster.ash)).await;
+
+    let sessions = &cluster.ash.host.context.sessions;
+    assert!(
+        sessions
+            .to_report()
+            .values()
+            .flatten()
+            .eq([&cluster.cedar.location.host])
+    );
+    sessions.note_reported(std::time::Instant::now());
+    assert!(sessions.to_report().is_empty());
+}

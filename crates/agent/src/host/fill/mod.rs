@@ -11,6 +11,7 @@ mod transfer;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::Filling;
@@ -24,6 +25,10 @@ use crate::drives::Patience;
 use crate::host::copy_store::{CopyStore, FilledFile, StoreError};
 use crate::host::disk::{Disk, Stored};
 use crate::threads;
+
+/// How often a filling that has reached its limit asks for a new one, and the pause in between. Both are judgements.
+const LIMIT_RENEWALS_MAX: usize = 6;
+const LIMIT_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Why a new disk could not be filled. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -80,10 +85,26 @@ impl Filler {
     async fn end_image(&self, image: Arc<NewImage>, is_thick: bool) -> io::Result<()> {
         if is_thick {
             let image = Arc::clone(&image);
+            self.expect_allowance(image.hole_bytes()).await?;
             self.with_room(move || image.allocate()).await?;
         }
         crash::point("filled-before-sync");
         unblock(move || image.sync()).await
+    }
+
+    /// Fails if `bytes` more would take room that another copy has been promised. The leader's limit rests on an
+    /// earlier report, so it gets time to be renewed.
+    async fn expect_allowance(&self, bytes: u64) -> io::Result<()> {
+        for _ in 0..LIMIT_RENEWALS_MAX {
+            let (context, drive) = (Arc::clone(&self.context), Arc::clone(&self.store.drive));
+            let disk = self.record.id;
+            if bytes == 0 || unblock(move || context.drives.may_fill(disk, &drive, bytes)).await {
+                return Ok(());
+            }
+            self.context.report_due.notify_one();
+            tokio::time::sleep(LIMIT_RENEWAL_INTERVAL).await;
+        }
+        Err(io::ErrorKind::StorageFull.into())
     }
 
     async fn with_room(

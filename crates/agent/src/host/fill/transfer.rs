@@ -87,6 +87,7 @@ impl Filler {
             let batch = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
             let batch_bytes = batch.iter().map(|(_, data)| data.len() as u64).sum();
             let image = Arc::clone(image);
+            self.expect_allowance(batch_bytes).await?;
             self.with_room(move || write_data(&image, &batch)).await?;
             self.count_copied(batch_bytes);
         }

@@ -174,6 +174,22 @@ pub(crate) fn indispensable(
 
 /// Why the controllers or etcd need `host` now, if they do.
 pub(crate) fn need_for(cluster: &Cluster, host: &HostName) -> Option<String> {
+    need_for_seats(cluster, host).or_else(|| need_for_vms(cluster, host))
+}
+
+/// A seat that is at no host's address may be in any VM. So a rollout takes no VM down while there is such a seat.
+fn need_for_vms(cluster: &Cluster, host: &HostName) -> Option<String> {
+    let options = &cluster.catalog.rollouts.holding(host)?.entry.options;
+    (cluster.host_status(host)?.runs_vms && !options.allow_controller_outage).then_some(())?;
+    let seat = (cluster.fleet.control_plane.seats.iter()).find(|it| it.considered.is_empty())?;
+    could_go(cluster, host).then(|| format!(
+        "a VM still runs there, and may have the controller or the member of etcd at {}. Stop or migrate it, or use a \
+         rollout with --allow-controller-outage",
+        seat.address
+    ))
+}
+
+fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
     let plane = &cluster.fleet.control_plane;
     let is_overlooked = survey::has_overlooked(cluster, host);
     if !plane.has_seat(host) && !is_overlooked {

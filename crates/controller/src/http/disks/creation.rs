@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
@@ -47,14 +46,9 @@ async fn create_disk(
 ) -> Reply<Disk> {
     request.size_bytes.map(check_size).transpose()?;
     controller.await_hosts().await;
-    // Two disks of one VM that are made at once must not each be placed as if it were the first, and no two
-    // disks may count on the same room.
-    let needs_turn = request.host.is_none()
-        || request.from.is_some()
-        || request.provisioning.is_thick()
-        || controller.config.overcommit_max.is_some();
-    let placing = OptionFuture::from(needs_turn.then(|| controller.planning.lock()));
-    let placing = placing.await;
+    // Two disks of one VM that are made at once must not each be placed as if it were the first, and even an empty
+    // disk counts against the limit on overcommitment.
+    let needs_turn = request.host.is_none() || controller.config.overcommit_max.is_some();
     let id = controller.decide(&caller, |cluster| {
         let NewDisk {
             size_bytes,
@@ -64,10 +58,10 @@ async fn create_disk(
         let (name, vm) = (request.name.clone(), request.vm.clone());
         let mut record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
         record.provisioning = request.provisioning;
-        placed(cluster, &record)
+        let (update, id) = placed(cluster, &record)?;
+        Ok((update.taking_room_if(needs_turn), id))
     });
     let id = id.await?;
-    drop(placing);
     await_created(&controller, id, &request.name)
         .await
         .map(Json)

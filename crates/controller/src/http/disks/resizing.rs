@@ -47,9 +47,7 @@ async fn resize_disk(
         let edit = revise_within_room(cluster, &caller, &disk, Change::Grow { size_bytes })?;
         fit.clone().map(|()| (edit, ()))
     };
-    let planning = controller.planning.lock().await;
     controller.decide(&caller, grow).await?;
-    drop(planning);
 
     let has_grown = |cluster: &Cluster, location: &CopyLocation| {
         cluster.copy_report(location).is_some_and(|copy| {
@@ -115,9 +113,7 @@ async fn provision_disk(
             (),
         ))
     };
-    let planning = controller.planning.lock().await;
     controller.decide(&caller, change).await?;
-    drop(planning);
     let has_its_space = |cluster: &Cluster| {
         (cluster.catalog.named(&disk))
             .is_none_or(|it| cluster.allocated_bytes(&it.owner) >= capacity::thick_bytes(it))

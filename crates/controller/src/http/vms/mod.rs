@@ -132,9 +132,12 @@ async fn set_vm(
         let record = cluster.record(&disk)?;
         let update = match record.vm == vm {
             true => cluster.new_update(),
-            false => revise_despite_move(cluster, &caller, record, |_| {
-                Ok(vec![Change::SetVm(vm.clone())])
-            })?,
+            false => {
+                let update = revise_despite_move(cluster, &caller, record, |_| {
+                    Ok(vec![Change::SetVm(vm.clone())])
+                })?;
+                crate::placement::join(cluster, update, record, vm.as_deref())?
+            }
         };
         Ok((update, ()))
     });

@@ -142,13 +142,34 @@ impl Mirror {
         // The planner's limit on frames in flight bounds this queue.
         let (queue, queued) = mpsc::unbounded_channel();
         let (saved, to_complete) = watch::channel(0);
-        tokio::select! {
+        let result = tokio::select! {
             result = stream.read_replies(&saved) => result,
             Err(error) = ControlLoop::new(&stream, &queue).run() => Err(error),
             Err(error) = stream.write_frames(&writer, queued) => Err(error.into()),
             Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
             Err(error) = stream.lanes.maintain(route) => Err(error.into()),
             never = stream.watch_bottleneck() => match never {},
+        };
+        drop(stream);
+        if result.is_err() && self.purpose != Purpose::Standby {
+            self.recount().await;
+        }
+        result
+    }
+
+    /// Counts what is left after a stream has failed. All that the peer has not saved must be sent again.
+    async fn recount(&self) {
+        let Some(tracker) = self
+            .volume
+            .tracker()
+            .and_then(|it| it.peer_tracker(self.peer))
+        else {
+            return;
+        };
+        let dirty_bytes = tracker.backlog().dirty_bytes();
+        if let Ok(unscanned_bytes) = unblock(move || tracker.unscanned_data_bytes()).await {
+            let mut stats = self.stats.lock();
+            stats.bytes_remaining = stats.bytes_remaining.max(unscanned_bytes + dirty_bytes);
         }
     }
 

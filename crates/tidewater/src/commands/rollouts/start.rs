@@ -82,7 +82,7 @@ pub(crate) struct Start {
     // Off by default. One order then patches a cluster that has a single controller. It is off because no guest can
     // start, move or fail over during that host's reboot. Turn it on if you accept that. See
     // journal/rollout-quorum.md.
-    /// Also patch the host of the only controller, alone and last
+    /// Also patch the host of the only controller, alone and last, and hosts with VMs that Tidewater does not know
     #[arg(long)]
     allow_controller_outage: bool,
     /// How long the estimate expects a host to be down, until one is back [default: as in the last rollout]

@@ -25,6 +25,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         agent: None,
         addresses: Vec::new(),
         is_shutting_down: false,
+        runs_vms: false,
         changed_since: None,
         registration: Registration {
             rack: "south".into(),
@@ -75,6 +76,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 
 fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
+        data_bytes: None,
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,

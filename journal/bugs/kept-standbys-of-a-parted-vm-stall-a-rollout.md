@@ -1,0 +1,19 @@
+# The kept standbys of a parted VM stalled a rollout
+
+Date: 2027-01-09. Found by: independent testing of rollouts. Status: fixed.
+
+## How it showed
+
+With `--keep-standbys`, two hosts stayed draining, each with one standby of a VM.
+
+## Cause
+
+Such standbys may not stay, the rollout moves none, and mending waited for 15 minutes.
+
+## Fix
+
+`standbys_host` alone says where a unit's standbys belong, and mending moves any that is elsewhere. It begins after 3 s, whatever `--replace-standby-after` says, if one of their hosts is being emptied.
+
+## Test
+
+The story `audit/fleet/kept_standbys_of_a_parted_vm_stall_a_rollout.py`.

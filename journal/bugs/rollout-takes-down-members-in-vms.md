@@ -1,0 +1,21 @@
+# A rollout took down members of etcd that ran in VMs
+
+Date: 2027-01-09. Found by: a review of the documented limits. Status: fixed for VMs with a tap.
+
+## How it showed
+
+Two members ran in VMs that Tidewater did not manage, and both hosts were handed out at once.
+
+## Cause
+
+Members were found only by the hosts' own addresses, and any other was assumed to be elsewhere.
+
+## Fix
+
+An agent reports whether a hypervisor holds a tap open. While any controller or member is at no host's address, a rollout hands no such host out, unless it has `--allow-controller-outage`.
+Demanding that every member be declared was rejected, because it would stop each rollout of every cluster whose etcd has machines of its own.
+A container with its own address, and a VM with no tap on a host without the libvirt service, are still not seen.
+
+## Test
+
+`rollouts::a_host_is_not_handed_out_while_a_vm_there_may_have_a_controller`.
