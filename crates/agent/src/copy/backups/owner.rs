@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tidewater_api::agent::BackupExport;
 use tidewater_ownership::{Backup, BackupId, CopyLocation, DiskRecord, Position};
-use tidewater_volume::{BlockRange, ChangedBlocks, PackedBlocks, Volume, block_count, unblock};
+use tidewater_volume::{
+    BlockRange, BlockSet, ChangedBlocks, PackedBlocks, Volume, block_count, unblock,
+};
 use tokio::time::timeout;
 
 use super::BackupError;
@@ -60,7 +62,10 @@ fn can_use_standbys(disks: &[Begun]) -> bool {
         (disks.iter()).all(|other| disk.record.protected_with.contains(&other.record.id))
     };
     // An excused standby's host is about to reboot.
-    let is_usable = |disk: &Begun| disk.standby().is_some() && !disk.record.has_excused_standby();
+    let is_usable = |disk: &Begun| {
+        disk.standby().is_some_and(|it| !disk.has_more_than(it))
+            && !disk.record.has_excused_standby()
+    };
     (disks.iter()).all(|disk| is_usable(disk) && (disks.len() == 1 || shares_points(disk)))
 }
 
@@ -119,6 +124,14 @@ impl Begun {
         let standby = &self.record.standby.as_ref()?.location;
         let mut differences = self.record.differences.iter();
         (differences.all(|difference| difference.replica != *standby)).then_some(standby)
+    }
+
+    /// Whether `standby` is known to be unable to read a block that the owner can.
+    fn has_more_than(&self, standby: &CopyLocation) -> bool {
+        let mirror = self.copy.mirror(standby.copy);
+        let mut lacking = BlockSet::from_iter(mirror.iter().flat_map(|it| it.peers_unreadable()));
+        (self.copy.volume.unreadable().get().into_iter()).for_each(|run| lacking.remove(run));
+        !lacking.is_empty()
     }
 
     async fn export_from_standby(
