@@ -193,6 +193,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [openstack](openstack.md) | who hands over under Nova, the roles, and what kills leave behind |
 | [openstack-draining](openstack-draining.md) | how evacuations and rollouts migrate Nova's VMs |
+| [agreeing-with-cinder](agreeing-with-cinder.md) | how what a failed operation of Cinder has left is mended |
 | [hypervisors](hypervisors.md) | what to take from production systems |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |

@@ -98,6 +98,4 @@ With a service killed at that step, it took 1.8 to 4.5 s. A connection that is o
 ## Left to do
 
 - Nothing has run with large volumes, heavy writes, KVM, guest networks, several cells or more than three hosts.
-- Cinder promotes a VM's volumes one at a time, so an evacuation can promote one and then fail on another.
-- Cinder believes the server's id in an attachment. A tenant who names another's server adds a volume to that VM, and can hold up its draining.
 - A rollback before libvirt has begun is not repeated if Cinder's API is down, and a destination's nova-compute that dies within its last step may leave the server in `ERROR`. Neither has been played.

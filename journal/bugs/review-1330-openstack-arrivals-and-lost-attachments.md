@@ -40,4 +40,4 @@ A volume with 400 MiB of data was drained with 400 MiB sent. When a host was cut
 The bridge reported each of Nova's refusals as "Unrecognized schema in response body". It now gives Nova's reason.
 The manual's commands failed when they were pasted, because the second did not wait for the first one's volume.
 
-Two outcomes come from OpenStack's own code, and remain. Nova puts a running server in error if the source's libvirtd is killed in its migration. And Cinder refuses to evacuate a server whose source has died in one, until the old attachment is deleted.
+Two outcomes came from OpenStack's own code, and were fixed later. Nova puts a running server in error if the source's libvirtd is killed in its migration. And Cinder refuses to evacuate a server whose source has died in one, until the old attachment is deleted.

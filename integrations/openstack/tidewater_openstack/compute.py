@@ -6,6 +6,7 @@ import contextlib
 import functools
 import math
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,7 @@ from .leftovers import Leftovers
 from .notes import Note, Notes
 
 CONF = cfg.CONF
+SENDING_POLL_SECONDS = 0.1
 OPTIONS = [
     cfg.ListOpt("controllers", default=[], help="The NAME:PORT of each of Tidewater's controllers."),
     cfg.StrOpt("tls", default="/etc/nova/tidewater", help="The directory of this host's `nova` certificate."),
@@ -47,6 +49,8 @@ class Driver(LibvirtDriver):
         self._handovers = Handovers(client, CONF.host, self._notes, self._host.get_connection)
         self._leftovers = Leftovers(self.virtapi._compute, client, self._handovers, self._notes)
         self._resuming: set[str] = set()
+        # The servers for which a thread is in libvirt's call that migrates them.
+        self._sending: set[str] = set()
 
     def init_host(self, host: str) -> None:
         super().init_host(host)
@@ -82,8 +86,17 @@ class Driver(LibvirtDriver):
         with self._handovers.starting(instance.uuid, domain.disks(xml)):
             return super()._create_guest(context, xml, instance, *args, **kwargs)
 
+    def rebuild(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
+        if kwargs["evacuate"]:
+            self._leftovers.before_evacuation(kwargs["bdms"])
+        super().rebuild(context, instance, *args, **kwargs)
+
     def suspend(self, context: Context, instance: objects.Instance) -> None:
-        self._handovers.before_save(instance.uuid, domain.disks(self._host.get_guest(instance).get_xml_desc()))
+        try:
+            self._handovers.before_save(instance.uuid, domain.disks(self._host.get_guest(instance).get_xml_desc()))
+        except TidewaterError as error:
+            # The guest is untouched, so the server keeps its state.
+            raise exception.InstanceFaultRollback(error) from error
         super().suspend(context, instance)
 
     def resume(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
@@ -134,13 +147,33 @@ class Driver(LibvirtDriver):
         migrate_data: objects.LibvirtLiveMigrateData | None = None,
     ) -> None:
         arguments = {"dest": dest, "block_migration": block_migration, "migrate_data": migrate_data}
-        recover = recovery.patient(recover_method)
+        has_begun_last_step = False
+
+        def roll_back(*args: Any, **kwargs: Any) -> None:
+            nonlocal has_begun_last_step
+            has_begun_last_step = True
+            recovery.patient(recover_method)(*args, **kwargs)
+
+        def conclude(*_: Any) -> None:
+            """Asks libvirt, because Nova takes any source whose guest has ended for a success."""
+            nonlocal has_begun_last_step
+            while instance.uuid in self._sending:
+                time.sleep(SENDING_POLL_SECONDS)
+            has_begun_last_step = True
+            if self._handovers.await_outcome(instance.uuid):
+                post_method(context, instance, dest, block_migration, migrate_data)
+            else:
+                roll_back(context, instance, dest, migrate_data)
+
         with recovery.unfinished(self._notes, instance.uuid, arguments | post_method.keywords):
             try:
-                super().live_migration(context, instance, dest, post_method, recover, block_migration, migrate_data)
-            except libvirt.libvirtError:
-                # Nova would put the server in error even after a whole rollback, and it could not be migrated again.
-                if instance.task_state is not None or self._handovers.has_migrated(instance.uuid) is not False:
+                super().live_migration(context, instance, dest, conclude, roll_back, block_migration, migrate_data)
+            except (libvirt.libvirtError, exception.HypervisorUnavailable):
+                # Nova would put the server in error although its guest runs, and it could not be migrated again.
+                if not has_begun_last_step:
+                    self.active_migrations.pop(instance.uuid, None)
+                    conclude()
+                elif instance.task_state is not None or not self._handovers.has_stayed(instance.uuid):
                     raise
 
     def _live_migration_operation(
@@ -155,9 +188,13 @@ class Driver(LibvirtDriver):
         **kwargs: Any,
     ) -> None:
         self._handovers.before_migration(instance.uuid, domain.disks(guest.get_xml_desc()))
-        super()._live_migration_operation(
-            context, instance, dest, block_migration, migrate_data, domain.MigratingGuest(guest), *args, **kwargs
-        )
+        self._sending.add(instance.uuid)
+        try:
+            super()._live_migration_operation(
+                context, instance, dest, block_migration, migrate_data, domain.MigratingGuest(guest), *args, **kwargs
+            )
+        finally:
+            self._sending.discard(instance.uuid)
         # The guest waits from now on, and Nova looks only twice a second. An error here would make Nova
         # treat the migration as failed, so `post_live_migration` is left to insist.
         with contextlib.suppress(TidewaterError, OSError):

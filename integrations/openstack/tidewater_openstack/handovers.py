@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import libvirt
+from nova import exception
 from oslo_log import log
 
 from .client import (
@@ -110,6 +111,19 @@ class Handovers:
         # In a migration that succeeds, the job lasts until the old QEMU has ended.
         is_idle = domain.isActive() and domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
         return False if is_idle and domain.isActive() else None
+
+    def await_outcome(self, server: str) -> bool:
+        """Whether a migration that libvirt no longer carries out has succeeded. This outlasts a restart of libvirtd."""
+        while True:
+            with contextlib.suppress(libvirt.libvirtError, exception.HypervisorUnavailable):
+                if (has_migrated := self.has_migrated(server)) is not None:
+                    return has_migrated
+                state, reason = self._connect().lookupByUUIDString(server).state()
+                if state == libvirt.VIR_DOMAIN_SHUTOFF:
+                    if reason in (libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN, libvirt.VIR_DOMAIN_SHUTOFF_DAEMON):
+                        raise TidewaterError(f"libvirt does not know whether the guest of {server} has migrated")
+                    return reason == libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED
+            time.sleep(WATCH_SECONDS)
 
     def has_stayed(self, server: str) -> bool:
         """Whether the domain is here, running or not, and is not being migrated."""

@@ -49,6 +49,19 @@ class Leftovers:
             noted = recovery.pack({"source_bdms": mappings, "migrate_data": migrate_data})
             self._notes.write(server, Note.ATTACHED, noted)
 
+    def before_evacuation(self, mappings: objects.BlockDeviceMappingList) -> None:
+        """Does this work for a source that has died. Cinder would refuse the new host, for "duplicate connectors"."""
+        context = nova_context.get_admin_context()
+        for mapping in _ours(mappings):
+            latest, server = mapping.attachment_id, mapping.instance_uuid
+            if not (earlier := self._attachments(context, mapping) - {latest}):
+                continue
+            mapping.attachment_id = self._manager.volume_api.attachment_create(context, mapping.volume_id, server)["id"]
+            mapping.save()
+            # The destination goes first, because a guest that awaits its handover there keeps the source attached.
+            for attachment in latest, *earlier:
+                self._delete(context, attachment)
+
     def watch(self) -> None:
         while True:
             for server in self._notes.servers(Note.ATTACHED):
@@ -126,4 +139,8 @@ class Leftovers:
 
 
 def _volumes(noted: Json) -> list[objects.BlockDeviceMapping]:
-    return [it for it in noted["source_bdms"] if domain.is_ours(json.loads(it.connection_info or "{}") or {})]
+    return _ours(noted["source_bdms"])
+
+
+def _ours(mappings: objects.BlockDeviceMappingList) -> list[objects.BlockDeviceMapping]:
+    return [it for it in mappings if domain.is_ours(json.loads(it.connection_info or "{}") or {})]

@@ -21,6 +21,7 @@ METHODS = {
         "init_host": "host",
         "live_migration": "context instance dest post_method recover_method block_migration migrate_data",
         "post_live_migration": "context instance",
+        "rebuild": "context instance",
         "resume": "context instance",
         "suspend": "context instance",
         "swap_volume": "context old_connection_info new_connection_info",
@@ -33,7 +34,7 @@ METHODS = {
 # What else the source of each class's module must have.
 PHRASES = {
     LibvirtDriver: ["self._host.get_connection", "destination_xml="],
-    ComputeManager: ["self._compute = compute", "post_live_migration = functools.partial("],
+    ComputeManager: ["self._compute = compute", "post_live_migration = functools.partial(", "self.driver.rebuild(**kwargs)"],
 }
 
 

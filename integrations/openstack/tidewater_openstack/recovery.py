@@ -57,11 +57,11 @@ def unfinished(notes: Notes, server: str, arguments: Json) -> Iterator[None]:
 
 
 def patient(roll_back: Callable[..., None]) -> Callable[..., None]:
-    """Makes a rollback outlast an outage of Cinder's API. Nova would give up halfway, and leave the server in error."""
+    """Makes a rollback outlast an outage of Cinder's API or of libvirtd. Nova would leave the server in error."""
 
     def insist(*args: Any, **kwargs: Any) -> None:
         while True:
-            with contextlib.suppress(exception.CinderConnectionFailed):
+            with contextlib.suppress(exception.CinderConnectionFailed, exception.HypervisorUnavailable):
                 return roll_back(*args, **kwargs)
             time.sleep(ROLLBACK_RETRY_SECONDS)
 

@@ -8,17 +8,24 @@ import os
 from typing import Any
 from urllib.parse import quote
 
-from cinder import context as cinder_context
-from cinder import coordination, exception, objects
+from cinder import exception, objects
 from cinder.context import RequestContext as Context
 from cinder.image import image_utils
-from cinder.volume import configuration, driver, volume_types, volume_utils
+from cinder.volume import configuration, driver, volume_utils
 from oslo_concurrency import processutils
 from oslo_config import cfg
 from oslo_utils import units
 
-from . import PROTOCOL, volume_type
-from .client import Client, Json, NotFoundError, UnavailableError
+from . import PROTOCOL, connections
+from .agreement import Agreement, configuring, detaching, settings_of
+from .client import (
+    Client,
+    ConflictError,
+    Json,
+    NotFoundError,
+    TidewaterError,
+    UnavailableError,
+)
 
 OPTIONS = [
     cfg.ListOpt("tidewater_controllers", default=[], help="The NAME:PORT of each of Tidewater's controllers."),
@@ -42,12 +49,14 @@ class Driver(driver.VolumeDriver):
 
     def do_setup(self, context: Context) -> None:
         self._client = Client(self.configuration.tidewater_controllers, self.configuration.tidewater_tls, "cinder")
+        self._agreement = Agreement(self._client, self.host)
 
     def check_for_setup_error(self) -> None:
         processutils.execute("nbdcopy", "--version")
         self._client.call("GET", "whoami")
 
     def _update_volume_stats(self) -> None:
+        self._agreement.begin_pass()
         hosts = [host for host in self._client.hosts() if host["up"] and host.get("space")]
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or PROTOCOL,
@@ -75,30 +84,26 @@ class Driver(driver.VolumeDriver):
     def _create(self, volume: objects.Volume, template: str | None) -> None:
         if volume.encryption_key_id or volume.multiattach:
             raise exception.InvalidVolumeType(reason="Tidewater supports neither encryption nor multi-attach")
-        settings = _settings(volume.volume_type_id)
-        request = {"name": volume.id, "size_bytes": volume.size * units.Gi, "from": template}
+        settings = settings_of(volume.volume_type_id)
+        # A growth that Cinder has seen fail may have happened all the same.
+        size_bytes = max(volume.size * units.Gi, self._client.disk(template)["size_bytes"] if template else 0)
+        request = {"name": volume.id, "size_bytes": size_bytes, "from": template}
         # Cinder tries a creation again after it has failed halfway.
         self.delete_volume(volume)
         # The answer comes only once the template has been copied, and Cinder sets no limit on that.
         disk = self._client.call("POST", "disks", request, patience=math.inf)
-        self._configure(disk, settings)
-
-    def _configure(self, disk: Json, settings: volume_type.Settings) -> None:
-        path = f"disks/{disk['name']}"
-        standby = (disk.get("standby") or {}).get("mode")
-        # Only the standby can be refused, so it comes first, and in one request.
-        if settings.standby not in (None, standby):
-            self._client.call("PUT" if standby else "POST", f"{path}/standby", {"sync": settings.standby == "sync"})
-        elif settings.standby != standby:
-            self._client.call("DELETE", f"{path}/standby")
-        self._client.call("POST", f"{path}/limits", settings.limits)
+        self._agreement.send(volume, configuring(disk, settings))
 
     def retype(self, context: Context, volume: objects.Volume, new_type: Json, diff: Json, host: Json) -> bool:
-        self._configure(self._client.disk(volume.id), _settings(new_type["id"]))
+        with self._agreement.changing(volume):
+            requests = configuring(self._client.disk(volume.id), settings_of(new_type["id"]))
+            self._agreement.unsettle(volume)
+            self._agreement.send(volume, requests)
         return True
 
     def delete_volume(self, volume: objects.Volume) -> None:
-        with contextlib.suppress(NotFoundError):
+        with self._agreement.changing(volume), contextlib.suppress(NotFoundError):
+            self._agreement.send(volume, detaching(self._client.disk(volume.id), connections.records_of(volume)))
             self._client.call("DELETE", f"disks/{volume.id}")
 
     def extend_volume(self, volume: objects.Volume, new_size: int) -> None:
@@ -121,7 +126,15 @@ class Driver(driver.VolumeDriver):
             # A rebuild reuses the volume. nbdcopy zeroes it wherever the file has a hole, so the file must cover it.
             disk = self._client.disk(volume.id)
             os.truncate(raw, disk["size_bytes"])
+            # The limits are for the guest, and Nova gives a rebuild only 20 s for each GiB.
+            limits, path = settings_of(volume.volume_type_id).limits, f"disks/{volume.id}/limits"
+            if is_limited := any(limits.values()):
+                with self._agreement.changing(volume):
+                    self._agreement.unsettle(volume)
+                    self._client.call("POST", path, dict.fromkeys(limits, 0))
             processutils.execute("nbdcopy", "--flush", raw, self._nbd_uri(disk))
+            if is_limited:
+                self._client.call("POST", path, limits)
 
     def copy_volume_to_image(
         self, context: Context, volume: objects.Volume, image_service: Any, image_meta: Json
@@ -142,45 +155,61 @@ class Driver(driver.VolumeDriver):
     def remove_export(self, context: Context, volume: objects.Volume) -> None:
         """A socket goes with its attachment."""
 
-    @coordination.synchronized("tidewater-{volume.id}")
     def initialize_connection(self, volume: objects.Volume, connector: Json, **kwargs: Any) -> Json:
         if connector.get("mode") == "ro":
             raise exception.InvalidInput(reason="Tidewater cannot attach a volume read-only")
         host, path = connector["host"], f"disks/{volume.id}"
-        # This refuses a host without an agent before anything has changed.
-        self._client.call("GET", f"hosts/{quote(host, safe='')}")
-        disk, records = self._client.disk(volume.id), _attachments(volume)
-        holder = (disk.get("holder") or {}).get("host")
-        # Cinder is not told why a host wants the volume. Only in a live migration does it still record the holder.
-        if holder != host and holder in _hosts(records):
-            query = {"mode": "successor", "from": str(holder)}
-        else:
-            query = {"mode": "force"}
-            # Tidewater refuses a promotion that could lose a flushed write, and says why.
-            if not self._client.call("GET", f"hosts/{disk['owner']}")["up"]:
-                self._client.call("POST", f"{path}/standby/promote")
-            server = next((it.instance_uuid for it in records if it.instance_uuid), None)
-            self._client.call("PUT", f"{path}/vm", {"vm": server})
-        attachment = self._client.call("PUT", f"{path}/attachments/{host}", query=query)
+        with self._agreement.changing(volume):
+            records = connections.records_of(volume)
+            server = connections.server_for(volume, records, host)
+            if not self._is_up(host):
+                raise ConflictError(f"the agent on {host} is down")
+            disk = self._client.disk(volume.id)
+            holder = (disk.get("holder") or {}).get("host")
+            # Cinder is not told why a host wants the volume. Only in a live migration does it still record the holder.
+            if holder != host and holder in connections.hosts(records):
+                query = {"mode": "successor", "from": str(holder)}
+            else:
+                query = {"mode": "force"}
+                if not self._is_up(disk["owner"]):
+                    self._promote(volume, server)
+                self._client.call("PUT", f"{path}/vm", {"vm": server})
+            attachment = self._client.call("PUT", f"{path}/attachments/{host}", query=query)
         return {"driver_volume_type": PROTOCOL, "data": {"volume_id": volume.id, "socket": attachment["socket"]}}
 
-    @coordination.synchronized("tidewater-{volume.id}")
+    def _is_up(self, host: str) -> bool:
+        return self._client.call("GET", f"hosts/{quote(host, safe='')}")["up"]
+
+    def _promote(self, volume: objects.Volume, server: str) -> None:
+        """Promotes the standby of a volume whose owner is down, unless its server could not start anyway."""
+        for other in connections.volumes_of(server) - {volume.id}:
+            with contextlib.suppress(NotFoundError):
+                disk = self._client.disk(other)
+                can_promote = (disk.get("standby") or {}).get("can_promote")
+                if disk.get("vm") == server and not can_promote and not self._is_up(disk["owner"]):
+                    raise ConflictError(f"the server's volume {other} is on {disk['owner']}, and has no standby in sync")
+        # Tidewater refuses a promotion that could lose a flushed write, and says why.
+        self._client.call("POST", f"disks/{volume.id}/standby/promote")
+
     def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:
         """Fences the connector's host or, without a connector, every host."""
-        records = _attachments(volume)
-        if connector and _hosts(records).count(connector.get("host", "")) > 1:
-            return
-        try:
-            disk = self._client.disk(volume.id)
-        except NotFoundError:
-            return
-        for host in [*reversed(disk.get("attached", [])), *disk.get("fenced", [])]:
-            if not connector or host == connector.get("host"):
-                disk = self._detach(disk, host)
-        # In a cold migration, Nova has reserved the next attachment. The label keeps the disk's move going.
-        is_reserved = connector and any(it.instance_uuid == disk.get("vm") and not it.connector for it in records)
-        if disk.get("vm") and not disk.get("attached") and not is_reserved:
-            self._client.call("PUT", f"disks/{volume.id}/vm", {"vm": None})
+        with self._agreement.changing(volume):
+            records = connections.records_of(volume)
+            if connector and connections.hosts(records).count(connector.get("host", "")) > 1:
+                return
+            try:
+                disk = self._client.disk(volume.id)
+            except NotFoundError:
+                return
+            for host in [*reversed(disk.get("attached", [])), *disk.get("fenced", [])]:
+                if not connector or host == connector.get("host"):
+                    disk = self._detach(disk, host)
+            # In a cold migration, Nova has reserved the next attachment. The label keeps the disk's move going.
+            is_reserved = connector and any(it.instance_uuid == disk.get("vm") and not it.connector for it in records)
+            if disk.get("vm") and not disk.get("attached") and not is_reserved:
+                # The guest has lost the volume, so the detach must not fail now. A label that stays is mended later.
+                with contextlib.suppress(TidewaterError):
+                    self._client.call("PUT", f"disks/{volume.id}/vm", {"vm": None}, patience=0)
 
     def _detach(self, disk: Json, host: str) -> Json:
         # Force would also end a guest that has migrated and awaits its handover. Without it, Tidewater refuses.
@@ -192,21 +221,3 @@ class Driver(driver.VolumeDriver):
         # A dead owner confirms no fence. It is enough that the registry has it, since the next attachment waits for it.
         disk = self._client.disk(disk["name"])
         return self._client.call("DELETE", path, query=query) if host in disk.get("attached", []) else disk
-
-
-def _attachments(volume: objects.Volume) -> list[objects.VolumeAttachment]:
-    """Reads the attachments anew, since those in `volume` are from before the call was queued."""
-    return list(objects.VolumeAttachmentList.get_all_by_volume_id(cinder_context.get_admin_context(), volume.id))
-
-
-def _hosts(attachments: list[objects.VolumeAttachment]) -> list[str]:
-    return [it.connector["host"] for it in attachments if it.connector and "host" in it.connector]
-
-
-def _settings(type_id: str) -> volume_type.Settings:
-    # libvirt cannot throttle a vhost-user disk, so Tidewater enforces the limits whatever their `consumer` is.
-    qos = volume_types.get_volume_type_qos_specs(type_id)["qos_specs"] or {}
-    try:
-        return volume_type.parse(volume_types.get_volume_type_extra_specs(type_id), qos.get("specs", {}))
-    except ValueError as error:
-        raise exception.InvalidVolumeType(reason=str(error)) from error

@@ -25,6 +25,7 @@ from cloud import (
     until,
     volume_type,
 )
+from interruptions import Interruptions  # noqa: F401
 
 CONTROLLERS = "tidewater-controller-1 tidewater-controller-2"
 
@@ -264,7 +265,6 @@ class Evacuations(Scenario):
         self.evacuate("nova-compute")
 
     def test_one_that_fails_leaves_a_server_that_boots_once_its_host_is_back(self):
-        # The first volume is promoted and attached to the new host before the second one fails.
         server, root = self.boot(volume_type=volume_type({"tidewater:standby": "sync"}))
         server.plug(Volume())
         server.check()

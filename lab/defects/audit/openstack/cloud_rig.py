@@ -61,6 +61,13 @@ def killed(host, services):
     finally:
         on(host, f"systemctl restart {services}")
         until("the hosts", are_hosts_up)
+def stall_migration(server):
+    """Begins a migration to birch, and stops the new QEMU during the copy. Returns a shell's word for either host's QEMU."""
+    server.start_migration("birch")
+    qemu = f"$(cat /run/libvirt/qemu/{server.show()['OS-EXT-SRV-ATTR:instance_name']}.pid)"
+    copying = "ss -Htn state established '( sport >= 49152 and sport <= 49215 )' -p | grep -q qemu"
+    on("birch", f'timeout 120 sh -c "until {copying}; do :; done" && kill -STOP {qemu}')
+    return qemu
 def new_tenant():
     """The session of a new project's user, who has only the role `member`."""
     keystone, name = api("5000/v3"), f"tenant-{time.time_ns()}"

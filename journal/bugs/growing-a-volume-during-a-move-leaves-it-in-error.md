@@ -1,0 +1,9 @@
+# Growing a volume during an operator's move left it in error
+
+Date: 2027-01-09. Status: fixed. Found by independent testing of OpenStack.
+
+A disk cannot grow while it moves, and only an intent's move made way for Cinder.
+
+It has the fix of [the detach](volume-cannot-be-detached-during-a-move.md).
+
+The test is the story `audit/platforms/growing_a_volume_during_a_move_leaves_it_in_error.py`.
