@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_ownership::CopyId;
 use tidewater_space::Margins;
@@ -129,23 +129,23 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
 fn count_data(host: &Host, drive: &Arc<Drive>) {
     /// A thousandth of a processor for each copy. It is a judgement.
     const REST_PER_WORK: u32 = 1000;
-    for copy in host
-        .copies()
-        .iter()
-        .filter(|it| Arc::ptr_eq(&it.drive, drive))
-    {
+    /// The reserve waits meanwhile, so no further count begins after this long. It is a judgement.
+    const ROUND_MAX: Duration = Duration::from_millis(20);
+    let (mut copies, round_began) = (host.copies(), Instant::now());
+    copies.retain(|copy| Arc::ptr_eq(&copy.drive, drive));
+    copies.sort_by_cached_key(|copy| copy.counted_data.lock().map(|(_, due)| due));
+    for copy in copies {
         let (image, began, known) = (
             copy.volume.image(),
-            std::time::Instant::now(),
+            Instant::now(),
             *copy.counted_data.lock(),
         );
-        if known.is_none_or(|(_, due)| began >= due) {
-            let count = image
-                .is_thick()
-                .then(|| image.estimate_data_bytes(0..image.size_bytes()).ok());
-            *copy.counted_data.lock() = count
-                .flatten()
-                .map(|it| (it, began + began.elapsed() * REST_PER_WORK));
+        if !image.is_thick() {
+            *copy.counted_data.lock() = None;
+        } else if known.is_none_or(|(_, due)| began >= due) && began < round_began + ROUND_MAX {
+            let count = image.estimate_data_bytes(0..image.size_bytes()).ok();
+            *copy.counted_data.lock() =
+                count.map(|it| (it, began + began.elapsed() * REST_PER_WORK));
         }
     }
 }

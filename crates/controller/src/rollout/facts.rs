@@ -82,7 +82,7 @@ fn idle_standbys(cluster: &Cluster, host: &HostName, since: Seconds) -> usize {
         cluster.has_reported_since(&record.owner.host, since)
             && standbys::standby_error(cluster, record, at).is_none()
             && standbys::standby_report(cluster, record, at)
-                .is_some_and(|it| it.caught_up || it.bytes_per_second > 0)
+                .is_some_and(|it| it.caught_up || it.bytes_per_second > 0 || it.waits_for.is_some())
     };
     standbys_on(cluster, host)
         .filter(|(record, at)| !follows(record, at) && disks::owner_flaw(cluster, record).is_none())

@@ -242,6 +242,13 @@ impl Context<'_> {
             ends.extend(end.map(|end| (index, end, (left / place.data_bytes.max(1.0)).min(1.0))));
             group.places.push(place);
         }
+        // The scheduler can't bring a VM to a host that has standbys of only some of its disks. Those return as strays.
+        if let [owner, standby] = &mut group.places[..]
+            && standby.home == owner.home
+            && !group.can_hand_over
+        {
+            owner.home = owner.host;
+        }
         // The owner goes first, and the standby once that has arrived.
         let next = ends
             .iter()
