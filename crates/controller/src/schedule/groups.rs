@@ -244,7 +244,8 @@ impl Context<'_> {
         }
         // The scheduler can't bring a VM to a host that has standbys of only some of its disks. Those return as strays.
         if let [owner, standby] = &mut group.places[..]
-            && standby.home == owner.home
+            && (standby.home == owner.home
+                || (standby.host, standby.home) == (owner.home, owner.host))
             && !group.can_hand_over
         {
             owner.home = owner.host;
