@@ -16,6 +16,9 @@ use crate::record::DiskRecord;
 use crate::refusal::Refusal;
 use crate::runs::{Process, RunId};
 
+/// How many of a guest's past stops are remembered. It is a judgement.
+const STOPS_MAX: usize = 32;
+
 /// One process's use of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Guest {
@@ -48,6 +51,12 @@ pub struct Guest {
     /// The same, once this run has ended.
     #[serde(default)]
     left_as_after: Option<RunId>,
+    /// Where the rings of its guest stand, if that has stopped.
+    #[serde(default)]
+    stopped_at: Option<u64>,
+    /// The same, for the latest stops after which it has run on. Memory that was copied at one of those is outdated.
+    #[serde(default)]
+    past_stops: Vec<u64>,
 }
 
 /// How a connection that has said goodbye relates to the others of its process.
@@ -242,9 +251,33 @@ impl Guests {
     /// Notes that a guest in `process` has booted, or has arrived with its memory, in the write session from `since`.
     pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process, since: Epoch) {
         if let Some(place) = self.place(record, run, process) {
-            self.0[place].has_begun = true;
-            self.0[place].relies_since.get_or_insert(since);
+            let guest = &mut self.0[place];
+            guest.has_begun = true;
+            guest.relies_since.get_or_insert(since);
+            guest.past_stops.splice(..0, guest.stopped_at.take());
+            guest.past_stops.truncate(STOPS_MAX);
         }
+    }
+
+    /// Notes that the guest in `process` has stopped with its rings at `position`, and all its writes durable.
+    pub fn stop(&mut self, record: &DiskRecord, run: RunId, process: Process, position: u64) {
+        if let Some(place) = self.place(record, run, process) {
+            let guest = &mut self.0[place];
+            guest.past_stops.retain(|it| *it != position);
+            (guest.stopped_at, guest.relies_since) = (Some(position), None);
+        }
+    }
+
+    /// The positions after which the holder's guest has run on, if its run has ended.
+    pub fn outdated_stops(&self, record: &DiskRecord) -> Vec<u64> {
+        let ended = record
+            .attachments
+            .holder()
+            .filter(|it| it.process().is_none());
+        let own = (self.0.iter()).filter(|it| {
+            it.disk == record.id && ended.is_some_and(|holder| holder.run() == it.run)
+        });
+        own.flat_map(|it| &it.past_stops).copied().collect()
     }
 
     /// The start of the oldest write session on which a guest in `process` may rely. That outlasts a reset of its
@@ -326,6 +359,8 @@ impl Guests {
                 has_begun: false,
                 unwritten_since: None,
                 left_as_after: None,
+                stopped_at: None,
+                past_stops: Vec::new(),
             });
             self.0.len() - 1
         });

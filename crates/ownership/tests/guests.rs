@@ -224,3 +224,16 @@ fn a_goodbye_lets_no_boot_in_if_an_older_agent_may_have_run_since() {
     );
     host.connect(Process::Remote).unwrap();
 }
+
+#[test]
+fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_place() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    for position in [1, 2, 2] {
+        host.guests.begin(&host.record, run, QEMU, Epoch(1));
+        host.guests.stop(&host.record, run, QEMU, position);
+    }
+    assert!(host.guests.outdated_stops(&host.record).is_empty());
+    host.apply(&Change::EndRun { host: ash(), run });
+    assert_eq!(host.guests.outdated_stops(&host.record), [1]);
+}

@@ -69,7 +69,15 @@ pub trait Disk: Send + Sync + 'static {
         true
     }
 
-    /// Tells the disk that the guest has stopped with all its writes durable, or has had an error for their loss.
+    /// Tells the disk that the guest has stopped with all its writes durable. `position` stands for its rings' indexes.
+    fn note_stop(&self, _position: u64) {}
+
+    /// Whether the expected guest is known to have run on after a stop at `position`.
+    fn has_run_on_from(&self, _position: u64) -> bool {
+        false
+    }
+
+    /// Tells the disk that the guest has had an error for the loss of its writes.
     fn note_no_reliance(&self) {}
 
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be

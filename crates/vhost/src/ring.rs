@@ -175,6 +175,11 @@ impl Ring {
         self.outstanding.answered()
     }
 
+    /// The number of requests that have been completed, modulo 65,536.
+    pub(crate) fn answered(&self) -> u16 {
+        self.outstanding.answered()
+    }
+
     pub(crate) fn is_started(&self) -> bool {
         self.kick.is_some()
     }

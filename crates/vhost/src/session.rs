@@ -290,7 +290,7 @@ impl<'a, D: Disk> Session<'a, D> {
             .filter(|it| it.is_started())
             .count();
         if is_durable && started <= 1 && !self.requests.is_beginning {
-            self.disk.note_no_reliance();
+            self.disk.note_stop(self.setup().position());
         }
         Some(is_durable)
     }

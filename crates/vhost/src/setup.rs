@@ -148,7 +148,22 @@ impl Setup {
             inflight.mark_writes_lost(
                 "it has come with memory that may rely on lost writes, or that had lost the disk",
             );
+        } else if let Some(inflight) = &self.inflight
+            && matches!(marks.first(), Some(Some(Mark::Stopped(_))))
+            && !disk.trusts_arrival()
+            && disk.has_run_on_from(self.position())
+        {
+            inflight.mark_writes_lost("its memory is a copy from a guest that ran on afterwards");
         }
+    }
+
+    /// One number for how far each ring has got.
+    pub(crate) fn position(&self) -> u64 {
+        let add = |sum: u64, ring: &Ring| {
+            sum.wrapping_mul(65_599)
+                .wrapping_add(ring.answered().into())
+        };
+        self.rings.iter().rev().fold(0, add)
     }
 
     /// Asks for kicks on every ring. Returns true if a request may have come without one.

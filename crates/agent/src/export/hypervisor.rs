@@ -255,6 +255,16 @@ impl tidewater_vhost::Disk for Hypervisor {
         presence.relies_since().is_none_or(|it| it >= Epoch(since))
     }
 
+    fn note_stop(&self, position: u64) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_stop(position);
+        }
+    }
+
+    fn has_run_on_from(&self, position: u64) -> bool {
+        (self.presence.lock().as_ref()).is_some_and(|it| it.has_run_on_from(position))
+    }
+
     fn note_no_reliance(&self) {
         if let Some(presence) = &*self.presence.lock() {
             presence.rely(None);

@@ -121,6 +121,10 @@ impl Disk for Ram {
         relies_on.get_or_insert(write_session)[0] == write_session[0]
     }
 
+    fn note_stop(&self, _: u64) {
+        self.note_no_reliance();
+    }
+
     fn note_no_reliance(&self) {
         self.state.lock().relies_on = None;
     }

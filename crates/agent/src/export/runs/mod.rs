@@ -77,6 +77,8 @@ struct User {
     process: Process,
     run: RunId,
     oldest_memory: Option<RunId>,
+    /// The stops of the run before at which its guest did not stay.
+    outdated_stops: Vec<u64>,
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
     connections: AtomicUsize,
@@ -268,6 +270,7 @@ impl Runs {
                 process,
                 run,
                 oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
+                outdated_stops: host.guest_list.borrow().outdated_stops(record),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
                 has_said_goodbye: false.into(),
@@ -347,6 +350,17 @@ impl Presence {
     pub(super) fn note_running(&self, since: Epoch) {
         let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
         (self.host.guest_list).change(|it| it.begin(&record, user.run, user.process, since));
+    }
+
+    /// Notes that the guest in this process has stopped with its rings at `position`, and all its writes durable.
+    pub(super) fn note_stop(&self, position: u64) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|it| it.stop(&record, user.run, user.process, position));
+    }
+
+    /// Whether the guest of the run before is known to have run on from `position`.
+    pub(super) fn has_run_on_from(&self, position: u64) -> bool {
+        self.user.outdated_stops.contains(&position)
     }
 
     /// The start of the oldest write session on which the guest in this process may rely.

@@ -1,0 +1,24 @@
+# A copy of the memory of a guest that ran on was restored, and wrote
+
+Date: 2027-01-09. Found by a review of the known issues. Status: partly fixed.
+
+## How it showed
+
+A guest was paused and its memory copied. It then ran on, wrote, and was shut down. `--resume` accepted that copy, against the manual, and it wrote from its outdated cache.
+
+## Cause
+
+Both memories are of the same run.
+
+## Fix
+
+On vhost-user an agent notes where the rings stood at each of a guest's last 32 stops, once the guest has run on. Memory that arrives on that host with its rings stopped at such a place gets only errors, unless the run has ended there too.
+It keeps the outdated stops, and not the valid one, so that a file which a power cut has set back cannot spoil sound memory.
+
+## Cost and remainder
+
+A restore on another host is not checked, because the registry has no such list. On NBD the agent sees no stop, which stays [a limit](../limits.md#review-964).
+
+## Tests
+
+`a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_place` is in `ownership`. The story is `operator_misleads_the_agent.py copied-memory vhost`.
