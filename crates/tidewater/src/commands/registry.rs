@@ -55,7 +55,9 @@ impl RegistryCommand {
 /// Writes the backup durably, through a rename. A crash leaves either the previous file or the
 /// whole new one.
 fn save(backup: &Value, file: &Path) -> anyhow::Result<()> {
-    let file = path::absolute(file)?;
+    let file = file.canonicalize().or_else(|_| path::absolute(file))?;
+    let is_special = file.symlink_metadata().is_ok_and(|it| !it.is_file());
+    anyhow::ensure!(!is_special, "it is no regular file, and no link to one");
     let directory = file.parent().context("give a file's name")?;
     let draft = NamedTempFile::new_in(directory)?;
     let mut writer = BufWriter::new(draft.as_file());
