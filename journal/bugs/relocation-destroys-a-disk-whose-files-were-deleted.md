@@ -12,7 +12,7 @@ A relocation copies the small files by name, and did not ask whether they still 
 
 ## Fix
 
-It does not close a copy whose image has been deleted, so the evacuation takes that to another host.
+It does not close a copy whose identity or state has been deleted, so the evacuation takes that to another host.
 
 ## Test
 

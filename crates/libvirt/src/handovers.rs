@@ -5,6 +5,7 @@
 //! | `arrivals/VM` in the run directory | the admission of a migration or a restore | its hypervisor has started |
 //! | `handovers/VM` in the state directory | a guest has migrated away or been restored | a controller has answered |
 //! | `saved/VM` there | a guest has been ended in order to save its memory | the domain next starts |
+//! | `saved-to-file/VM` there | the same, if that was no managed save | the next managed save |
 //! | `unloaded/VM` there | a restore has been given its disks before it has loaded its memory | the domain next starts |
 //! | `trusted/VM` there | an operator vouches for saved memory | the domain next starts, leaves or arrives |
 
@@ -22,6 +23,7 @@ use crate::marks::{Mark, names_in, read_json, write_json};
 use crate::service::Service;
 use crate::virsh::Outcome;
 
+const MANAGED_SAVE_DIRECTORY: &str = "/var/lib/libvirt/qemu/save";
 /// How long the hook holds libvirt up for a handover, before it leaves that to the service.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long it waits for a controller after a restore has failed. This outlasts an election.
@@ -110,7 +112,20 @@ impl Unloaded {
 /// Notes that the guest of `vm` has stopped for good at the memory that has just been saved. A snapshot of a guest
 /// that runs on has the same stamp as its later state.
 pub(crate) fn note_save(host: &Host, vm: &str, stamp: &Stamp) -> Outcome<()> {
+    match fs::exists(format!("{MANAGED_SAVE_DIRECTORY}/{vm}.save")) {
+        Ok(false) => saved_to_file(host, vm).set("")?,
+        _ => saved_to_file(host, vm).clear()?,
+    }
     write_json(host, &host.state_dir.join("saved"), vm, stamp)
+}
+
+fn saved_to_file(host: &Host, vm: &str) -> Mark {
+    Mark(host.state_dir.join("saved-to-file").join(vm))
+}
+
+/// Like [`has_good_memory`], unless libvirt manages that memory, and so knows whether it has been discarded.
+pub(crate) fn has_memory_in_file(host: &Host, vm: &str, latest: &Stamp) -> bool {
+    saved_to_file(host, vm).is_set() == Ok(true) && has_good_memory(host, vm, latest)
 }
 
 /// The stamp of the memory of `vm` that was saved last, unless a guest has started on this host since.

@@ -20,7 +20,8 @@ use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
 /// The file that makes a directory a copy. It is written once the image is complete.
 pub const IDENTITY_FILE: &str = "identity";
-pub(crate) const STATE_FILE: &str = "state";
+/// The name of the file that holds the copy's state.
+pub const STATE_FILE: &str = "state";
 /// An empty file which says that [`Cache::Lost`] could not be stored in the state file, or has yet to be.
 ///
 /// A failed sync leaves the state file's page clean, so the kernel may drop it. A file's name needs

@@ -266,8 +266,9 @@ impl Disk {
                 ));
             } else if is_short && self.may_reopen(copy).await {
                 let _busy = self.busy.lock().await;
-                let volume = Arc::clone(&copy.volume);
-                if goal != Goal::OwnImage && unblock(move || volume.is_image_deleted()).await {
+                let source = Arc::clone(copy);
+                if goal != Goal::OwnImage && !unblock(move || relocation::has_files(&source)).await
+                {
                     break Err(io::Error::other(
                         "its files have been deleted, so only a move to another host can save it",
                     ));

@@ -22,7 +22,7 @@ use tidewater_ownership::CopyId;
 use tidewater_volume::storage::{
     Directory, LocalDirectory, OVERWRITTEN_FILES, data_in, expect_room,
 };
-use tidewater_volume::{IDENTITY_FILE, Migration, Volume, crash, pieces};
+use tidewater_volume::{IDENTITY_FILE, Migration, STATE_FILE, Volume, crash, pieces};
 
 use super::copy_store::{CopyStore, StoreError};
 use crate::context::Context;
@@ -74,6 +74,14 @@ pub(super) fn remove_unfinished(store: &CopyStore, copy: CopyId) {
     }
 }
 
+/// Whether `copy` still has the files without which it could not be opened again. Its image need only be open.
+pub(super) fn has_files(copy: &LocalCopy) -> bool {
+    let directory = copy_directory(&copy.drive.path, copy.id());
+    [IDENTITY_FILE, STATE_FILE]
+        .iter()
+        .all(|name| directory.join(name).exists())
+}
+
 /// Completes the new directory of the closed `copy`. This changes nothing in the old one, which may therefore be
 /// opened again without waiting for the result.
 pub(super) fn complete(
@@ -107,19 +115,25 @@ pub(super) fn copy_replaced_blocks(copy: &LocalCopy, to: &CopyStore) -> io::Resu
     let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
     let new = to.drive.with_reserve(to.path(copy.id()));
     for entry in fs::read_dir(&old.0)? {
-        let list = PathBuf::from(entry?.file_name());
-        let length_in = |directory: &Path| directory.join(&list).metadata().ok().map(|it| it.len());
-        let is_list =
-            has_replaced_blocks(list.as_os_str()) && list.extension() == Some("txt".as_ref());
-        if !is_list || length_in(&old.0) == length_in(&to.path(copy.id())) {
+        let name = PathBuf::from(entry?.file_name());
+        let [list, data] = ["txt", "raw"].map(|it| name.with_extension(it));
+        let length_in = |directory: &Path| directory.join(&name).metadata().ok().map(|it| it.len());
+        if !has_replaced_blocks(name.as_os_str())
+            || length_in(&old.0) == length_in(&to.path(copy.id()))
+        {
             continue;
         }
-        let data = list.with_extension("raw");
-        let copied = old.0.join(&data).metadata().and_then(|it| {
-            expect_room(&*new, it.blocks() * 512)?;
-            copy_file(&old, &list, &*new, &list)?;
-            copy_file(&old, &data, &*new, &data)
-        });
+        let copied =
+            [&list, &data]
+                .into_iter()
+                .try_for_each(|name| match old.0.join(name).metadata() {
+                    // An operator may have deleted one of the two.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                    found => {
+                        expect_room(&*new, found?.blocks() * 512)?;
+                        copy_file(&old, name, &*new, name)
+                    }
+                });
         match copied {
             // These may expire at any moment, and give way to anything that needs their space.
             Err(error) if data == Path::new(OVERWRITTEN_FILES[0]) => {
