@@ -190,7 +190,17 @@ impl Context<'_> {
             facts.scattered.clear();
         }
         let mut ends = Vec::new();
-        for (index, is_owner) in [true, false].into_iter().enumerate() {
+        // The scheduler can't part an owner and a standby that share a host. It sees the standbys of such a VM only
+        // once it has brought the owners together.
+        let has_owner = |host: &HostName| records.iter().any(|it| it.owner.host == *host);
+        let is_crossed = records
+            .iter()
+            .filter_map(|it| host_of(it, false))
+            .any(has_owner);
+        let roles = [true, false]
+            .into_iter()
+            .filter(|is_owner| *is_owner || !is_crossed);
+        for (index, is_owner) in roles.enumerate() {
             let begun = records.iter().find_map(|it| destination_of(it, is_owner));
             let begun = begun.filter(|_| !is_owner || is_admitted || yielding.is_empty());
             let to = if is_ours {
