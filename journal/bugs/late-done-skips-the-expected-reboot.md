@@ -12,7 +12,7 @@ A failure erased the baseline, and every check passed without one.
 
 ## Fix
 
-No stage erases the baseline, and a host without one is not done. `rollout done` for a failed host waits for a new report, which costs up to a second.
+No stage erases the baseline. `rollout done` for a failed host waits for a new report, which costs up to a second.
 
 ## Test
 

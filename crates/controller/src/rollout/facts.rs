@@ -107,10 +107,15 @@ fn lack(
     host: &HostName,
     now: &Baseline,
 ) -> Option<&'static str> {
-    let entry = cluster.catalog.hosts.get(host);
-    let Some((before, entry)) = rollout.turn(host).before.as_ref().zip(entry) else {
-        return Some("what it had before its patch is not known");
+    let Some(entry) = cluster.catalog.hosts.get(host) else {
+        return Some("it has been removed");
     };
+    // Version 10 erases the baseline of a host that fails. All of such a host must work, and no reboot can be shown.
+    let flawless = Baseline {
+        seats: hosts::control_plane::all_seats(cluster, host),
+        ..Baseline::default()
+    };
+    let before = rollout.turn(host).before.as_ref().unwrap_or(&flawless);
     let since = (cluster.fleet.inspections.get(host)).map_or(cluster.now, |it| it.began);
     if !cluster.is_up(host) {
         Some("its agent does not report")
@@ -120,7 +125,10 @@ fn lack(
     {
         Some("it is about to reboot or shut down")
     } else if rollout.entry.options.expect_reboot && [0, now.boot].contains(&before.boot) {
-        Some("it has not rebooted")
+        Some(match before.boot {
+            0 => "it is not known to have rebooted",
+            _ => "it has not rebooted",
+        })
     } else if let Some(lack) = before.lack(now, &entry.drives.retired) {
         Some(lack)
     } else if idle_standbys(cluster, host, since) > before.faulty_standbys.unwrap_or(0) {

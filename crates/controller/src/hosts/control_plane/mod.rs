@@ -201,6 +201,11 @@ fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
             "it runs a controller or a member of etcd, and the others have yet to be checked"
                 .to_owned(),
         );
+    } else if let Some(rollout) = rollout_relying_on(cluster, host) {
+        let id = rollout.id();
+        return Some(format!(
+            "rollout {id} counts on its controller or its member of etcd, unless you cordon it"
+        ));
     }
     let before = going_before(cluster, host);
     let is_lost = |seat: &Seat| seat.is_lost_with(&before);
@@ -226,6 +231,23 @@ fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
             "it runs the last controller. Start another".to_owned()
         }
         Service::Controller => format!("it runs the last controller, since {causes}"),
+    })
+}
+
+/// The rollout that `host` is part of and is in use for, if that has yet to patch another host with a seat. To call `host`
+/// safe would hold that rollout up, which a mere look at it must not do.
+fn rollout_relying_on<'a>(cluster: &Cluster<'a>, host: &HostName) -> Option<Stored<'a>> {
+    let seated = cluster.fleet.control_plane.hosts();
+    cluster.catalog.rollouts.active().find(|it| {
+        let is_left = |other: &&HostName| {
+            *other != host
+                && it.parts.roster.contains(*other)
+                && !Stage::ENDED.contains(&it.turn(other).stage)
+        };
+        !it.entry.state.is_final()
+            && it.parts.roster.contains(host)
+            && !cluster.is_closed(host)
+            && seated.iter().any(is_left)
     })
 }
 
@@ -420,4 +442,10 @@ pub(crate) fn working_seats(cluster: &Cluster, host: &HostName) -> usize {
     seats
         .filter(|seat| seat.is_working && seat.hosts.contains(host))
         .count()
+}
+
+/// How many run there, whether or not they work.
+pub(crate) fn all_seats(cluster: &Cluster, host: &HostName) -> usize {
+    let seats = cluster.fleet.control_plane.seats.iter();
+    seats.filter(|seat| seat.hosts.contains(host)).count()
 }

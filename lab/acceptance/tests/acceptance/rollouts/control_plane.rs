@@ -111,6 +111,8 @@ fn a_member_counts_as_gone_whichever_order_has_let_it_go() -> Result<()> {
             steer(cluster, "pause")?;
             steer(cluster, &format!("done --host {first}"))?;
             until(cluster, "its end", |it| hosts_in(it, &["done"]) == [first])?;
+            ensure!(!hosts_that_are(cluster, "safe_to_power_off")?.contains(&first.to_owned()));
+            cluster.operate(&format!("host cordon {first}"))?;
             cluster.operate(&format!("host wait {first} --safe"))?;
             steer(cluster, "resume")?;
             until_blocked(cluster, &format!("{first} was called safe first")).map(drop)
