@@ -14,6 +14,8 @@ Every process is a run, and any later run outdated saved memory. An operator's w
 
 An agent that has seen a run from its grant to its end, with no write, stores and reports that. The controller then accepts memory from the run before, for libvirt and for `--resume`, with no word from an operator. A guest that has started on vhost-user counts as having written.
 
+The first version of this fix still failed in 19 of 60 tries on the Unix socket, as its tester found. It skipped a run that was listed already, and the upkeep often lists one from the record just before its first connection.
+
 ## Cost and remainder
 
 A report has one more field. A refusal of outdated memory first waits for the host's next report. A tool that is killed, or that runs across a restart of its agent, still outdates the memory.

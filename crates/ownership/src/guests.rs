@@ -217,8 +217,8 @@ impl Guests {
             ..run
         };
         let of_run = |run| (self.0.iter()).rfind(|it| (it.disk, it.run) == (record.id, run));
-        // A registry that was restored may grant a run again.
-        if of_run(run).is_none_or(|it| it.unclosed == 0 && !it.has_closed) {
+        // The run may be listed already, but only its first connection begins it.
+        if of_run(run).is_none_or(|it| !it.is_seen && !it.has_closed) {
             let since = of_run(before).and_then(|it| it.left_as_after.or(it.unwritten_since));
             self.replace(record, run, process).unwritten_since = since.or(Some(before));
         }

@@ -66,6 +66,7 @@ impl Host {
                     self.guests.expect_remote(&self.record, run);
                 }
                 self.apply(&Change::Bind { host, run, process });
+                self.guests.learn(&self.record, &ash());
                 self.guests.note_grant(&self.record, run, process);
                 run
             }
@@ -236,4 +237,15 @@ fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_pla
     assert!(host.guests.outdated_stops(&host.record).is_empty());
     host.apply(&Change::EndRun { host: ash(), run });
     assert_eq!(host.guests.outdated_stops(&host.record), [1]);
+}
+
+#[test]
+fn a_look_counts_as_unwritten_although_the_record_has_named_its_process_first() {
+    let mut host = Host::new(1);
+    let saved = host.visit(Process::Remote);
+    (host.guests).note_write(&host.record, saved, Process::Remote);
+    let runs = (saved, host.visit(QEMU));
+    let look = host.guests.all_mut().last_mut().unwrap();
+    look.note_end(|_| true);
+    assert_eq!(look.unwritten_runs(), Some(runs));
 }
