@@ -1,12 +1,15 @@
 //! The queue of hosts' reports. HTTP handlers add to it, and `tasks::ingest` applies what is
 //! waiting.
 
+use std::collections::HashMap;
+
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
 use tokio::sync::{Notify, oneshot};
 
 use crate::failure::{ApiError, ApiResult};
+use crate::fleet::Preview;
 
 /// The most reports that may wait. This is three times the 10,000 hosts that the controller was
 /// tested with, so it only bounds memory.
@@ -16,6 +19,8 @@ const WAITING_MAX: usize = 32_768;
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
     pub waiting: Mutex<Vec<WaitingReport>>,
+    /// A little of each host's latest report, which the next check of the alerts takes.
+    pub previews: Mutex<HashMap<HostName, Preview>>,
     /// Wakes the ingest task.
     pub arrived: Notify,
 }
@@ -40,6 +45,8 @@ pub(crate) enum IngestResult {
 impl Inbox {
     /// Queues a report, and waits until the ingest task has dealt with it.
     pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
+        let preview = Preview::of(&report);
+        self.previews.lock().insert(host.clone(), preview);
         let (sender, result) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();

@@ -36,6 +36,8 @@ pub(crate) const FRESH_SECONDS: Seconds = 3.0;
 pub(crate) struct HostStatus {
     /// When the report arrived.
     pub received: Seconds,
+    /// When it arrived, or a later one that has yet to be applied.
+    pub(super) alive_at: Seconds,
     /// The report was made no earlier than this, however long it was delayed on its way. The bound
     /// comes from the leader's timestamp that the report echoes, so the first report to a leader
     /// has none.
@@ -51,7 +53,7 @@ pub(crate) struct HostStatus {
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
     /// The report's sequence number within that run.
-    number: u64,
+    pub(super) number: u64,
     /// The agent's previous run, whose delayed reports must not replace this one.
     former_incarnation: Option<u64>,
     pub seen: RegistryMark,
@@ -163,6 +165,7 @@ impl HostStatus {
         });
         Self {
             received,
+            alive_at: received,
             measured,
             undated_since: measured
                 .is_none()

@@ -14,6 +14,7 @@ mod laggards;
 mod libvirt;
 mod obstacles;
 mod pace;
+mod previews;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -29,6 +30,7 @@ use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 use pace::Pace;
+pub(crate) use previews::Preview;
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
@@ -54,6 +56,12 @@ const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 
 /// This many periods of [`HEARING_SECONDS`] are longer than [`UP_SECONDS`].
 const LISTENING_PERIODS_KEPT: usize = 4;
+
+/// First reports are pouring in if more than this many hosts have sent theirs within [`HEARING_SECONDS`]. A smaller
+/// fleet is heard within that time. It is a judgement.
+const POURING_HOSTS: usize = 64;
+/// A new leader of 10,000 hosts has needed 34 s to hear them all.
+const GATHERING_SECONDS_MAX: Seconds = 60.0;
 
 /// One run of an agent that could not register.
 #[derive(Debug)]
@@ -87,6 +95,8 @@ pub(crate) struct Fleet {
     /// When a host last proved an upgrade or a revocation that the registry lacked.
     pub reminded_at: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
+    /// When each host first sent this leader a report that it could date, early in its term.
+    first_dated: Vec<Seconds>,
     pub attention: attention::Attention,
     /// For each name of a disk, the hosts whose last reports have guests of it.
     guest_hosts: HashMap<DiskName, BTreeSet<HostName>>,
@@ -225,6 +235,15 @@ pub(crate) fn has_point(standby: &CopyReport) -> bool {
     }
 }
 
+/// Whether `host` owns the disk of the standby in `report`, at the epoch that the report is about.
+fn is_from_owner(catalog: &Catalog, host: &HostName, report: &StandbyReport) -> bool {
+    catalog.disks.get(&report.disk).is_some_and(|record| {
+        record.owner.host == *host
+            && record.epoch == report.epoch
+            && record.role(report.copy) == Some(Role::Standby)
+    })
+}
+
 impl Fleet {
     /// A fleet with no reports, which expects them for the current and recent moves in `catalog`.
     pub(crate) fn new(catalog: &Catalog) -> Self {
@@ -254,6 +273,7 @@ impl Fleet {
             generation_since: 0.0,
             reminded_at: 0.0,
             hosts: HashMap::new(),
+            first_dated: Vec::new(),
             attention: attention::Attention::new(catalog),
             newly_queued: progress.keys().copied().collect(),
             unmarked: catalog.index.protected.clone(),
@@ -337,6 +357,11 @@ impl Fleet {
         self.elapsed().as_secs_f64()
     }
 
+    #[cfg(test)]
+    pub(crate) fn skip_time(&mut self, time: Duration) {
+        self.started -= time;
+    }
+
     fn elapsed(&self) -> Duration {
         suspension::time_between(self.started, Instant::now())
     }
@@ -369,7 +394,7 @@ impl Fleet {
     /// leader is left out of a host's silence, but does not make that begin again.
     pub(crate) fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         let status = self.hosts.get(host);
-        if status.is_some_and(|status| status.is_up(now)) {
+        if status.is_some_and(|status| now - status.alive_at < UP_SECONDS) {
             return false;
         }
         let heard = status.map_or(0.0, |status| status.received);
@@ -412,20 +437,33 @@ impl Fleet {
         }
     }
 
+    /// The earliest time at which a report with this `echo` can have been made.
+    fn date(&self, echo: Option<(MonotonicTimestamp, u64)>, now: Seconds) -> Option<Seconds> {
+        let (stamp, micros_since) = echo.filter(|(stamp, _)| stamp.clock == self.clock)?;
+        Some(
+            Duration::from_micros(stamp.micros.saturating_add(micros_since))
+                .as_secs_f64()
+                .min(now),
+        )
+    }
+
+    /// Whether a large fleet's first reports to this leader are still pouring in, so that a missing one means nothing.
+    pub(crate) fn is_still_gathering(&self, now: Seconds) -> bool {
+        now < GATHERING_SECONDS_MAX
+            && (self.first_dated.iter().rev().nth(POURING_HOSTS))
+                .is_some_and(|at| now - at < HEARING_SECONDS)
+    }
+
     /// Applies a report, unless a later one has overtaken it.
     pub(crate) fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
         let now = self.now();
-        let measured = report
-            .echo
-            .filter(|(stamp, _)| stamp.clock == self.clock)
-            .map(|(stamp, micros_since)| {
-                Duration::from_micros(stamp.micros.saturating_add(micros_since))
-                    .as_secs_f64()
-                    .min(now)
-            });
+        let measured = self.date(report.echo, now);
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return;
+        }
+        if now < GATHERING_SECONDS_MAX && previous.is_none_or(|it| it.measured.is_none()) {
+            self.first_dated.extend(measured.map(|_| now));
         }
         self.attention.compare(host, previous, &report, now);
         let calls = &mut self.roll_calls;
@@ -565,11 +603,7 @@ impl Fleet {
     /// Applies what `host` reports, as their owner, about the standbys of its disks.
     fn apply_standby_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
         for report in status.standbys.values() {
-            let is_from_owner = catalog.disks.get(&report.disk).is_some_and(|record| {
-                record.owner.host == *host
-                    && record.epoch == report.epoch
-                    && record.role(report.copy) == Some(Role::Standby)
-            });
+            let is_from_owner = is_from_owner(catalog, host, report);
             if is_from_owner {
                 self.note_contact_with_standby(
                     &catalog.disks[&report.disk],

@@ -625,6 +625,7 @@ fn check_standby(
     // has yet to receive new reports. Nor does one begin for that reason.
     let could_tell = is_firing
         || (cluster.seconds_listening() >= HEARING_SECONDS
+            && !cluster.fleet.is_still_gathering(cluster.now)
             && !standbys::awaits_confirmation(cluster, record, standby))
         || standbys::is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);

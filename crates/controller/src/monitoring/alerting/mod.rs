@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use super::inherited::can_judge;
 use super::pushing::push;
 use super::watchlist::{self, Watchlist};
+use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::monitoring;
 
@@ -60,34 +61,42 @@ async fn check_registry(controller: &Controller) {
 pub(crate) fn refresh_alerts(controller: &Controller) {
     let mut checks = controller.alerting.lock();
     *checks += 1;
-    let (clock, hosts) = {
-        let mut state = controller.state.write();
+    let (clock, now, hosts) = {
+        let state = &mut *controller.state.write();
         state.fleet.notice_pause();
+        let now = state.fleet.now();
+        let previews = std::mem::take(&mut *controller.inbox.previews.lock());
+        for (host, preview) in previews {
+            state.fleet.apply_preview(&state.catalog, &host, preview);
+        }
         (
             state.fleet.stamp().clock,
-            watchlist::take_hosts(&mut state, *checks),
+            now,
+            watchlist::take_hosts(state, *checks),
         )
     };
-    // This comes before the checks, so that they see every report which it counts on.
+    // All is judged as of that moment, however long this check waits for the lock. What can be judged is decided
+    // first, so that the checks see every report which that counts on.
     let judged = controller.read(|cluster| {
         let unchecked = cluster.fleet.unchecked_alerts.iter();
-        BTreeSet::from_iter(unchecked.filter(|key| can_judge(cluster, key)).cloned())
+        BTreeSet::from_iter(
+            unchecked
+                .filter(|key| can_judge(&Cluster { now, ..*cluster }, key))
+                .cloned(),
+        )
     });
     monitoring::events::announce_hosts(controller, &hosts);
     let own_expiry = controller.security.expires_at();
-    let mut firing = controller.read(|cluster| monitoring::firing(cluster, own_expiry));
-    crate::exposure::check(controller, &mut firing);
+    let mut firing = controller.read(|it| monitoring::firing(&Cluster { now, ..*it }, own_expiry));
     let mut list = Watchlist::default();
     controller.read_in_slices(&hosts, |cluster, hosts| {
         hosts.iter().for_each(|host| list.add(cluster, host));
-        monitoring::check_hosts(cluster, hosts, &mut firing);
+        monitoring::check_hosts(&Cluster { now, ..*cluster }, hosts, &mut firing);
     });
-    controller.read_in_slices(
-        &Vec::from_iter(list.protected.iter().copied()),
-        |cluster, disks| {
-            monitoring::check_standbys(cluster, disks, &mut firing);
-        },
-    );
+    let protected = Vec::from_iter(list.protected.iter().copied());
+    controller.read_in_slices(&protected, |cluster, disks| {
+        monitoring::check_standbys(&Cluster { now, ..*cluster }, disks, &mut firing);
+    });
     let with_rules = Vec::from_iter(list.vms.iter().cloned());
     controller.read_in_slices(&with_rules, |cluster, vms| {
         crate::placement::check_rules(cluster, vms, &mut firing);
@@ -98,3 +107,6 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
         monitoring::events::set_alerts(&mut state, firing, &judged);
     }
 }
+
+#[cfg(test)]
+mod tests;
