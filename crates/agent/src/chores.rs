@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use tidewater_blocking::Jobs;
 use tidewater_volume::unblock;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 const PATIENCE: Duration = Duration::from_millis(200);
 
 static TURN: Mutex<()> = Mutex::const_new(());
+static JOBS: LazyLock<Jobs> = LazyLock::new(Jobs::default);
 static THREAD: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
     let built = builder
@@ -30,7 +32,7 @@ pub(crate) async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
     let Ok(turn) = timeout(PATIENCE, TURN.lock()).await else {
         return unblock(work).await;
     };
-    let done = THREAD.spawn_blocking(move || (work(), drop(turn)).0);
+    let done = JOBS.spawn(THREAD.handle(), move || (work(), drop(turn)).0);
     done.await.expect("a chore does not panic")
 }
 

@@ -143,7 +143,7 @@ pub fn http_client_with(
     adjust(reqwest::Client::builder())
         .default_headers(HeaderMap::from_iter([version]))
         .no_proxy()
-        .dns_resolver(crate::resolver::Resolver)
+        .dns_resolver(crate::resolver::Resolver(security.clone()))
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(std::time::Duration::from_secs(5))
         // A controller that lost power during a request resets the connection only once it receives

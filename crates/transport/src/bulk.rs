@@ -12,9 +12,9 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 
-use crate::dial::race;
+use crate::dial::first_to_answer;
 use crate::tcp;
 
 const PACED: &str = "bbr";
@@ -32,7 +32,7 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
         };
         connect_socket(socket, peer, SHORT_ROUND_TRIP).await
     };
-    race(lookup_host(address).await?, connect).await
+    first_to_answer(address, connect).await
 }
 
 /// Connects with Reno in place of BBR, and switches back to BBR if the path turns out to be long.

@@ -4,12 +4,13 @@
 //! a caller allows for all, and one that is only slow may still win.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::net::{TcpStream, lookup_host};
+use tidewater_blocking::spawn_blocking;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// The head start. It is the least that RFC 8305 recommends, because a fleet's round trips are far shorter.
@@ -19,13 +20,35 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Connects to whichever address of `NAME:PORT` accepts first.
 pub async fn dial(address: &str) -> io::Result<TcpStream> {
-    race(lookup_host(address).await?, TcpStream::connect).await
+    first_to_answer(address, TcpStream::connect).await
+}
+
+/// Returns the first connection that `connect` makes to any address of `NAME:PORT`. If that includes a greeting, an
+/// address that accepts and then says nothing does not win.
+pub async fn first_to_answer<T, F: Future<Output = io::Result<T>>>(
+    address: &str,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    race(look_up(address).await?, connect).await
+}
+
+/// Returns the addresses of `NAME:PORT`.
+pub async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(literal) = address.parse() {
+        return Ok(vec![literal]);
+    }
+    let address = address.to_owned();
+    spawn_blocking(move || address.to_socket_addrs().map(Vec::from_iter)).await?
 }
 
 /// Returns the address at which to reach `name`, for a library that makes its own connections. If there are several,
-/// it is the first that accepts on any of `ports`.
-pub async fn choose_address(name: &str, ports: &[u16]) -> io::Result<SocketAddr> {
-    let found = Vec::from_iter(lookup_host((name, 0)).await?);
+/// it is the first that accepts on any of `ports`, and then answers `greet`.
+pub async fn choose_address<F: Future<Output = io::Result<()>>>(
+    name: &str,
+    ports: &[u16],
+    greet: impl Fn(TcpStream) -> F,
+) -> io::Result<SocketAddr> {
+    let (found, greet) = (look_up(&format!("{name}:0")).await?, &greet);
     if let [only] = found[..] {
         return Ok(only);
     }
@@ -36,7 +59,8 @@ pub async fn choose_address(name: &str, ports: &[u16]) -> io::Result<SocketAddr>
             address
         };
         let targets = Vec::from_iter(ports.iter().map(with_port));
-        race(targets, TcpStream::connect).await.map(|_| address)
+        let connect = |target| async move { greet(TcpStream::connect(target).await?).await };
+        race(targets, connect).await.map(|_| address)
     };
     race(found, probe).await
 }

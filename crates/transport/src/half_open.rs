@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
-use tokio::task::spawn_blocking;
+use tidewater_blocking::spawn_blocking;
 use tokio::time::sleep;
 
 /// The pause before each look. It outlasts the second for which the kernel keeps the unfinished handshake.

@@ -38,7 +38,7 @@ mod trust;
 pub use cert_proof::ClientCertProof;
 pub use connection::{Connection, Listener};
 pub use credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
-pub use dial::{choose_address, dial};
+pub use dial::{choose_address, dial, first_to_answer, look_up};
 pub use error::Error;
 pub use gauge::{Gauge, PathCounters};
 pub use half_open::reset_half_open;

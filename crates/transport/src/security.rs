@@ -213,6 +213,14 @@ impl Security {
         self.secure(connection, Expected::AnyHost).await
     }
 
+    /// Like [`Security::start_tls`], with a controller as the server.
+    pub async fn start_tls_with_controller(
+        &self,
+        connection: Connection,
+    ) -> io::Result<Connection> {
+        self.secure(connection, Expected::Controller).await
+    }
+
     async fn secure(&self, connection: Connection, expected: Expected) -> io::Result<Connection> {
         let Some(trust) = &self.0 else {
             return Ok(connection);

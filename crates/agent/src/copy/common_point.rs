@@ -33,7 +33,7 @@ impl LocalCopy {
     pub(crate) fn release_pins(&self) {
         if !self.volume.replica().pinned_cuts().is_empty() {
             let volume = Arc::clone(&self.volume);
-            tokio::task::spawn_blocking(move || {
+            tidewater_blocking::spawn_blocking(move || {
                 if let Err(error) = volume.replica().discard_pins() {
                     tracing::warn!(%error, "cannot release a common point that is no longer needed");
                 }

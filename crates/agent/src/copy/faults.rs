@@ -81,7 +81,7 @@ impl LocalCopy {
         // A stale copy that can read a block again may be the only one that has it.
         if volume.unreadable().take_retry(now) {
             let volume = Arc::clone(&volume);
-            tokio::task::spawn_blocking(move || volume.unreadable().retry(volume.image()));
+            tidewater_blocking::spawn_blocking(move || volume.unreadable().retry(volume.image()));
         }
         if !is_in_use(state) {
             return;
@@ -92,7 +92,7 @@ impl LocalCopy {
             self.examine(question);
         }
         if volume.unreadable().take_recheck(volume.image()) {
-            tokio::task::spawn_blocking(move || volume.unreadable().recheck(volume.image()));
+            tidewater_blocking::spawn_blocking(move || volume.unreadable().recheck(volume.image()));
         }
         let mut next_look = findings.next_look.lock();
         let next_look = next_look.get_or_insert(now + LOOK_INTERVAL);

@@ -66,12 +66,15 @@ impl FrozenTemplate {
 impl Drop for FrozenTemplate {
     fn drop(&mut self) {
         let (volume, snapshot) = (Arc::clone(&self.copy.volume), Arc::clone(&self.snapshot));
-        self.copy.context.runtime.spawn_blocking(move || {
-            snapshot.disconnect("the copy of the template has ended");
-            if let Err(error) = volume.stop_tracking_if_unused() {
-                tracing::debug!(%error, "cannot stop tracking a template's writes");
-            }
-        });
+        self.copy
+            .context
+            .runtime
+            .spawn(tidewater_volume::unblock(move || {
+                snapshot.disconnect("the copy of the template has ended");
+                if let Err(error) = volume.stop_tracking_if_unused() {
+                    tracing::debug!(%error, "cannot stop tracking a template's writes");
+                }
+            }));
     }
 }
 

@@ -73,8 +73,7 @@ impl Destination {
     ) -> io::Result<T> {
         let (store, (sender, mut result)) = (self.store.clone(), tokio::sync::oneshot::channel());
         let _making = (self.goal != Goal::OwnImage).then(|| Arc::clone(&store.drive.making));
-        self.work
-            .spawn_blocking(move || drop(sender.send(work(&store))));
+        self.start(move || drop(sender.send(work(&store))));
         loop {
             if let Ok(result) = tokio::time::timeout(WATCH_INTERVAL, &mut result).await {
                 self.await_work().await;
@@ -82,10 +81,15 @@ impl Destination {
             }
             if let Err(error) = self.expect_usable() {
                 // Dropping a result that has just arrived may block too.
-                self.work.spawn_blocking(move || drop(result));
+                self.start(move || drop(result));
                 return Err(error);
             }
         }
+    }
+
+    fn start(&mut self, work: impl FnOnce() + Send + 'static) {
+        let job = tidewater_blocking::spawn_blocking(work);
+        self.work.spawn(async { drop(job.await) });
     }
 
     fn expect_usable(&self) -> io::Result<()> {
@@ -102,7 +106,7 @@ impl Destination {
 
     /// Gives `migration` up, without waiting for the drive.
     fn give_up(&mut self, migration: Migration) {
-        self.work.spawn_blocking(move || drop(migration));
+        self.start(move || drop(migration));
     }
 
     async fn await_work(&mut self) {
@@ -468,7 +472,7 @@ impl Disk {
                 tracing::info!(%disk, drive = ?to.store.drive.path, "the copy is on another drive")
             }
         }
-        tokio::task::spawn_blocking(move || left.free_deleted_image());
+        tidewater_blocking::spawn_blocking(move || left.free_deleted_image());
         Ok(())
     }
 }

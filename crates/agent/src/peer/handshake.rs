@@ -408,17 +408,12 @@ async fn connect(
     address: &str,
     hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse, Version), HandshakeError> {
-    let security = &context.security;
-    let mut connection = match hello.request {
-        PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
-            security.connect_for_bulk(address, host.as_str()).await?
-        }
-        _ => security.connect(address, host.as_str()).await?,
-    };
-    // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
-    SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
+    let is_bulk = matches!(
+        hello.request,
+        PeerRequest::Mirror { .. } | PeerRequest::Lane { .. }
+    );
+    let (mut connection, version) = greet(context, host, address, is_bulk).await?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    let version = exchange_versions(&mut connection).await?;
     match ask(&mut connection, hello, version).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
@@ -432,8 +427,28 @@ async fn connect(
 /// Waits until the agent of `host` has shown that it runs. It answers without its drives or a controller.
 pub(crate) async fn knock(context: &Context, host: &HostName) -> io::Result<()> {
     let address = context.address_of(host).ok_or(io::ErrorKind::NotFound)?;
-    let mut connection = context.security.connect(&address, host.as_str()).await?;
-    exchange_versions(&mut connection).await.map(drop)
+    greet(context, host, &address, false).await.map(drop)
+}
+
+/// Connects to the first of the addresses of `host` at which an agent says its version.
+async fn greet(
+    context: &Context,
+    host: &HostName,
+    address: &str,
+    is_bulk: bool,
+) -> io::Result<(Connection, Version)> {
+    let attempt = |address: std::net::SocketAddr| async move {
+        let (security, address) = (&context.security, address.to_string());
+        let mut connection = match is_bulk {
+            true => security.connect_for_bulk(&address, host.as_str()).await?,
+            false => security.connect(&address, host.as_str()).await?,
+        };
+        // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
+        SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
+        let version = exchange_versions(&mut connection).await?;
+        Ok((connection, version))
+    };
+    tidewater_transport::first_to_answer(address, attempt).await
 }
 
 /// Runs the caller's side of the handshake, and returns the peer's response.

@@ -173,7 +173,7 @@ impl LocalCopy {
         };
         if may_have_unlisted && record.role(self.id()) == Some(Role::Standby) {
             let copy = Arc::clone(self);
-            tokio::task::spawn_blocking(move || {
+            tidewater_blocking::spawn_blocking(move || {
                 if let Err(error) = copy.drop_unlisted_change_records() {
                     tracing::warn!(%error, "cannot drop the change record of a forgotten backup");
                 }

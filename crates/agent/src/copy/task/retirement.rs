@@ -24,7 +24,7 @@ impl CopyTask {
             }
             // Nothing waits for this, because the copy may have been replaced for a device that hangs.
             let volume = Arc::clone(&self.copy.volume);
-            tokio::task::spawn_blocking(move || {
+            tidewater_blocking::spawn_blocking(move || {
                 if let Err(error) = volume.track_only(&[]) {
                     tracing::debug!(%error, "cannot remove the logs of a stale copy");
                 }

@@ -49,6 +49,10 @@ async fn check_registry(controller: &Controller) {
             !controller.read_briefly(|cluster| crate::hosts::is_planned_trouble(cluster, it))
         });
         let is_troubled = !troubles.is_empty();
+        // The first verdict lets inherited alerts end, some of which only an inspection raises.
+        if !is_troubled && controller.read_briefly(|it| it.fleet.registry_troubles.is_none()) {
+            crate::exposure::inspect(controller).await;
+        }
         if was_troubled || !is_troubled {
             controller.state.write().fleet.registry_troubles = Some(troubles);
         }
@@ -88,6 +92,7 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     monitoring::events::announce_hosts(controller, &hosts);
     let own_expiry = controller.security.expires_at();
     let mut firing = controller.read(|it| monitoring::firing(&Cluster { now, ..*it }, own_expiry));
+    crate::exposure::check(controller, &mut firing);
     let mut list = Watchlist::default();
     controller.read_in_slices(&hosts, |cluster, hosts| {
         hosts.iter().for_each(|host| list.add(cluster, host));

@@ -28,10 +28,7 @@ fn record(owner: u64) -> DiskRecord {
         host: host(number),
         copy: CopyId(number),
     };
-    let (id, name) = (
-        DiskId(uuid::Uuid::from_u128(owner.into())),
-        format!("d{owner}"),
-    );
+    let (id, name) = (DiskId::from_u128(owner.into()), format!("d{owner}"));
     let record = DiskRecord::new(id, name.parse().unwrap(), 512, Origin::Zeroes, on(owner));
     let record = DiskRecord {
         epoch: record.epoch.next(),
@@ -47,8 +44,12 @@ fn record(owner: u64) -> DiskRecord {
 /// A leader of this many `hosts` that runs no task, and so applies no report by itself.
 async fn leader(directory: &tempfile::TempDir, hosts: u64) -> Controller {
     let store = directory.path().to_str().unwrap();
-    let flags =
-        Config::augment_args(clap::Command::new("")).get_matches_from(["", "--store", store]);
+    let flags = Config::augment_args(clap::Command::new("")).get_matches_from([
+        "",
+        "--listen=127.0.0.1:0",
+        "--store",
+        store,
+    ]);
     let registry = tidewater_registry::open(store, None).await.unwrap();
     let config = Config::from_arg_matches(&flags).unwrap();
     let controller = Controller::new(

@@ -371,7 +371,7 @@ impl<'a> ControlLoop<'a> {
                 let commands = self.stream.mirror.commands.lock().clone();
                 let commands = commands.expect("the control loop is running");
                 // Sending fails only if the stream has ended, and the verification with it.
-                tokio::task::spawn_blocking(move || {
+                tidewater_blocking::spawn_blocking(move || {
                     commands
                         .blocking_send(Command::Hashed(reader.run()))
                         .is_ok()

@@ -93,7 +93,7 @@ impl ReadQueue {
 
     fn start_thread(self: &Arc<Self>) {
         let queue = Arc::clone(self);
-        tokio::task::spawn_blocking(move || block_on(queue.read_waiting()));
+        tidewater_blocking::spawn_blocking(move || block_on(queue.read_waiting()));
     }
 
     /// Returns whether any batch is waiting for a thread.
@@ -165,7 +165,7 @@ mod tests {
         let runtime = runtime.max_blocking_threads(1).build().unwrap();
         runtime.block_on(async {
             let (release, released) = std::sync::mpsc::channel();
-            tokio::task::spawn_blocking(move || released.recv());
+            tidewater_blocking::spawn_blocking(move || released.recv());
             let push = |_| {
                 let mut copy_batch = CopyBatch::default();
                 copy_batch.compare = true;
@@ -173,7 +173,7 @@ mod tests {
             };
             let frames: Vec<_> = (0..2 * ENCODING_THREADS * TURN_BATCHES).map(push).collect();
             let shared = Arc::clone(&queue);
-            let other_work = tokio::task::spawn_blocking(move || shared.has_waiting());
+            let other_work = tidewater_blocking::spawn_blocking(move || shared.has_waiting());
             release.send(()).unwrap();
 
             assert!(other_work.await.unwrap(), "it has waited for every batch");

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_blocking::Jobs;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{is_blocking, join};
@@ -23,7 +24,7 @@ static BY_DEVICE: Mutex<BTreeMap<u64, Helpers>> = Mutex::new(BTreeMap::new());
 /// Their work holds ranges of files, for which the work of [`super::unblock`] may be waiting. The two
 /// must therefore not queue for the same threads, and a helper must wait for nothing but the kernel.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Helpers(&'static Runtime);
+pub(crate) struct Helpers(&'static (Runtime, Jobs));
 
 impl Helpers {
     pub(crate) fn of(device: u64) -> io::Result<Self> {
@@ -36,7 +37,7 @@ impl Helpers {
             .max_blocking_threads(THREADS_MAX)
             .thread_keep_alive(KEEP_ALIVE)
             .build()?;
-        let helpers = Self(Box::leak(Box::new(runtime)));
+        let helpers = Self(Box::leak(Box::new((runtime, Jobs::default()))));
         by_device.insert(device, helpers);
         Ok(helpers)
     }
@@ -49,6 +50,7 @@ impl Helpers {
         if is_blocking() {
             return work();
         }
-        join(self.0.spawn_blocking(work)).await
+        let (runtime, jobs) = self.0;
+        join(jobs.spawn(runtime.handle(), work)).await
     }
 }

@@ -108,7 +108,7 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     if is_blocking() {
         return work();
     }
-    join(tokio::task::spawn_blocking(work)).await
+    join(tidewater_blocking::spawn_blocking(work)).await
 }
 
 async fn join<T>(job: JoinHandle<T>) -> T {
