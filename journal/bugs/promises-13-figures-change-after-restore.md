@@ -17,6 +17,14 @@ A backup is taken by the leader if there is one, which first makes the figures o
 A snapshot of the store that is taken in that moment still has the earlier figures, which is the open defect "review 180". Forgetting such moves at every cold start would fix it. But an ordinary restart of
 a controller is a cold start too, and `move wait` would then lose a move that had just completed.
 
+## Two attempts at review 180 that failed
+
+Both had the source's host repeat the last figures of its 64 latest moves in every full report. A new leader listened for those of any completed move that was not final, however old, and made them final at once.
+The first took the figures from earlier reports, and the second from the end of the handoff itself. With either, the story showed about 120 bytes more before the snapshot was put back than after, with the same pause.
+Where those bytes come from was not found. They may be the destination's count, or a report that the source made between the cutover and learning its result. Neither attempt was kept.
+
+Making the figures final in the transaction that ends the move would pass the story. But `pause_ms` would then leave out the destination's sync and the commit, which is a worse answer for every move.
+
 ## Test
 
 `moves::a_restore_shows_the_figures_that_were_shown_after_its_backup` in the controller's API tests, and `lab/defects/promises/ended_move_changes_its_figures.py`. Each was seen to fail without the fix.

@@ -86,6 +86,9 @@ impl Version {
     /// The first version in which NBD between agents has checksums, also without TLS.
     pub const CHECKED_NBD: Self = Self(11);
 
+    /// Every leader resolves the alerts of the one before it, so those that the history leaves open are firing.
+    pub const RESOLVED_ALERTS: Self = Self(11);
+
     /// The first version whose registry has a host's drives and port from before its patch, and the hold of a
     /// failed patch beside an operator's cordon.
     pub const PATCH_BASELINES: Self = Self(11);

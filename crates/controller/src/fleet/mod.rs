@@ -159,6 +159,8 @@ pub(crate) struct Fleet {
     pub alerts: BTreeMap<AlertKey, Alert>,
     /// Those of them that began before this leader was listening, and that it has yet to judge.
     pub unchecked_alerts: BTreeSet<AlertKey>,
+    /// The unchecked alerts that are not shown, because an older leader may have failed to resolve them.
+    pub doubtful_alerts: BTreeMap<AlertKey, Alert>,
     /// What is wrong with the store, once this leader has found that out.
     pub registry_troubles: Option<Vec<String>>,
     /// Whether the last push to each Alertmanager has succeeded.
@@ -308,6 +310,7 @@ impl Fleet {
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
             unchecked_alerts: BTreeSet::new(),
+            doubtful_alerts: BTreeMap::new(),
             registry_troubles: None,
             pushes_succeed: HashMap::new(),
             events: EventLog::new(clock, catalog),
@@ -323,6 +326,9 @@ impl Fleet {
         fleet.events.inherit(&self.events, catalog);
         fleet.alerts = crate::events::open_alerts(catalog, &fleet.events);
         fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
+        if catalog.cluster_version() < tidewater_version::Version::RESOLVED_ALERTS {
+            fleet.doubtful_alerts = std::mem::take(&mut fleet.alerts);
+        }
         fleet.control_plane = self.control_plane.unprobed();
         fleet.health = Judge::new(self.health.patience);
         let copies = catalog.disks.values().flat_map(|record| record.copies());
@@ -376,7 +382,7 @@ impl Fleet {
         let paused_at = std::mem::replace(&mut self.last_awake, now);
         if now - paused_at > FRESH_SECONDS {
             let since = std::mem::replace(&mut self.listening_since, now);
-            self.unchecked_alerts = self.alerts.keys().cloned().collect();
+            self.unchecked_alerts.extend(self.alerts.keys().cloned());
             if paused_at - since >= HEARING_SECONDS {
                 self.listened.push_front(since..paused_at);
                 self.listened.truncate(LISTENING_PERIODS_KEPT);
