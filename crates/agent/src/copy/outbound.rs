@@ -388,7 +388,7 @@ impl Sender {
         }
         let volume = Arc::clone(&self.copy.volume);
         unblock(move || volume.unreadable().recheck(volume.image())).await;
-        match self.copy.volume.unreadable().get().is_empty() {
+        match self.copy.volume.unreadable().bad_sectors().is_empty() {
             true => Ok(()),
             false => Err(std::io::Error::other(
                 "the owner has a bad sector, so it waits for a controller to save the older copy there",
