@@ -15,4 +15,13 @@ Both came from its taking two owners' epochs for one: with the later epochs renu
 | Pass only the chosen copy's epoch | An operator may choose an older copy. |
 | **Pass the epoch of every copy that has answered** | Chosen. An epoch that is far beyond the generation is ignored, so a host that lies cannot use up the numbers. |
 
-A copy on a silent host is still known only by the clock. The test is `a_forced_start_reuses_no_epoch_that_is_ahead_of_the_generation`.
+The test is `a_forced_start_reuses_no_epoch_that_is_ahead_of_the_generation`.
+
+## A copy on a silent host
+
+Such a copy's epoch is known only by the clock, so a forced start can still get the same one or a lower one. `audit/recovery/forced_start_under_a_slow_clock.py` shows both.
+That alone did no harm. The record names the owner by its copy's id, and the other copy was kept when it returned, even during a restart of the registry.
+
+It did once the registry was lost a third time. The roll call then chose the higher epoch, and served old data. Now, if two live owners answer and one has skipped the other's forced start without knowing of it, the disk waits for an operator.
+That costs a wait even if the clocks were right. If the older owner serves before the other's host has been heard, it still keeps the disk, which is why every agent must be started before an empty registry.
+The test is `a_lost_registry_does_not_order_two_forced_starts_by_their_clocks`.

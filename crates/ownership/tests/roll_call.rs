@@ -581,6 +581,28 @@ fn only_a_host_from_before_the_registry_needs_no_proof_for_a_disk_that_the_regis
 }
 
 #[test]
+fn a_lost_registry_does_not_order_two_forced_starts_by_their_clocks() {
+    let mut lost = common::uninitialized_disk();
+    lost.size_bytes = 0;
+    lost.mark_owner_unknown();
+    let start = |record: &DiskRecord, copy, clock| {
+        let answers = [replica(copy, at(1, 5))];
+        let started = hold(clock, &answers, Answered, |call| {
+            record.force_start(&answers[0], call)
+        });
+        let mut answer = unproven_owner(copy, at(started.epoch.next().0, 9));
+        answer.notes.gaps = started.gaps.clone();
+        (started, answer)
+    };
+    let (remembering, ash) = start(&lost, ASH, 1_800_000_000_000);
+    let unproven = Wait::Operator(Obstacle::Unproven(host(ASH)));
+    for (record, wait) in [(&lost, Some(unproven)), (&remembering, None)] {
+        let answers = [ash.clone(), start(record, BIRCH, 1_700_000_000_000).1];
+        assert_eq!(settle(&lost, COLD, &answers, Answered).wait, wait);
+    }
+}
+
+#[test]
 fn a_stranger_cannot_take_the_id_of_a_copy_that_a_move_has_yet_to_make() {
     let mut record = record_after(&[start_move(FIRST, BIRCH)]);
     let job = record.moving.as_mut().unwrap();

@@ -130,6 +130,20 @@ impl DiskRecord {
             && !self.doubts(owner)
             && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
             && !self.may_have_successor(owner, call)
+            && !self.has_rival_start(owner, call)
+    }
+
+    /// Returns whether the registry was lost, and another copy that still owns the disk may have been forced to start
+    /// after `owner`, under a slower clock.
+    fn has_rival_start(&self, owner: &Answer, call: &RollCall) -> bool {
+        self.is_hearsay()
+            && self.copies_in_use(call).any(|other| {
+                other.location != owner.location
+                    && other.may_predate_registry
+                    && other.is_live()
+                    && other.has_owned()
+                    && owner.notes.gaps.has_missed_start_in(&other.notes.gaps)
+            })
     }
 
     /// Returns whether a replica may have taken the disk from `owner`, and the record forgotten it.
@@ -211,6 +225,9 @@ impl DiskRecord {
             .find(|claimant| claimant.epochs.won > epoch)
         {
             return Some(Obstacle::Unproven(claimant.location.host.clone()));
+        }
+        if self.has_rival_start(owner, call) {
+            return Some(Obstacle::Unproven(owner.location.host.clone()));
         }
         let has_later_epoch = |other: &Answer| {
             other.furthest.epoch > epoch || (other.has_owned() && other.epochs.won >= epoch)
