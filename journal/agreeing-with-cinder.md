@@ -15,7 +15,7 @@ Independent testing found attachments and labels that stayed for good, and block
 The loop runs with Cinder's poll of the back end, by default each minute. It looks at each volume that has changed, and at 100 others. It mends a difference that it has seen twice, because Cinder stores a result after the driver has returned.
 While Cinder has an attachment without a connector, it waits three minutes. It detaches without force, so Tidewater refuses while a guest runs.
 
-Enforcing the type at all times would delete a standby that an operator has added by hand. So the loop only adds protection, unless a retype or a copy of an image has marked the volume beforehand.
+Enforcing the type at all times would delete a standby that an operator has added by hand. So the loop only adds protection, unless a creation, a retype or a copy of an image has marked the volume beforehand.
 
 What it cannot mend is an error in cinder-volume's log. It is not one of Tidewater's alerts, because Cinder's role cannot raise any. A disk cannot shrink, so a growth whose outcome was unknown may leave it larger than Cinder says.
 

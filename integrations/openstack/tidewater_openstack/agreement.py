@@ -101,7 +101,7 @@ class Agreement:
             yield
 
     def unsettle(self, volume: objects.Volume) -> None:
-        """Must come before a disk is given other settings than those of its volume's present type."""
+        """Must come before a disk can come to have other settings than those of its volume's present type."""
         db.volume_admin_metadata_update(connections.admin_context(), volume.id, {UNSETTLED: "True"}, False)
 
     def send(self, volume: objects.Volume, requests: list[Request], patience: float = PATIENCE_SECONDS) -> None:

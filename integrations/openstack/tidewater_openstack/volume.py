@@ -90,6 +90,7 @@ class Driver(driver.VolumeDriver):
         request = {"name": volume.id, "size_bytes": size_bytes, "from": template}
         # Cinder tries a creation again after it has failed halfway.
         self.delete_volume(volume)
+        self._agreement.unsettle(volume)
         # The answer comes only once the template has been copied, and Cinder sets no limit on that.
         disk = self._client.call("POST", "disks", request, patience=math.inf)
         self._agreement.send(volume, configuring(disk, settings))
