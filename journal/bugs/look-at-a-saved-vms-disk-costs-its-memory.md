@@ -15,6 +15,7 @@ Every process is a run, and any later run outdated saved memory. An operator's w
 An agent that has seen a run from its grant to its end, with no write, stores and reports that. The controller then accepts memory from the run before, for libvirt and for `--resume`, with no word from an operator. A guest that has started on vhost-user counts as having written.
 
 The first version of this fix still failed in 19 of 60 tries on the Unix socket, as its tester found. It skipped a run that was listed already, and the upkeep often lists one from the record just before its first connection.
+The libvirt service also still took such memory for outdated, so an evacuation moved its VM away. The service's orders now name the last run that may have written.
 
 ## Cost and remainder
 

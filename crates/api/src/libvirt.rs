@@ -254,6 +254,9 @@ pub struct Orders {
     /// The latest run of each disk that this host holds, whether or not it has ended.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub latest: Stamp,
+    /// For each of those that has ended without a write, the last run that may have written.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_written: Stamp,
     /// What the cluster's domains need of their destinations. The service says whether this host has each.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub questions: BTreeMap<PrerequisiteId, Prerequisite>,

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_api::libvirt::{Handover, SavedMemory, Stamp};
+use tidewater_api::libvirt::{Handover, Orders, SavedMemory, Stamp};
 use tidewater_api::{Client, ClientError};
 use tokio::time::{sleep, timeout};
 
@@ -124,8 +124,8 @@ fn saved_to_file(host: &Host, vm: &str) -> Mark {
 }
 
 /// Like [`has_good_memory`], unless libvirt manages that memory, and so knows whether it has been discarded.
-pub(crate) fn has_memory_in_file(host: &Host, vm: &str, latest: &Stamp) -> bool {
-    saved_to_file(host, vm).is_set() == Ok(true) && has_good_memory(host, vm, latest)
+pub(crate) fn has_memory_in_file(host: &Host, vm: &str, orders: &Orders) -> bool {
+    saved_to_file(host, vm).is_set() == Ok(true) && has_good_memory(host, vm, orders)
 }
 
 /// The stamp of the memory of `vm` that was saved last, unless a guest has started on this host since.
@@ -141,10 +141,15 @@ pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> Option<Saved
     (unused_save(host, vm)? == *stamp).then_some(SavedMemory::Final)
 }
 
-/// Whether a boot of `vm` would outdate saved memory that is still good, given the `latest` runs on this host.
-pub(crate) fn has_good_memory(host: &Host, vm: &str, latest: &Stamp) -> bool {
-    unused_save(host, vm)
-        .is_some_and(|it| it.iter().all(|(disk, run)| latest.get(disk) == Some(run)))
+/// Whether a boot of `vm` would outdate saved memory that is still good, given the runs in this host's `orders`.
+pub(crate) fn has_good_memory(host: &Host, vm: &str, orders: &Orders) -> bool {
+    unused_save(host, vm).is_some_and(|stamp| {
+        stamp.iter().all(|(disk, run)| {
+            let oldest = orders.last_written.get(disk);
+            (orders.latest.get(disk))
+                .is_some_and(|latest| (oldest.unwrap_or(latest)..=latest).contains(&run))
+        })
+    })
 }
 
 /// Forgets the saved memory of `vm`, whose guest is about to run.

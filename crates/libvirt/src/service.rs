@@ -148,11 +148,7 @@ impl Service {
                     &self.config.host.vhost_dir,
                     &self.config.migrate_options,
                     |vm| {
-                        handovers::has_memory_in_file(
-                            &self.config.host,
-                            vm,
-                            &self.orders.borrow().latest,
-                        )
+                        handovers::has_memory_in_file(&self.config.host, vm, &self.orders.borrow())
                     },
                 )
                 .await

@@ -1,7 +1,7 @@
 //! Says whether a guest may still be there. One that has no connection has not thereby left: an idle guest on NBD
 //! does not connect again after its agent's restart, and a fenced one may live on for as long as it likes.
 
-use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, RunName};
+use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, RunId, RunName};
 use tidewater_version::Version;
 
 use crate::cluster::Cluster;
@@ -91,9 +91,13 @@ pub(crate) fn resuming(
     if saved == latest {
         return Some(vec![resume]);
     }
-    let &(written, ended) = (cluster.host_status(&holder.host)?.unwritten_runs).get(&record.id)?;
-    let is_unchanged = ended == latest.run
-        && record.run_name(saved.run) == saved
-        && (written..ended).contains(&saved.run);
+    let is_unchanged = (record.run_name(last_written(cluster, record)?)..latest).contains(&saved);
     is_unchanged.then(|| vec![resume, Change::TrustMemory])
+}
+
+/// The last run that may have written, if the holder's latest is known to have ended without a write.
+pub(crate) fn last_written(cluster: &Cluster, record: &DiskRecord) -> Option<RunId> {
+    let holder = record.attachments.holder()?;
+    let &(written, ended) = (cluster.host_status(&holder.host)?.unwritten_runs).get(&record.id)?;
+    (ended == holder.run()).then_some(written)
 }

@@ -24,6 +24,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         tasks: (cluster.fleet.libvirt_tasks.get(host).cloned()).unwrap_or_default(),
         runs: runs(cluster, host),
         latest: latest(cluster, host),
+        last_written: last_written(cluster, host),
         questions: cluster.fleet.questions.asked(),
         ..Orders::default()
     };
@@ -62,6 +63,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
     (&orders.identities, &orders.runs, &orders.latest).hash(&mut hasher);
+    orders.last_written.hash(&mut hasher);
     orders.questions.keys().for_each(|id| id.hash(&mut hasher));
     orders.token = hasher.finish();
     orders
@@ -212,6 +214,14 @@ fn latest(cluster: &Cluster, host: &HostName) -> Stamp {
     let runs = cluster.catalog.on_host(host).filter_map(|record| {
         let holder = record.attachments.holder().filter(|it| it.host == *host)?;
         (!record.deleted).then(|| (record.name.clone(), record.run_name(holder.run())))
+    });
+    runs.collect()
+}
+
+fn last_written(cluster: &Cluster, host: &HostName) -> Stamp {
+    let runs = cluster.catalog.on_host(host).filter_map(|record| {
+        let run = crate::disks::last_written(cluster, record)?;
+        Some((record.name.clone(), record.run_name(run)))
     });
     runs.collect()
 }

@@ -20,7 +20,7 @@ pub(super) async fn restart(
 ) -> Outcome<()> {
     let (host, mut run) = (&run.service.config.host, run.clone());
     let state = run.virsh.state(vm).await?;
-    let has_memory = handovers::has_good_memory(host, vm, &run.service.orders.borrow().latest);
+    let has_memory = handovers::has_good_memory(host, vm, &run.service.orders.borrow());
     if state.is_some_and(|state| state.is_active() || has_memory) {
         return keep(&run, vm, autostart).await;
     }
