@@ -12,6 +12,7 @@ import ssl
 import threading
 import unittest
 
+import cloud
 from cloud import (
     Server,
     Volume,
@@ -94,6 +95,7 @@ def begin_creation(**fields):
 class Interruptions(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
+        cloud.prepare()
         relay = http.server.ThreadingHTTPServer(("127.0.0.1", RELAY_PORT), Relay)
         relay.socket = tls(ssl.PROTOCOL_TLS_SERVER, "controller").wrap_socket(relay.socket, server_side=True)
         relay.handle_error = lambda *_: None

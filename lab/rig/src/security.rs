@@ -53,6 +53,10 @@ impl Authority {
             issue
                 .args(["--role", role, "--name", name, "--out"])
                 .arg(&out);
+            // etcd requires this name, which the previous release does not add by itself.
+            if role == "controller" && at.is_some() {
+                issue.args(["--address", "controllers.tidewater.internal"]);
+            }
             issue
                 .args(
                     at.iter()
