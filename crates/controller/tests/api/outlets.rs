@@ -183,8 +183,10 @@ fn spoil_owners(report: &mut Report) {
 fn spoil_host(report: &mut Report) {
     report.free_bytes = report.capacity_bytes / 20;
     report.certificate_expires_at = Some(Timestamp::now().as_second().unsigned_abs() + 3600);
+    // A revocation that is older than the registry would be taken back without proof.
+    let now = Timestamp::now().as_second();
     let revocation =
-        json!({"role": "operator", "name": "eve", "at_unix_seconds": 1, "serials": []});
+        json!({"role": "operator", "name": "eve", "at_unix_seconds": now + 3600, "serials": []});
     report.lost_revocation = Some(serde_json::from_value(revocation).unwrap());
 }
 
