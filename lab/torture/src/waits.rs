@@ -72,5 +72,6 @@ pub(crate) fn alerted_command(harness: &Harness, disk: &str) -> Result<Option<St
     let mut alerts = harness.ask(|cli| cli.alerts()).value?.into_iter();
     let alert =
         alerts.find(|alert| alert.kind == "disk_waiting" && alert.disk.as_deref() == Some(disk));
-    Ok(alert.and_then(|alert| alert.command))
+    let checked = alert.filter(|it| !it.message.ends_with("this one cannot check it yet"));
+    Ok(checked.map(|alert| alert.command.unwrap_or_default()))
 }
