@@ -378,7 +378,7 @@ struct LocationQuery {
     #[param(value_type = Option<String>)]
     id: Option<DiskId>,
     /// Fail if the registry takes no change. A source asks this before it closes its gate for a handoff.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     to_change: bool,
 }
 
