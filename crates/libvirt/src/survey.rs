@@ -15,8 +15,8 @@ use crate::xml::{DomainXml, Source};
 use crate::{ends, handovers};
 
 /// The stored XML of every domain. Reading one takes a process of its own, so each survey reads only those of
-/// the domains that have started or stopped, and the one that was read longest ago. The XML of an active domain is
-/// read then too, and whenever libvirt has changed it.
+/// the domains that have started, stopped or changed as they ran, and the one that was read longest ago. The XML of
+/// an active domain is read then too.
 #[derive(Debug, Default)]
 pub(crate) struct Survey(BTreeMap<String, Known>);
 
@@ -95,13 +95,11 @@ impl Survey {
         for (vm, listed) in listing {
             let is_known = self.0.get(&vm).is_some_and(|known| known.listed == listed);
             let virsh = virsh.about(&vm, Some(&listed.uuid));
-            if is_known && oldest.as_ref() != Some(&vm) {
-                let known = self.0.get_mut(&vm);
-                if let Some(known) = known.filter(|it| it.changed_at != ends::last_change(&vm)) {
-                    known
-                        .read_active(&virsh, &vm, vhost_dir, migrate_options)
-                        .await;
-                }
+            // A snapshot changes the stored definition together with the running domain.
+            if is_known
+                && oldest.as_ref() != Some(&vm)
+                && self.0[&vm].changed_at == ends::last_change(&vm)
+            {
                 continue;
             }
             let text = virsh.definition(&vm).await;
