@@ -12,9 +12,9 @@ Neither asked for room. Only the agent learns how much an import needs.
 
 ## Fix
 
-A recovery is promised the size of its source, and is refused without that room. For imports and local clones, the leader tells the agent how much free space each drive must keep, in its orders and in each receipt. A filling that reaches that limit fails after 3 s.
+For imports, recoveries and local clones, the leader tells the agent how much free space each drive must keep, in its orders and in each receipt. A filling that reaches that limit fails after 3 s.
 Measuring the file first was rejected: it cannot tell which blocks will be shared or are zeroes, and so would refuse imports that fit. Agents and leaders of version 10 know no limit.
 
 ## Test
 
-`capacity::an_import_leaves_the_room_that_a_move_was_given` and `room::a_recovery_does_not_take_the_room_of_a_move`.
+`capacity::an_import_and_a_recovery_leave_the_room_that_a_move_was_given`.

@@ -27,6 +27,10 @@ const CALM_AFTER: Duration = Duration::from_secs(60);
 const WISH_TIME: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How often a filling that has reached its limit asks for a new one, and the pause in between. Both are judgements.
+const LIMIT_RENEWALS_MAX: usize = 6;
+const LIMIT_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Whether work waits for room although others have just waited in vain.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Patience {
@@ -122,6 +126,24 @@ impl Drive {
             drive: Arc::downgrade(self),
             context: Arc::downgrade(context),
         });
+    }
+
+    /// Fails if `bytes` more for the new `disk` would take room that another copy has been promised. The leader's
+    /// limit rests on an earlier report, so this blocks while that is renewed.
+    pub(crate) fn expect_allowance(
+        &self,
+        context: &Context,
+        disk: tidewater_ownership::DiskId,
+        bytes: u64,
+    ) -> io::Result<()> {
+        for _ in 0..LIMIT_RENEWALS_MAX {
+            if bytes == 0 || context.drives.may_fill(disk, self, bytes) {
+                return Ok(());
+            }
+            context.report_due.notify_one();
+            std::thread::sleep(LIMIT_RENEWAL_INTERVAL);
+        }
+        Err(io::ErrorKind::StorageFull.into())
     }
 
     /// Asks for enough free space that `bytes` can be written, and a standby still has room afterwards.

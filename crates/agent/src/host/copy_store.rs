@@ -365,6 +365,7 @@ impl CopyStore {
         copy: CopyId,
         source: &Volume,
         held: Option<Arc<SnapshotReader>>,
+        context: &Context,
     ) -> Result<Volume, StoreError> {
         let expect_ours = || match source.is_image_given_back() {
             true => Err(StoreError::SourceGivenBack(source.identity().image.clone())),
@@ -403,6 +404,13 @@ impl CopyStore {
                     };
                     marks.pass_on(own_marks, piece.start, &mut data, &mut lost);
                     let writes = Vec::from_iter(WriteOp::sparse(piece.start, &data.into()));
+                    let bytes = writes
+                        .iter()
+                        .filter_map(WriteOp::data)
+                        .map(|it| it.len() as u64)
+                        .sum();
+                    (self.drive.expect_allowance(context, record.id, bytes))
+                        .map_err(FillError::from)?;
                     while let Err(error) = image.write(&writes) {
                         if !tidewater_volume::storage::is_out_of_space(&error)
                             || !self.drive.reserve.await_room(RECOVERY_PIECE_BYTES)

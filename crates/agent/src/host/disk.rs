@@ -514,7 +514,10 @@ impl Disk {
                     source.volume.image().allocated_bytes(),
                     None,
                 )?;
-                let make = move |store: CopyStore| store.recover(&record, id, &source.volume, held);
+                let context = Arc::clone(&self.context);
+                let make = move |store: CopyStore| {
+                    store.recover(&record, id, &source.volume, held, &context)
+                };
                 self.make(drive, make).await
             }
         }

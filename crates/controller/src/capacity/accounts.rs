@@ -280,8 +280,8 @@ fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     counted.max(source.map_or(0, |at| cluster.bytes_of_data(&at)))
 }
 
-/// The limit on the new disks of `host` whose need nobody knew when they were ordered. Those are imports, and the
-/// copies of a local template, which may share its blocks. They may take only the room that no other copy was given.
+/// The limit on the new disks of `host` whose need nobody knew when they were ordered. Those are imports, recoveries,
+/// and the copies of a local template, which may share its blocks. They may take only the room that no other copy was given.
 pub(crate) fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
     let catalog = cluster.catalog;
     let is_unannounced = |record: &&Versioned<DiskRecord>| match &record.origin {
@@ -289,13 +289,17 @@ pub(crate) fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit
             !record.provisioning.is_thick()
                 && (catalog.disks.get(disk)).is_some_and(|it| it.owner.host == *host)
         }
+        Origin::Zeroes => false,
         _ => true,
     };
-    let filled = records_in_flux(cluster, host).filter(|it| it.is_being_filled());
+    let filled =
+        records_in_flux(cluster, host).filter(|it| it.epoch == Epoch::UNINITIALIZED && !it.deleted);
     let disks = BTreeSet::from_iter(filled.filter(is_unannounced).map(|it| it.id));
     let status = cluster.host_status(host).filter(|_| !disks.is_empty())?;
     let mut ledger = ledger(cluster, host);
-    disks.iter().for_each(|disk| ledger.release(*disk));
+    // A host's death is what calls for a recovery, and its moves send nothing.
+    let stalled = records_in_flux(cluster, host).filter(|it| cluster.is_known_down(&it.owner.host));
+    (stalled.map(|it| &it.id).chain(&disks)).for_each(|disk| ledger.release(*disk));
     let floor = |(drive, account): (DriveKey, Account)| {
         let reported = status.drives.iter().find(|it| it.id == drive);
         let free_bytes = reported.map_or(status.free_bytes, |it| it.free_bytes);

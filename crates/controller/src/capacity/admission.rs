@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use tidewater_api::units::show_size;
-use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Role};
+use tidewater_ownership::{DiskId, DiskRecord, HostName, Role};
 use tidewater_space::{FillMax, copy_bytes};
 
 use super::accounts::{ledger, thick_bytes};
@@ -105,35 +105,6 @@ fn bytes_if_too_many(ledger: &Ledger, sizes: &[u64]) -> Option<u64> {
     };
     let needed_bytes = (sizes.iter().map(|bytes| copy_bytes(*bytes))).fold(0, u64::saturating_add);
     (!ledger.can_take((0..).zip(sizes).map(need))).then_some(needed_bytes)
-}
-
-/// Refuses to make new disks, for `what`, from these copies of one host, unless they all fit there. They can be made
-/// nowhere else, so a drive that is slow or cordoned will do.
-pub(crate) fn expect_room_to_recover(
-    cluster: &Cluster,
-    what: impl Display,
-    sources: &[&CopyLocation],
-) -> ApiResult<()> {
-    let sizes = sources.iter().map(|at| cluster.bytes_of_data(at));
-    let sizes = Vec::from_iter(sizes.filter(|bytes| *bytes > 0));
-    let Some(host) = sources
-        .first()
-        .map(|at| &at.host)
-        .filter(|it| cluster.is_up(it))
-    else {
-        return Ok(());
-    };
-    let mut ledger = ledger(cluster, host);
-    ledger.drives.values_mut().for_each(|it| *it = it.opened());
-    bytes_if_too_many(&ledger, &sizes).map_or(Ok(()), |bytes| {
-        Err(ApiError::conflict(format!(
-            "{host} has no room for {what}: it needs {}, and {host} can take {}, with what is promised there and \
-             --fill-max {}. Move other disks away, or abort a move to it",
-            show_size(bytes),
-            show_size(ledger.largest_room_bytes()),
-            ledger.fill_max
-        )))
-    })
 }
 
 /// The refusal of `what`, which needs `needed_bytes` that the `ledger` of `host` does not have.

@@ -16,8 +16,7 @@ pub(crate) use accounts::{
 };
 pub use admission::Overcommit;
 pub(crate) use admission::{
-    Policy, expect_may_provision, expect_room, expect_room_to_become, expect_room_to_recover,
-    is_overcommitted_by, no_room,
+    Policy, expect_may_provision, expect_room, expect_room_to_become, is_overcommitted_by, no_room,
 };
 pub(crate) use emptying::{
     Departure, awaits_relocation, drive_orders, emptying, is_drive_empty, local_departures,

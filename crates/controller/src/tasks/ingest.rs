@@ -70,7 +70,7 @@ fn receive(
     // A waiver ends when its host is heard, unless that host still cannot answer a roll call.
     let ends_waiver = state.catalog.waivers.contains_key(host)
         && (state.fleet.can_date(&report) || !state.current().lacks_receipts(host));
-    let is_filling = !report.fillings.is_empty();
+    let is_filling = !state.catalog.index.uninitialized.is_empty();
     let affected = wakeups::of_report(&state.current(), host, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader

@@ -3,7 +3,7 @@
 use tidewater_api::*;
 
 use crate::agent::ALLOCATED_BYTES;
-use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
+use crate::cluster::{Cluster, Kind, move_to, patiently, until};
 use crate::evacuations;
 
 /// Leaves birch with room for one more copy. Nothing of a move ever arrives there.
@@ -35,27 +35,6 @@ async fn of_moves_that_are_ordered_at_once_only_those_that_fit_are_accepted() {
         let orders = moves.iter().map(|it| cluster.client.start_move(it));
         let answers = futures_util::future::join_all(orders).await;
         assert_eq!(answers.iter().flatten().count(), 1, "{answers:?}");
-    })
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovery_does_not_take_the_room_of_a_move() {
-    patiently(async {
-        let mut cluster = Cluster::start(Kind::Embedded).await;
-        cluster.create("a", "ash").await;
-        cluster.create("b", "ash").await;
-        cluster.protect("b", Some("birch"), false).await;
-        shrink_birch(&mut cluster).await;
-        cluster.client.start_move(&held_move("a")).await.unwrap();
-        let recovery = RecoverDisk {
-            new_name: name("copy"),
-            from: None,
-        };
-        assert_refused(
-            cluster.client.recover_disk(&name("b"), &recovery).await,
-            "no room",
-        );
     })
     .await;
 }

@@ -308,10 +308,17 @@ fn a_clone_that_is_made_thick_shares_no_block_and_frees_space_once_it_is_thin_ag
 }
 
 #[test]
-fn an_import_leaves_the_room_that_a_move_was_given() -> Result<()> {
+fn an_import_and_a_recovery_leave_the_room_that_a_move_was_given() -> Result<()> {
     on_drives(FileSystem::Ext4, &["--fill-max", "50"], |cluster| {
-        disk(cluster, "a", "ash", 80)?;
+        disk(cluster, "a", "ash", 60)?;
+        disk(cluster, "c", "cedar", 30)?;
+        cluster.operate("standby add c --to birch")?;
+        wait_until("the standby", TIMEOUT, || {
+            Ok(cluster.operate("disk show c")?["standby"]["state"] == "current")
+        })?;
         cluster.operate("move start a --to birch --limit 100KB")?;
+        let refusal = cluster.refusal("disk recover c --as b")?;
+        ensure!(refusal.contains("too little free space"), refusal);
         let file = cluster.node("birch").import_dir().join("file");
         fs::write(&file, vec![7; 60 << 20])?;
         let import = format!("disk import b --host birch --path {}", file.display());

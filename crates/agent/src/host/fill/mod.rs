@@ -11,7 +11,6 @@ mod transfer;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::Filling;
@@ -25,10 +24,6 @@ use crate::drives::Patience;
 use crate::host::copy_store::{CopyStore, FilledFile, StoreError};
 use crate::host::disk::{Disk, Stored};
 use crate::threads;
-
-/// How often a filling that has reached its limit asks for a new one, and the pause in between. Both are judgements.
-const LIMIT_RENEWALS_MAX: usize = 6;
-const LIMIT_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Why a new disk could not be filled. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -92,19 +87,10 @@ impl Filler {
         unblock(move || image.sync()).await
     }
 
-    /// Fails if `bytes` more would take room that another copy has been promised. The leader's limit rests on an
-    /// earlier report, so it gets time to be renewed.
     async fn expect_allowance(&self, bytes: u64) -> io::Result<()> {
-        for _ in 0..LIMIT_RENEWALS_MAX {
-            let (context, drive) = (Arc::clone(&self.context), Arc::clone(&self.store.drive));
-            let disk = self.record.id;
-            if bytes == 0 || unblock(move || context.drives.may_fill(disk, &drive, bytes)).await {
-                return Ok(());
-            }
-            self.context.report_due.notify_one();
-            tokio::time::sleep(LIMIT_RENEWAL_INTERVAL).await;
-        }
-        Err(io::ErrorKind::StorageFull.into())
+        let (context, drive) = (Arc::clone(&self.context), Arc::clone(&self.store.drive));
+        let disk = self.record.id;
+        unblock(move || drive.expect_allowance(&context, disk, bytes)).await
     }
 
     async fn with_room(

@@ -66,7 +66,6 @@ async fn recover_disk(
     let decision = controller.decide(&caller, |cluster| {
         let (old, remnant) = choose_copy(cluster, &disk, from)?;
         let (source, from) = (remnant.location, describe(cluster, old, &remnant));
-        crate::capacity::expect_room_to_recover(cluster, &request.new_name, &[source])?;
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);

@@ -269,7 +269,7 @@ fn new_disks(
         )));
     }
     let mut update = cluster.new_update();
-    let (mut disks, mut sources) = (Vec::new(), Vec::new());
+    let mut disks = Vec::new();
     for old in cluster.catalog.of_vm(vm) {
         let is_in_point =
             !old.protected_with.is_empty() && cut.is_none_or(|cut| cut.disks.contains(&old.id));
@@ -290,8 +290,6 @@ fn new_disks(
         let name = format!("{new_name}-{}", old.name)
             .parse()
             .map_err(ApiError::invalid)?;
-        sources.push(source);
-        crate::capacity::expect_room_to_recover(cluster, new_name, &sources)?;
         let from = source.copy;
         let origin = cut.map_or(Origin::Recovery { from }, |cut| Origin::CommonPoint {
             from,
