@@ -123,7 +123,7 @@ class Interruptions(unittest.TestCase):
     def await_end(self, volume, fault):
         def has_ended():
             # Cinder itself leaves these states for an administrator if its service dies.
-            abandoned = ("extending", "retyping") if fault == "killed" and Relay.has_struck else ()
+            abandoned = ("downloading", "extending", "retyping") if fault == "killed" and Relay.has_struck else ()
             return all(it.startswith((*SETTLED, *abandoned, "error")) for it in listed(volume))
 
         until("the operation's end", has_ended)
