@@ -217,8 +217,11 @@ impl Guests {
             ..run
         };
         let of_run = |run| (self.0.iter()).rfind(|it| (it.disk, it.run) == (record.id, run));
-        // The run may be listed already, but only its first connection begins it.
-        if of_run(run).is_none_or(|it| !it.is_seen && !it.has_closed) {
+        // The run may be listed already, but only its first connection begins it. A restored registry may grant it again.
+        let has_had_client = |it: &Guest| {
+            it.is_seen || it.has_closed || (it.process == Process::Remote && it.unclosed > 0)
+        };
+        if !of_run(run).is_some_and(has_had_client) {
             let since = of_run(before).and_then(|it| it.left_as_after.or(it.unwritten_since));
             self.replace(record, run, process).unwritten_since = since.or(Some(before));
         }

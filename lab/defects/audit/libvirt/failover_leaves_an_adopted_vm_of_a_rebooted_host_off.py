@@ -24,10 +24,8 @@ def story(site, is_control):
     boots = site.boots("db")
     site.link("ash", "down")
     site.crash_and_reboot("ash")
-    # A real reboot takes longer than the agent needs to be missed.
-    site.sh("ash", "sleep 8; find /var/lib/tidewater-libvirt /run/tidewater* -path '*/running/*'", check=False)
     site.link("ash", "up")
-    time.sleep(10)
+    time.sleep(15)
     failover = site.tw("failover --host ash --wait", check=False)
     expect("Promoted: db-vda" in failover.text, "a promotion")
     if failover.returncode == 0 and not until(lambda: site.boots("db") > boots or "running" in site.state("birch", "db"), 10):

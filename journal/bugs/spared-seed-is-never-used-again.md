@@ -1,0 +1,19 @@
+# A seed that has been spared is not used once its owner is back
+
+Date: 2027-01-09. Found by: an attempt to break a fix. Status: open.
+
+## How it showed
+
+The host of a move's seed was down, and the owner was stopped for 8 s. The move then sent the whole disk, and the stale copy stayed beside it.
+
+## Cause
+
+[A discard that is taken back](move-that-gives-up-destroys-its-untouched-seed.md) is not made again.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+The story of the same name.
