@@ -2,7 +2,7 @@
 
 **Found by** independent testing of what an operator is told.
 
-**How it showed.** A patch closed the agents' port. The sync standby on that host lagged by 76 s and had an error, with no alert. Every kept standby also lagged with no alert during its host's reboot, which P40 had been given an exception for (K40).
+**How it showed.** A patch closed the agents' port. The sync standby on that host lagged by 76 s and had an error, with no alert. Every kept standby also lagged with no alert during its host's reboot, which P40 had been given an exception for.
 
 **Cause.** The excuse that releases a standby's guests also skipped all three of its alerts, and lasted until it had caught up.
 

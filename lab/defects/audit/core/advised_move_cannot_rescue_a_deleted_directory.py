@@ -1,5 +1,5 @@
 """A serving owner's directory is deleted. `copy_error` says that the image lasts only as long as its agent, and to move the disk to another host now.
-That move never sends a byte, and says only "No such file or directory" (Q17, P181, rulings 3 and 4). A standby, a backup and a clone fail in the same way.
+That move never sends a byte, and says only "No such file or directory" (Q17, P181). A standby, a backup and a clone fail in the same way.
 
     control   only the image is deleted"""
 from core_rig import *

@@ -1,5 +1,5 @@
 """A relocation's destination hangs just after the commit, before it has answered. The host loses power, and that drive does not come back. The operator retires it, as the alert advises.
-The old drive is sound, and has the whole image with every write. But the alert says that no copy is known, and advises a backup. The evacuation says `completed`, so that drive will be pulled (P1, P28, P163, ruling 3).
+The old drive is sound, and has the whole image with every write. But the alert says that no copy is known, and advises a backup. The evacuation says `completed`, so that drive will be pulled (P1, P28, P163).
 
     control   the destination hangs a moment sooner, before the commit"""
 import glob

@@ -1,5 +1,5 @@
 """A drive is being emptied onto its host's other drive. The owner's directory is deleted meanwhile. Tidewater notices, says so, and goes on serving the disk from its open image.
-The relocation then closes that image, fails, and deletes the whole image that it has just made on the other drive. Nothing is left of the disk (P1, Q17, rulings 1 and 4).
+The relocation then closes that image, fails, and deletes the whole image that it has just made on the other drive. Nothing is left of the disk (P1, Q17).
 
     before    the directory's files are deleted first, and the drive is emptied once `copy_error` has fired
     control   the disk is being moved to another host instead"""

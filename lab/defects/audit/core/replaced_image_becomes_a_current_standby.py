@@ -1,5 +1,5 @@
 """An older file is put in the place of a serving owner's image, as a restore by `rsync` does. `copy_error` says so, and advises a move, so the disk is moved to its sync standby.
-The older file then becomes the new standby, with no comparison. It is called current and promotable, and the alert ends. A later failover serves it, and flushed writes are gone (P1, P7, P36, P45, ruling 4).
+The older file then becomes the new standby, with no comparison. It is called current and promotable, and the alert ends. A later failover serves it, and flushed writes are gone (P1, P7, P36, P45).
 
     control   the image is deleted, and not replaced"""
 from damage_rig import *

@@ -1,5 +1,5 @@
 """Another program cuts an owner's image short, as `truncate` does. No alert fires, and the guest reads zeroes for flushed data (P1, P115).
-The owner passes its examination, so the stale copy that has all the data expires by itself (P167, ruling 1).
+The owner passes its examination, so the stale copy that has all the data expires by itself (P167).
 
     standby   the disk has a sync standby instead, and `standby remove` deletes that
     control   the image is deleted instead, which is noticed"""

@@ -18,6 +18,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 /// A seat that takes longer than this to answer does not work. The election's probes allow as long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Every machine has these addresses, so a cluster that uses them is a trial on one.
+const EVERY_MACHINES: [&str; 3] = ["127.0.0.1", "::1", "localhost"];
 
 /// Runs for as long as this controller leads.
 pub(crate) async fn run(controller: &Controller) {
@@ -88,8 +90,7 @@ fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat
     controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
         for ((_, address), [listening, having]) in &mut seats {
             let (machine, ip) = (machine_of(address), machine_of(address).parse::<IpAddr>());
-            // Every machine has these addresses, so a cluster that uses them is a trial on one.
-            if ["127.0.0.1", "::1", "localhost"].contains(&machine) {
+            if EVERY_MACHINES.contains(&machine) {
                 continue;
             }
             for host in hosts {
@@ -147,9 +148,14 @@ fn one_for_each_machine(
 /// Whether `host` has the address of a seat, and the last survey did not know that. A new leader makes its first
 /// survey before any host has reported.
 pub(super) fn has_overlooked(cluster: &Cluster, host: &HostName) -> bool {
+    let own = (cluster.catalog.hosts.get(host)).map(|it| machine_of(&it.registration.peer_address));
     cluster.fleet.control_plane.seats.iter().any(|seat| {
-        let ip = machine_of(&seat.address).parse();
-        ip.is_ok_and(|ip| addresses(cluster, host).contains(&ip)) && !seat.considered.contains(host)
+        let machine = machine_of(&seat.address);
+        let is_there = own == Some(machine)
+            || machine
+                .parse()
+                .is_ok_and(|ip| addresses(cluster, host).contains(&ip));
+        is_there && !EVERY_MACHINES.contains(&machine) && !seat.considered.contains(host)
     })
 }
 
