@@ -21,3 +21,7 @@ A whole copy that was discarded on the strength of its owner is spared while any
 ## Cost
 
 A move that goes on after that copies the whole disk, and the stale copy expires as usual.
+
+## The model
+
+Three cases of the model of roll calls then never ended. Its controller let a copy expire in a provisional record, and each roll call took that back. The real controller counts such an owner as unconfirmed, and so does the model's now.

@@ -237,9 +237,9 @@ impl World {
         self.revise(&Change::Release { copy })
     }
 
-    /// `tasks/gc.rs`: a retired copy expires, but only while the owner serves.
+    /// `tasks/gc.rs`: a retired copy expires, but only while the owner serves and is confirmed.
     pub(crate) fn expire(&mut self) -> Option<()> {
-        let record = self.settled()?;
+        let record = self.settled().filter(|it| it.provisional.is_none())?;
         let (_, owner) = self.find(record.owner.copy)?;
         owner.machine.serving()?;
         let expired = record.retired.iter().find(|old| old.is_expendable())?;
