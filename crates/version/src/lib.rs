@@ -16,8 +16,11 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The format in which this build writes the files on a host.
-pub const FILE_FORMAT: u32 = 5;
+/// The newest format in which this build writes the files on a host. Only the state of a copy with checksums has it.
+pub const FILE_FORMAT: u32 = 6;
+
+/// The format of all other files, so that a host can go back to the previous release until the upgrade is finished.
+pub const FILE_FORMAT_USUAL: u32 = 5;
 
 /// The oldest format of those files that this build reads. Some files are written only once, and so
 /// keep the format of the version that made them for as long as their copy exists.
@@ -110,6 +113,9 @@ impl Version {
 
     /// The first version in which an owner says whether a plain export has had a newcomer.
     pub const STAMPS: Self = Self(11);
+
+    /// The first version in which images have checksums.
+    pub const CHECKSUMS: Self = Self(11);
 
     /// The version of this build.
     pub const CURRENT: Self = Self(11);

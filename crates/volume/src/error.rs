@@ -83,6 +83,9 @@ pub enum VolumeError {
          If no other copy is as new, copy that `image.raw` elsewhere and give it to `tidewater disk import`"
     )]
     LogDamaged,
+    /// The log of the checksums can be neither written nor removed, so the image must not change.
+    #[error("cannot store which checksums are about to change: {0}")]
+    ChecksumLog(io::Error),
     /// The tracker has halted, and logs no more batches.
     #[error("change tracking has stopped")]
     TrackingStopped,
@@ -207,6 +210,7 @@ impl VolumeError {
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::LogDamaged
+            | Self::ChecksumLog(_)
             | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::GrewDuringMigration

@@ -11,7 +11,7 @@ use tidewater_ownership::{Access, Requester, Sequence};
 use tidewater_waits::Cause;
 use tokio::sync::MutexGuard;
 
-use crate::extents::extents;
+use crate::checksums::is_mismatch;
 use crate::gate::GatePermit;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
@@ -433,9 +433,18 @@ impl Volume {
     pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Buffer> {
         // The staged writes are looked up before the image is read, because a write that has left
         // the pipeline by then is in the image.
-        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
+        let mut staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
         let _wait = self.io_wait.begin();
-        let mut buffer = self.image().submit_unchecked_read(bytes.clone()).await?;
+        let may_replace_damage =
+            self.image().checksums().is_some() && staged.iter().flatten().next().is_some();
+        let mut buffer = match self.image().submit_unchecked_read(bytes.clone()).await {
+            Err(error) if may_replace_damage && is_mismatch(&error) => {
+                Box::pin(self.run_blocking(Self::apply_staged)).await?;
+                staged = None;
+                self.image().submit_unchecked_read(bytes.clone()).await?
+            }
+            read => read?,
+        };
         for write in staged.iter().flatten() {
             write.overlay(&mut buffer, bytes.start);
         }
@@ -446,7 +455,7 @@ impl Volume {
     /// Returns which parts of `bytes` are data and which are holes. It blocks.
     pub fn extents(&self, bytes: ByteRange) -> io::Result<Vec<Extent>> {
         self.apply_staged()?;
-        extents(self.image().data_in(bytes.clone()), bytes)
+        self.image().extents(bytes)
     }
 
     fn request_apply(&self) {

@@ -16,14 +16,16 @@ use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use tidewater_device::{Buffer, SECTOR_BYTES};
+use tidewater_device::{Buffer, Extent, SECTOR_BYTES};
 use tidewater_ownership::Validity;
 
 pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
 pub(crate) use self::write_depth::WriteDepth;
+use crate::checksums::{Checksums, Intent, is_mismatch};
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
+use crate::extents::extents;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
@@ -60,6 +62,8 @@ const COPY_ON_WRITE_HEADROOM_BYTES: u64 = 16 << 20;
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
+    /// If present, this is `file` too.
+    checksums: Option<Arc<Checksums>>,
     /// The disk's size, which only rises.
     size_bytes: AtomicU64,
     /// Counts finished writes. It starts at one, for whatever an earlier process left unsynced.
@@ -96,6 +100,7 @@ impl Image {
     pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64, state: Option<Arc<StateFile>>) -> Self {
         Self {
             file,
+            checksums: None,
             size_bytes: size_bytes.into(),
             write_count: 1.into(),
             synced: 0.into(),
@@ -113,6 +118,28 @@ impl Image {
             is_migrating: false.into(),
             is_drive_slow: false.into(),
             preserver: Mutex::default(),
+        }
+    }
+
+    /// Makes every read and write go through `checksums`, which must be those of this image's file.
+    pub(crate) fn with_checksums(self, checksums: Arc<Checksums>) -> Self {
+        Self {
+            checksums: Some(Arc::clone(&checksums)),
+            file: checksums,
+            ..self
+        }
+    }
+
+    /// Returns the checksums of the image's blocks, if it keeps any.
+    pub fn checksums(&self) -> Option<&Arc<Checksums>> {
+        self.checksums.as_ref()
+    }
+
+    /// Prepares any checksums for a batch of `writes`, which must end before the result is dropped.
+    async fn intend(&self, writes: &[WriteOp]) -> io::Result<Option<Intent>> {
+        match self.checksums.as_ref().filter(|it| it.is_started()) {
+            Some(checksums) => checksums.intend(writes).await.map(Some),
+            None => Ok(None),
         }
     }
 
@@ -228,8 +255,7 @@ impl Image {
         if self.file.length()? < size_bytes {
             self.file.set_length(size_bytes)?;
         }
-        self.write_count.fetch_add(1, Ordering::Release);
-        self.sync()
+        self.sync_regardless()
     }
 
     pub(crate) fn grow(&self, size_bytes: u64) {
@@ -332,6 +358,43 @@ impl Image {
             .is_none_or(|data| data >= bytes.end))
     }
 
+    /// Fails if the checksums show that any of `blocks` has wrongly become a hole. Such a block is no hole afterwards.
+    pub(crate) async fn check_hole(&self, blocks: BlockRange) -> io::Result<()> {
+        match &self.checksums {
+            Some(checksums) => Box::pin(checksums.check_hole(blocks)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`Image::check_hole`], for the blocks of `bytes`. It blocks.
+    pub(crate) fn expect_sound_hole(&self, bytes: &ByteRange) -> io::Result<()> {
+        match &self.checksums {
+            Some(_) => block_on(self.check_hole(BlockRange::covering(bytes.clone()))),
+            None => Ok(()),
+        }
+    }
+
+    /// Describes the data and the holes in `bytes`, or in a first part of it. Data that has wrongly become a hole
+    /// counts as data, so that its reader gets an error. It blocks.
+    pub(crate) fn extents(&self, bytes: ByteRange) -> io::Result<Vec<Extent>> {
+        let describe = || extents(self.data_in(bytes.clone()), bytes.clone());
+        let (found, mut offset, mut is_sound) = (describe()?, bytes.start, true);
+        for extent in &found {
+            let part = offset..offset + extent.length;
+            offset = part.end;
+            match extent.hole.then(|| self.expect_sound_hole(&part)) {
+                Some(Err(error)) if is_mismatch(&error) => is_sound = false,
+                checked => checked.unwrap_or(Ok(()))?,
+            }
+        }
+        if is_sound { Ok(found) } else { describe() }
+    }
+
+    /// Makes sure that no version which keeps no checksums can open this image's copy. It blocks.
+    pub(crate) fn shut_out_older_versions(&self) -> io::Result<()> {
+        self.state.as_ref().map_or(Ok(()), |it| it.raise_format())
+    }
+
     /// Adds a guest's write to the write heat map.
     pub(crate) fn record_write(&self, blocks: BlockRange) {
         self.heat_map
@@ -411,6 +474,7 @@ impl Image {
     /// No write is put over a later one, even for a moment. After an error any of them may have
     /// landed.
     pub(crate) fn apply_all(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let _intent = block_on(self.intend(writes))?;
         self.apply_in_turns(writes, &CopyQueue::default())
     }
 
@@ -451,6 +515,7 @@ impl Image {
             let (image, writes) = (Arc::clone(self), writes.to_vec());
             unblock(move || image.preserve(&writes)).await?;
         }
+        let _intent = self.intend(writes).await?;
         let (data, trims) = net_data_and_trims(writes);
         self.apply_each_from_reserve(trims).await?;
         let without_space = self.write_at_depth(&data, depth, on_written).await?;
@@ -628,7 +693,10 @@ impl Image {
             self.fill(part.start, vec![zeroes.into()])?;
         }
         let blocks = whole_blocks_in(&bytes);
-        if blocks.is_empty() || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks)) {
+        let is_sound = || self.expect_sound_hole(&blocks).is_ok();
+        if blocks.is_empty()
+            || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks) && is_sound())
+        {
             return Ok(());
         }
         self.punch(blocks)
@@ -653,6 +721,12 @@ impl Image {
     /// Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
         self.sync_and_raise(self.sync_counter.as_deref())
+    }
+
+    /// Like [`Image::sync`], but also for changes of the file that have not been counted.
+    pub(crate) fn sync_regardless(&self) -> io::Result<()> {
+        self.write_count.fetch_add(1, Ordering::Release);
+        self.sync()
     }
 
     /// Like [`Image::sync`], but leaves the sync counter for a later [`Image::raise_sync_counter`].

@@ -15,6 +15,7 @@
 //! by step and cut the power anywhere.
 
 mod attachments;
+mod checksums;
 pub mod crash;
 mod differences;
 mod doubt;
@@ -43,6 +44,7 @@ mod unreadable;
 mod volume;
 mod write_op;
 
+pub use checksums::{CHECKSUM_FILES, Checksums};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,

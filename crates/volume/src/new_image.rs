@@ -56,6 +56,16 @@ impl NewImage {
             return Err(io::ErrorKind::Unsupported.into());
         }
         self.share_from(snapshot.image().file(), bytes.clone())?;
+        // The new disk's checksums will take its blocks as they are.
+        if snapshot
+            .image()
+            .checksums()
+            .is_some_and(|it| it.is_started())
+        {
+            for piece in pieces(bytes.clone(), 8 << 20) {
+                (snapshot.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
+            }
+        }
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
         for piece in (snapshot.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {

@@ -385,6 +385,17 @@ impl StateFile {
         self.store(slot.ok_or(VolumeError::Closed)?, self.get())
     }
 
+    /// Durably gives the file the newest format, which the previous release refuses.
+    pub(crate) fn raise_format(&self) -> io::Result<()> {
+        let mut slot = self.slot.lock();
+        let slot = slot.as_mut().filter(|_| self.failure().is_none());
+        let slot = slot.ok_or(VolumeError::Closed)?;
+        match slot.raise_format() {
+            true => self.store(slot, self.get()),
+            false => Ok(()),
+        }
+    }
+
     fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
         let stamped = self.stamped(state);
         self.witness.set(Word::StateBegun, slot.revision() + 1);

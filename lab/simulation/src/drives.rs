@@ -17,7 +17,20 @@ pub enum Drives {
 
 thread_local! {
     static CURRENT: Cell<Drives> = Cell::default();
+    static HAS_CHECKSUMS: Cell<bool> = Cell::default();
     static SPOILT: RefCell<BTreeSet<String>> = RefCell::default();
+}
+
+/// Runs `history` with checksums on every image that this thread opens.
+pub fn with_checksums<T>(history: impl FnOnce() -> T) -> T {
+    let outer = HAS_CHECKSUMS.replace(true);
+    let result = history();
+    HAS_CHECKSUMS.set(outer);
+    result
+}
+
+pub(crate) fn has_checksums() -> bool {
+    HAS_CHECKSUMS.get()
 }
 
 impl Drives {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
 use tidewater_volume::storage::{Reserve, WithReserve};
-use tidewater_volume::{Identity, SnapshotReader, Succession, Volume};
+use tidewater_volume::{BlockRange, Identity, SnapshotReader, Succession, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
+use crate::drives::Drives;
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 
 /// This is a judgement of what the logs of a simulated disk need, a few times over.
@@ -97,6 +98,7 @@ fn boot(
         let result = Volume::open(directory.clone()).and_then(|volume| {
             let volume =
                 volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
+            volume.image().checksums().inspect(|sums| sums.start());
             losses.admits_loss |= volume.lost_writes();
             if volume.size_bytes() < size_bytes {
                 volume.grow(size_bytes)?;
@@ -195,6 +197,27 @@ impl Host {
         self.volume = volume;
         self.reserve = reserve;
         losses
+    }
+
+    /// Does a part of the background work on the image's checksums. No history damages an image in silence.
+    pub(crate) fn keep_checksums(&self) {
+        let checksums = self
+            .volume
+            .image()
+            .checksums()
+            .expect("there are checksums");
+        crate::tolerate(match fastrand::u8(..4) {
+            0 => checksums.prove_some().map(drop),
+            1 if Drives::current() != Drives::WithBadSectors => {
+                checksums.check(BlockRange::covering(0..self.volume.size_bytes()))
+            }
+            _ => checksums.keep_up(),
+        });
+        assert_eq!(
+            checksums.damaged_blocks(),
+            [0_u64; 0],
+            "no sound block is called damaged"
+        );
     }
 
     /// Reads the whole image, with no fault striking.

@@ -47,8 +47,10 @@ mod stream;
 mod vm;
 mod world;
 
-pub use disk::{BadSector, DirectorySnapshot, Disk, Fault, ImageSnapshot, interleaved};
-pub use drives::Drives;
+pub use disk::{
+    BadSector, DirectorySnapshot, Disk, Fault, ImageSnapshot, SilentFault, interleaved,
+};
+pub use drives::{Drives, with_checksums};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{

@@ -64,6 +64,7 @@ pub(crate) enum Action {
     RollBack,
     Damage,
     BadSector,
+    KeepChecksums,
     Grow,
     ReturnStandby,
     ReturnAgain,
@@ -234,6 +235,8 @@ pub(crate) fn random_limits() -> Limits {
         fold_bytes: any(&[1, 16 << 10, 4 << 20]),
         unfolded_bytes: any(&[4 << 10, 64 << 10, 256 << 20]),
         catch_up_slack_bytes: any(&[0, 0, 1 << 30]),
+        open_region_bytes: 8 << 10,
+        pending_sums: 8,
         ..Limits::default()
     }
 }
@@ -278,6 +281,9 @@ pub(crate) fn random_world_for(
     actions.extend(more);
     if Drives::current() == Drives::WithBadSectors {
         actions.extend([Action::BadSector].repeat(any(&[1, 3, 10])));
+    }
+    if crate::drives::has_checksums() {
+        actions.extend([Action::KeepChecksums].repeat(any(&[2, 30, 100])));
     }
     (Rc::new(RefCell::new(world)), actions)
 }
@@ -465,6 +471,7 @@ impl World {
             }
             Action::Damage => self.damage(host),
             Action::BadSector => self.spoil_sector(host),
+            Action::KeepChecksums => self.host(host).keep_checksums(),
             Action::StepSharing => self.step_sharing(),
             Action::StepBackup => self.step_backup(peer == Peer::Standby),
             Action::ReturnStandby => self.return_standby(),

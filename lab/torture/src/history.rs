@@ -239,6 +239,8 @@ pub enum FaultKind {
     RegistryRolledBack,
     /// A file system that holds the registry has no free space.
     FullRegistry,
+    /// One bit of an image changes in silence, on a disk that is made for that.
+    FlippedBit,
 }
 
 impl FaultKind {

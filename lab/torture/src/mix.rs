@@ -19,6 +19,8 @@ pub enum Mix {
     Rollouts,
     /// Drives fail single flushes and drop their caches, and nodes are killed.
     Caches,
+    /// Bits flip in owners, standbys and destinations, between storms that destroy nothing. Any upgrade is finished.
+    Flips,
 }
 
 /// A scrub would rightly find differences after the first three. The others keep hosts silent for long
@@ -51,6 +53,7 @@ impl Mix {
     pub fn kinds(self) -> BTreeSet<FaultKind> {
         let left_out: &[FaultKind] = match self {
             Self::Caches => return [DroppedCache, Kill].into(),
+            Self::Flips => return [FlippedBit, Kill, PowerCut, FailingSyncs, FailingReads].into(),
             Self::Usual => &ONLY_ROLLBACKS,
             Self::Rollbacks => &ONLY_USUAL,
             Self::Failovers => &[&ONLY_ROLLBACKS[..], &NOT_WITH_FAILOVERS].concat(),
@@ -69,7 +72,7 @@ impl Mix {
             .concat(),
         };
         let mut kinds = FaultKind::all();
-        kinds.retain(|kind| *kind != DroppedCache && !left_out.contains(kind));
+        kinds.retain(|kind| ![DroppedCache, FlippedBit].contains(kind) && !left_out.contains(kind));
         kinds
     }
 }

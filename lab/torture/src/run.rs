@@ -288,6 +288,7 @@ fn torture(
     if let Err(error) = performed {
         harness.surprise(format!("the rig could not go on: {error:#}"));
     }
+    nemesis.check_reports_of_damage()?;
     let report = Report::of(
         &harness,
         &cluster.sandbox().log_path("history").with_extension("json"),

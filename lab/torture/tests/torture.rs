@@ -31,7 +31,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
     let seed = fastrand::u32(..).into();
     println!("seed {seed}");
     let targets = match mix {
-        Mix::Usual | Mix::Caches => TARGETS,
+        Mix::Usual | Mix::Caches | Mix::Flips => TARGETS,
         Mix::Rollbacks => ROLLBACK_TARGETS,
         Mix::Failovers => FAILOVER_TARGETS,
         Mix::Vms => VM_TARGETS,

@@ -104,6 +104,13 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Waits until the cluster is known to have reached `version`.
+    pub(crate) async fn await_version(&self, version: Version) {
+        let mut known = self.cluster_version.subscribe();
+        let reached = known.wait_for(|it| *it >= Some(version)).await;
+        drop(reached.expect("the context has the sender"));
+    }
+
     /// Whether the cluster is known to have reached `version`.
     pub(crate) fn has_version(&self, version: Version) -> bool {
         *self.cluster_version.borrow() >= Some(version)

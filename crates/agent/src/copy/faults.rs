@@ -212,9 +212,13 @@ impl LocalCopy {
                 format!("`tidewater disk verify {disk}` shows whether its owner has them")
             }
         };
-        let text = format!(
-            "its drive cannot read {bytes} bytes of the image, from byte {offset} on. {advice}"
-        );
+        let sums = self.volume.image().checksums();
+        let what = match sums.is_some_and(|it| !it.damaged_blocks().is_empty()) {
+            true => "has damaged",
+            false => "cannot read",
+        };
+        let text =
+            format!("its drive {what} {bytes} bytes of the image, from byte {offset} on. {advice}");
         Some((FaultKind::BadSector, text))
     }
 

@@ -77,6 +77,8 @@ pub(crate) struct LocalCopy {
     pub(super) verifications: watch::Sender<usize>,
     /// Notified when the image may have come to lack blocks.
     pub(super) provisioning_due: tokio::sync::Notify,
+    /// Held while damaged blocks are fetched from the standby.
+    pub(super) repairing: tokio::sync::Mutex<()>,
     pub migrating: Migrating,
     pub probation: Probation,
     /// How much of a thick image is data, and when that is to be counted again.
@@ -346,6 +348,20 @@ impl LocalCopy {
         };
         if request.is_write() && self.drive.pressure.has_stale_copies() {
             return Box::pin(self.write_with_room(staging, requester, request, hung_up)).await;
+        }
+        if let Some(sums) = self.volume.image().checksums()
+            && let Request::Read { offset, length } = request
+        {
+            let blocks = tidewater_volume::BlockRange::covering(offset..offset + u64::from(length));
+            let read =
+                (self.volume).execute_with(staging, requester, request.clone(), &mut hung_up);
+            let reply = read.await;
+            // Another reader may have repaired the block by now.
+            if !(matches!(reply, Err(Error::Io(_))) && sums.has_ever_failed())
+                || !Box::pin(self.repair_for_guest(sums, blocks)).await
+            {
+                return reply;
+            }
         }
         (self
             .volume

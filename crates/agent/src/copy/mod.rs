@@ -14,6 +14,7 @@
 mod attachments;
 mod backups;
 mod change_records;
+mod checksums;
 mod command;
 mod common_point;
 mod error;

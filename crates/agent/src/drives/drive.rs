@@ -104,6 +104,8 @@ pub(crate) struct Drive {
     pub start_permits: Semaphore,
     /// Held by the one copy that is being migrated from here, so that it can count on the free space.
     pub migrating: tokio::sync::Mutex<()>,
+    /// Held by the one copy that is reading its image to compute its checksums.
+    pub proving: tokio::sync::Mutex<()>,
     /// See [`tidewater_api::drives::SpaceReport::arriving`].
     pub arriving: Mutex<BTreeMap<CopyId, Result<u64, String>>>,
     /// Whoever is making a copy here holds a clone of this, so that a drive which hangs meanwhile is noticed.
@@ -259,6 +261,7 @@ impl Candidate {
             trial: super::trial::Trial::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
+            proving: tokio::sync::Mutex::default(),
             arriving: Mutex::default(),
             making: Arc::default(),
             directory: self.directory,

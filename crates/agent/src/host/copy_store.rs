@@ -177,7 +177,7 @@ impl CopyStore {
             }
             pass_on_overwritten(&old, &directory);
             // A successor without a recovery point discards these, because it cannot trust the image.
-            for name in tidewater_volume::pin_files() {
+            for name in tidewater_volume::pin_files().chain(tidewater_volume::CHECKSUM_FILES) {
                 if old.0.join(name).try_exists()? {
                     fs::rename(old.0.join(name), directory.0.join(name))?;
                 }

@@ -187,9 +187,14 @@ fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
         let name = entry.file_name();
         // Such a file only keeps a bad sector of the old drive out of use.
         let is_unreadable = name.as_encoded_bytes().starts_with(b"bad-sector.");
+        // A table of checksums is too large to copy while the guest waits, so they are computed anew.
+        let has_checksums = tidewater_volume::CHECKSUM_FILES
+            .iter()
+            .any(|it| name == *it);
         if name != IMAGE_FILE
             && name != IDENTITY_FILE
             && !is_unreadable
+            && !has_checksums
             && !has_replaced_blocks(&name)
         {
             files.push((

@@ -14,7 +14,6 @@ use tidewater_ownership::{CopyId, DiskId, Position};
 use super::ReaderBudget;
 use super::pins::Undo;
 use crate::error::VolumeError;
-use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
 use crate::storage::{Borrower, Directory, File, Operation, block_on, may_have_lost_writes};
@@ -327,7 +326,7 @@ impl SnapshotReader {
     /// Describes the data and holes in `bytes`, or in a first part of it. A hole may be reported as
     /// data, but data is never reported as a hole. It blocks.
     pub fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, Error> {
-        let mut extents = extents(self.image.data_in(bytes.clone()), bytes.clone())?;
+        let mut extents = self.image.extents(bytes.clone())?;
         let mut offset = bytes.start;
         for (index, extent) in extents.iter_mut().enumerate() {
             let range = offset..offset + extent.length;

@@ -44,6 +44,12 @@ pub struct Limits {
     /// A guest's trim waits this long for its old data to be saved for an owner's snapshot, which is then given
     /// up. The default is well below the 30 s after which a Linux guest calls its disk hung.
     pub trim_wait: Duration,
+    /// Whether images can have checksums. Only the simulation does without, to take steps in the middle of a write.
+    pub keeps_checksums: bool,
+    /// A single write to an image with checksums opens at least this much around it.
+    pub open_region_bytes: u64,
+    /// This many new checksums may wait in memory for their table. The default takes 8 to 20 MiB.
+    pub pending_sums: usize,
 }
 
 impl Limits {
@@ -92,6 +98,9 @@ impl Default for Limits {
             catch_up_slack_bytes: 1 << 30,
             unreadable_time: Duration::from_secs(25),
             trim_wait: Duration::from_secs(5),
+            keeps_checksums: true,
+            open_region_bytes: 16 << 20,
+            pending_sums: 1 << 20,
         }
     }
 }

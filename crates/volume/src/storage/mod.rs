@@ -52,7 +52,7 @@ pub(crate) use overwritten::Overwritten;
 pub use overwritten::{OVERWRITTEN_FILES, OverwrittenOnDrive};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
-pub(crate) use range_lock::Access;
+pub(crate) use range_lock::{Access, RangeLock};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::{Borrower, Reservation};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};

@@ -17,7 +17,7 @@ use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN, FILE_FORMAT_USUAL};
 
 use super::bad_sectors::{set_aside_if_bad, write_over};
 use super::{Directory, File, Reserve, is_media_error, read_around, replace_unsynced};
@@ -35,7 +35,7 @@ pub struct Slot<T> {
     /// A file system that copies on write needs room even to replace the value.
     reserve: Arc<Reserve>,
     revision: u64,
-    /// The format that the file had when it was opened.
+    /// The format that the file had when it was opened, or was raised to.
     format: u32,
     value: PhantomData<fn(T)>,
 }
@@ -52,7 +52,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
                 file,
                 reserve: Arc::clone(&reserve),
                 revision: 0,
-                format: FILE_FORMAT,
+                format: FILE_FORMAT_USUAL,
                 value: PhantomData,
             };
             (slot.store_large(value))
@@ -129,7 +129,12 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
 
     /// Whether an older version can still read the file.
     pub fn has_older_format(&self) -> bool {
-        self.format < FILE_FORMAT
+        self.format < FILE_FORMAT_USUAL
+    }
+
+    /// Gives the values that are stored from now on the newest format. Returns whether that is a change.
+    pub(crate) fn raise_format(&mut self) -> bool {
+        std::mem::replace(&mut self.format, FILE_FORMAT) < FILE_FORMAT
     }
 
     /// Rewrites the file in the present format, if it exists and has an older one. From then on an
@@ -186,7 +191,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         self.revision += 1;
         let mut checked = Vec::new();
         checked.put_u32_le(MAGIC);
-        checked.put_u32_le(FILE_FORMAT);
+        checked.put_u32_le(self.format.max(FILE_FORMAT_USUAL));
         checked.put_u64_le(self.revision);
         checked.put_uint_le(encoded.len() as u64, 4);
         checked.put_slice(&encoded);

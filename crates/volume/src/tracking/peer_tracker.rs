@@ -291,6 +291,7 @@ impl PeerTracker {
             for data in self.image.data_in(self.bytes(hole)) {
                 self.backlog().mark(BlockRange::covering(data?));
             }
+            self.image.check_hole(hole).await?;
             writes.push(WriteOp::zero(self.bytes(hole)));
         }
         writes.extend(self.read_data(copy_batch, turns).await?);
@@ -304,6 +305,9 @@ impl PeerTracker {
         snapshot: &SnapshotReader,
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
+        for hole in &copy_batch.holes {
+            self.image.check_hole(*hole).await?;
+        }
         let holes = copy_batch.holes.iter();
         let mut writes = Vec::from_iter(holes.map(|hole| WriteOp::zero(self.bytes(*hole))));
         for mut write in self.read_data(copy_batch, turns).await? {

@@ -13,6 +13,7 @@ use super::closed_image::{self, Edit};
 use super::in_place::sync_counter::{ROLLED_BACK, SyncCounter};
 use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
+use crate::checksums::Checksums;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
@@ -141,6 +142,12 @@ pub(super) fn open(
     } else {
         Fit::Matches
     };
+    let has_checksums = directory.limits().keeps_checksums && !needs_counter;
+    // Files that were copied while in use may each be from another moment, and sound blocks would then look damaged.
+    let were_copied = [files, doubt.evidence()].contains(&FileEvidence::Replaced);
+    if !has_checksums || fit != Fit::Matches || were_copied {
+        Checksums::forget(directory)?;
+    }
     // A backup may have copied a replica's image long before its state.
     let is_copied_replica =
         files == FileEvidence::Replaced && stored.epochs.won == Epoch::UNINITIALIZED;
@@ -170,14 +177,25 @@ pub(super) fn open(
     }
     let sync_counter = sync_counter.filter(|_| is_live);
     let allocation = directory.allocation(&identity.image, &*file);
-    let mut image = Image::new(file, stored.size_bytes, Some(Arc::clone(state)))
-        .with_allocation(allocation)
-        .with_place(is_in_place)
-        .with_sync_counter(sync_counter);
+    let mut image = Image::new(
+        Arc::clone(&file),
+        stored.size_bytes,
+        Some(Arc::clone(state)),
+    )
+    .with_allocation(allocation)
+    .with_place(is_in_place)
+    .with_sync_counter(sync_counter);
     if shares_space {
         image = image.with_reserve(directory.reserve());
     }
+    if has_checksums {
+        image =
+            image.with_checksums(Checksums::open(shared_directory, &identity.name, file)?.into());
+    }
     let image = Arc::new(image);
+    if let Some(checksums) = image.checksums() {
+        checksums.attach(&image)?;
+    }
     let witness = state.witness();
     image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
     if witness.is_inherited() && has_drive_failed(image.file()) {

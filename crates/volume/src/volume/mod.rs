@@ -32,6 +32,7 @@ pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
+use crate::checksums::Checksums;
 use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
 use crate::eager_flush::EagerFlush;
@@ -152,6 +153,10 @@ impl Volume {
         state: State,
     ) -> io::Result<Self> {
         let size_bytes = state.size_bytes;
+        // Only an image that comes with its recovery point is known to be as its last copy left it.
+        if state.point.is_none() {
+            Checksums::forget(&*directory)?;
+        }
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
             None if !identity.is_in_place() => directory.create(&identity.image)?,
@@ -653,6 +658,9 @@ impl Volume {
         self.last_write.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
+        if let Some(Err(error)) = self.image.checksums().map(|it| it.close()) {
+            tracing::warn!(%error, "some checksums will have to be computed anew");
+        }
         // A reboot would take the list of those blocks with it.
         if was_open && let Err(error) = self.image.undo_lost_blocks() {
             tracing::warn!(%error, "the writes that the drive may have dropped cannot be undone yet");

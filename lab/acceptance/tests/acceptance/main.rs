@@ -25,6 +25,7 @@ mod backups;
 mod bad_input;
 mod calm;
 mod capacity;
+mod checksums;
 mod clients;
 mod clocks;
 mod command_line;

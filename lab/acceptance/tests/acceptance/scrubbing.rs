@@ -10,6 +10,7 @@ use tidewater_rig::{Builder, Cluster, Role, StandbyState, TIMEOUT, wait_for};
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
 use crate::kept_copies::{await_alert, await_no_alerts};
+use crate::verifying::HIDDEN_FLIP;
 
 /// Hosts whose disks are scrubbed without a break, in slices of a second.
 fn scrubbing_at(rate: &str) -> Result<Builder> {
@@ -38,7 +39,7 @@ fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Re
     run_scenario(scrubbing_at("16MB")?, |cluster| {
         let uri = cluster.cli().disk_create("db", 64 * MIB, "ash")?.attach_uri;
         let guest = Connection::open(&uri)?;
-        (0..64).try_for_each(|mib| guest.write(mib * MIB, &[1; 1 << 20]))?;
+        (0..64).try_for_each(|mib| guest.write(mib * MIB, &[3; 1 << 20]))?;
         protect(cluster, "--sync")?;
         await_pass(cluster, &Value::Null)?;
 
@@ -46,7 +47,7 @@ fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Re
         let offset = 63 * MIB;
         let path = cluster.image("db", "cedar")?;
         let image = File::options().read(true).write(true).open(&path)?;
-        image.write_all_at(&[2], offset)?;
+        image.write_all_at(&HIDDEN_FLIP.map(|flip| flip ^ 3), offset)?;
         await_alert(cluster, "copy_differs", "disk verify db --repair")?;
         let byte_of = |file: &File| {
             let mut byte = [0];

@@ -26,11 +26,15 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
         .map(drop)
 }
 
-/// Changes a byte of the image on `host` that no guest writes, and returns the image.
+/// A change of one bit, followed by its CRC-32C. A block keeps its checksum if this is XORed into it, so only a
+/// comparison finds it, as it must find damage that is older than the checksums.
+pub(crate) const HIDDEN_FLIP: [u8; 5] = [1, 0x03, 0x83, 0x6b, 0xf2];
+
+/// Changes some zeroes of the image on `host` that no guest writes, and returns the image.
 pub(crate) fn damage(cluster: &Cluster, host: &str) -> Result<File> {
     let path = cluster.image("db", host)?;
     let image = File::options().read(true).write(true).open(path)?;
-    image.write_all_at(&[1], 1 << 20)?;
+    image.write_all_at(&HIDDEN_FLIP, 1 << 20)?;
     Ok(image)
 }
 
@@ -126,7 +130,11 @@ fn a_difference_ends_only_once_its_repair_has_reached_the_replica() -> Result<()
             TIMEOUT,
             || Ok(read().is_ok_and(|it| it == data)),
         )?;
-        damage(cluster, "birch")?.write_all_at(&vec![1; data.len()], 0)?;
+        let mut damaged = data.clone();
+        for block in damaged.chunks_mut(4096) {
+            (block.iter_mut().zip(HIDDEN_FLIP)).for_each(|(byte, flip)| *byte ^= flip);
+        }
+        damage(cluster, "birch")?.write_all_at(&damaged, 0)?;
 
         cluster.refusal("disk verify db --repair")?;
         cluster.cli().disk_verify("db")?;
@@ -351,7 +359,7 @@ fn a_trim_does_not_spread_to_other_blocks_of_a_standby_that_differs() -> Result<
             .read(true)
             .write(true)
             .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&[1], 2 << 20)?;
+        image.write_all_at(&HIDDEN_FLIP, 2 << 20)?;
         cluster.refusal("disk verify db")?;
         cluster.node("birch").kill();
         let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
@@ -393,7 +401,7 @@ fn a_repair_that_the_owner_forgot_allows_neither_a_failover_nor_a_handoff() -> R
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
         // Whether or not the repair was made in time, the standby is now as if it had not been.
-        image.write_all_at(&[1], 1 << 20)?;
+        image.write_all_at(&HIDDEN_FLIP, 1 << 20)?;
         ensure!(cluster.refusal("standby promote db")?.contains("differs"));
 
         cluster.refusal("disk verify db --repair")?;

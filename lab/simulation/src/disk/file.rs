@@ -10,7 +10,7 @@ use tidewater_volume::ByteRange;
 use tidewater_volume::storage::{Completion, File, Operation, UnsyncedWrites, is_blocking};
 
 use super::inode::Inode;
-use super::{Disk, IMAGE, TURNS_MAX, index};
+use super::{Disk, IMAGE, SilentFault, TURNS_MAX, index};
 
 const EIO: i32 = 5;
 
@@ -47,6 +47,20 @@ impl Handle {
         self.unsynced.sync(|| Ok(()), || result)
     }
 
+    fn store(&self, mut data: Vec<u8>, mut offset: u64) {
+        let fault = (self.disk.0.lock().silent_fault).take_if(|(name, _)| *name == self.name);
+        match fault.map(|(_, fault)| fault) {
+            None => {}
+            Some(SilentFault::Flipped) => {
+                let at = fastrand::usize(..data.len());
+                data[at] ^= 1 << fastrand::u8(..8);
+            }
+            Some(SilentFault::Lost) => return,
+            Some(SilentFault::Misplaced(elsewhere)) => offset = elsewhere,
+        }
+        self.with(|inode| inode.write(&data, offset));
+    }
+
     fn is_unreadable(&self, bytes: ByteRange) -> bool {
         let state = self.disk.0.lock();
         let mut sectors = state.unreadable_sectors.iter();
@@ -78,9 +92,9 @@ impl fmt::Display for Handle {
 /// Lets the other operations that are in flight go first, a random number of times.
 ///
 /// That happens only while a caller blocks on them all. A guest's request would otherwise keep its
-/// operation in flight through steps that the real queue makes wait for it.
+/// operation in flight through steps that the real queue makes wait for it. With checksums, those steps would wait too.
 async fn take_random_time() {
-    let mut turns = if is_blocking() {
+    let mut turns = if is_blocking() && !crate::drives::has_checksums() {
         fastrand::u8(..TURNS_MAX)
     } else {
         0
@@ -167,7 +181,7 @@ impl File for Handle {
         let _write = self.unsynced.begin_write();
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
-            self.with(|inode| inode.write(&data, offset));
+            self.store(data, offset);
             self.make_readable(offset..end);
         } else if was_up {
             let reached = fastrand::u64(offset..end) / SECTOR_BYTES * SECTOR_BYTES;

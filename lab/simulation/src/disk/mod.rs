@@ -54,6 +54,17 @@ pub enum BadSector {
     Unwritable,
 }
 
+/// What a drive does with a write that it reports as done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SilentFault {
+    /// It changes one bit.
+    Flipped,
+    /// It writes nothing.
+    Lost,
+    /// It writes at this offset instead.
+    Misplaced(u64),
+}
+
 /// One simulated directory, with the device under it. Clones refer to the same directory.
 #[derive(Clone, Debug, Default)]
 pub struct Disk(Arc<Mutex<State>>);
@@ -102,6 +113,8 @@ struct State {
     /// How many writes were queued while that was so, and have not ended.
     held_writes: usize,
     drains: u64,
+    /// The file whose next write goes wrong, and how.
+    silent_fault: Option<(PathBuf, SilentFault)>,
 }
 
 /// One atomic change to a directory. It makes each name refer to an inode, or removes that name.
@@ -130,6 +143,10 @@ thread_local! {
 
 /// Runs `other` before each storage operation of `work`, as another thread might.
 pub fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -> T {
+    // Checksums lock the blocks of each operation, and `other` would wait for them for ever.
+    if crate::drives::has_checksums() {
+        return work();
+    }
     let outer = OTHER_THREAD.replace(Some(Box::new(other)));
     let result = work();
     OTHER_THREAD.set(outer);
@@ -211,6 +228,16 @@ impl Disk {
     /// Lets `operations` more operations succeed, and makes the next one meet `fault`.
     pub fn arm(&self, fault: Fault, operations: u32) {
         self.0.lock().armed = Some((fault, operations));
+    }
+
+    /// Makes the next write to the file `name` meet `fault`.
+    pub fn arm_silently(&self, name: &Path, fault: SilentFault) {
+        self.0.lock().silent_fault = Some((name.into(), fault));
+    }
+
+    /// Returns whether the fault of [`Disk::arm_silently`] has yet to strike.
+    pub fn is_armed_silently(&self) -> bool {
+        self.0.lock().silent_fault.is_some()
     }
 
     /// Behaves from now on like Linux before 6.8, which cannot tell whether a page cache was kept.
@@ -613,6 +640,7 @@ impl Directory for Disk {
         let state = self.0.lock();
         Limits {
             unreadable_time: state.unreadable_time,
+            keeps_checksums: crate::drives::has_checksums(),
             ..state.limits
         }
     }

@@ -4,6 +4,7 @@
 //! name it in [`FaultKind`], make it in one of those modules, and say in `check` what it excuses.
 
 pub(crate) mod failover;
+mod flips;
 mod hang;
 mod machine;
 mod outage;
@@ -55,6 +56,8 @@ pub(crate) struct Nemesis<'a> {
     snapshots: Mutex<HashMap<&'a str, Snapshot>>,
     /// A snapshot of one machine's devices, taken since the last loss of any storage.
     machine_snapshot: Mutex<Option<(&'a Node, DeviceSnapshot)>>,
+    /// The disk of each bit that has been flipped, and the offset of its block.
+    flipped: Mutex<Vec<(String, u64)>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +76,7 @@ enum Round {
     CutAllPower,
     LoseHostForGood,
     FailHostOver,
+    FlipBits,
 }
 
 /// Each kind of round, the kind of fault that it is there for, and its weights in the usual mix and
@@ -148,6 +152,7 @@ impl<'a> Nemesis<'a> {
             network: Mutex::default(),
             snapshots: Mutex::default(),
             machine_snapshot: Mutex::default(),
+            flipped: Mutex::default(),
         }
     }
 
@@ -184,6 +189,7 @@ impl<'a> Nemesis<'a> {
             Round::RebootInTurn => self.reboot_in_turn(random),
             Round::CutAllPower => self.cut_all_power(random),
             Round::FailHostOver => self.fail_host_over(random),
+            Round::FlipBits => self.flip_bits(random),
             Round::LoseHostForGood => self.lose_host_for_good(random),
         }?;
         self.log(&format!("{round:?} leaves {aftermath:?}"))?;
@@ -281,6 +287,9 @@ impl<'a> Nemesis<'a> {
                 Round::Storm
             };
         }
+        if self.wants(FaultKind::FlippedBit) && random.bool() {
+            return Round::FlipBits;
+        }
         let has_etcd = self.cluster.with_role(Role::Etcd).next().is_some();
         let wanted = ROUNDS.into_iter().filter(|(round, kind, ..)| {
             let needs_etcd = matches!(
@@ -293,11 +302,13 @@ impl<'a> Nemesis<'a> {
         let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
             Mix::Usual | Mix::Failovers => (round, usual),
             Mix::Rollbacks => (round, rollbacks),
-            Mix::Vms | Mix::Rollouts | Mix::Caches if matches!(round, Round::Storm) => {
+            Mix::Vms | Mix::Rollouts | Mix::Caches | Mix::Flips
+                if matches!(round, Round::Storm) =>
+            {
                 (round, usual)
             }
             Mix::Vms if matches!(round, Round::CutAllPower) => (round, rollbacks),
-            Mix::Vms | Mix::Rollouts | Mix::Caches => (round, 0),
+            Mix::Vms | Mix::Rollouts | Mix::Caches | Mix::Flips => (round, 0),
         });
         weighted(weights, random).unwrap_or(Round::Storm)
     }

@@ -132,6 +132,7 @@ pub(crate) fn start(
         lent: Arc::default(),
         verifications: watch::Sender::default(),
         provisioning_due: Default::default(),
+        repairing: Default::default(),
         migrating: Default::default(),
         shared_attachments: Default::default(),
         probation: super::limping::Probation::default(),
@@ -142,6 +143,7 @@ pub(crate) fn start(
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),
     });
+    super::checksums::start_if_due(&copy);
     let task = CopyTask {
         copy: Arc::clone(&copy),
         machine: CopyMachine::new(ownership, &Timing::DEFAULT),
@@ -188,6 +190,7 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
+                super::checksums::keep_checked(&copy),
                 space::keep_provisioned(&copy),
                 rebuild::rebuild_if_asked(&copy)
             )

@@ -1,0 +1,41 @@
+//! What is known of a damaged block, and which data may repair it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewater_device::SECTOR_BYTES;
+
+use super::table::sums_of;
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
+
+/// The damaged blocks of an image, by their numbers.
+pub(super) type DamagedBlocks = BTreeMap<u64, BlockDamage>;
+
+/// What a damaged block should hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BlockDamage {
+    /// Its checksum, provided that no sector in `overwritten` was one of the wrong ones.
+    pub right: u32,
+    /// One bit for each sector that has been written since the damage was found, and so is right in the image.
+    pub overwritten: u8,
+}
+
+impl BlockDamage {
+    /// Whether `data` is what the block should hold. `present` is what it does hold, and may be empty if
+    /// nothing has been overwritten.
+    ///
+    /// The checksum alone is not enough. A write that changes nothing in the image, as one that is replayed does,
+    /// leaves `right` as it was, and a replica that lacks this write would then undo it.
+    pub(super) fn is_repaired_by(self, data: &[u8], present: &[u8]) -> bool {
+        let sectors = |block| <[u8]>::chunks(block, in_memory(SECTOR_BYTES));
+        let mut pairs = sectors(data).zip(sectors(present)).enumerate();
+        sums_of([data]) == [self.right]
+            && pairs.all(|(sector, (new, old))| self.overwritten >> sector & 1 == 0 || new == old)
+    }
+}
+
+/// Returns one bit for each sector of `block` that starts in `bytes`.
+pub(super) fn sectors_in(block: u64, bytes: &ByteRange) -> u8 {
+    let is_inside = |sector: &u64| bytes.contains(&(block * BLOCK_BYTES + sector * SECTOR_BYTES));
+    (0..8).filter(is_inside).map(|sector| 1 << sector).sum()
+}

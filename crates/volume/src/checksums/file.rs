@@ -1,0 +1,437 @@
+//! The reads and writes of an image that has checksums.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures_util::future::join;
+use tidewater_device::Buffer;
+
+use super::Checksums;
+use super::damage::sectors_in;
+use super::state::Intent;
+use super::sums::{SumsChange, by_page, pages_of};
+use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
+use crate::log::frame::zeroes;
+use crate::storage::{
+    Access, Completion, File, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
+    is_media_error, unblock,
+};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
+
+/// A block of which a write changes only a part.
+struct Edge {
+    block: u64,
+    old: Buffer,
+    /// The checksum that the block had, unless it is a bad sector.
+    found: Option<u32>,
+}
+
+/// Returns what Linux reports for a block that fails a drive's own integrity check. It counts as a bad sector.
+fn mismatch() -> io::Error {
+    io::Error::from_raw_os_error(libc::EILSEQ)
+}
+
+/// Whether `error` says that a block has failed its checksum.
+pub(crate) fn is_mismatch(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EILSEQ)
+}
+
+impl Checksums {
+    /// Returns the checksums that `blocks` should have. The caller holds their range.
+    pub(super) async fn look_up(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
+        let (pages, mut loaded) = (pages_of(blocks), Vec::new());
+        loop {
+            let generations = {
+                let mut state = self.state.lock();
+                loaded.iter().for_each(|page| state.admit(page));
+                if let Some(sums) = state.look_up(blocks, &loaded) {
+                    return Ok(sums);
+                }
+                Vec::from_iter(pages.clone().map(|page| state.sums.generation(page)))
+            };
+            let stored =
+                table::read(self.table.get(), self.table_salt, pages.start, &generations).await?;
+            let stored = stored.chunks(in_memory(PAGE_BLOCKS)).map(Page::from);
+            loaded = pages.clone().zip(generations).zip(stored).collect();
+        }
+    }
+
+    /// Returns the data of `blocks`, the checksums that it has, and those that it should have. An unproven block
+    /// is taken as it is. The caller holds their range.
+    pub(super) async fn read_with_sums(
+        &self,
+        blocks: BlockRange,
+    ) -> io::Result<(Buffer, Vec<u32>, Vec<u32>)> {
+        let read = Arc::clone(&self.file).submit(Operation::Read(blocks.to_bytes(u64::MAX)));
+        let (data, right) = join(read, self.look_up(blocks)).await;
+        let (data, mut right) = (data?, right?);
+        let found = sums_of([&data[..]]);
+        for (right, found) in right
+            .iter_mut()
+            .zip(&found)
+            .filter(|(it, _)| **it == UNKNOWN)
+        {
+            *right = *found;
+        }
+        Ok((data, found, right))
+    }
+
+    /// Notes which of `blocks` are damaged, and that the others are not. The caller holds their range.
+    pub(super) fn judge(&self, blocks: BlockRange, found: &[u32], right: &[u32]) {
+        let mut state = self.state.lock();
+        for (block, (found, right)) in blocks.numbers().zip(found.iter().zip(right)) {
+            if found != right {
+                state.note_damage(block, *right);
+            } else {
+                state.damaged.remove(&block);
+            }
+        }
+    }
+
+    /// Fails as a read would if the file has a hole among `blocks` where it should have data. Whoever skips a
+    /// hole instead of reading it calls this. The thread must be allowed to block.
+    pub(crate) async fn check_hole(self: &Arc<Self>, blocks: BlockRange) -> io::Result<()> {
+        let mut result = Ok(());
+        for (_, part) in by_page(blocks) {
+            if self.state.lock().sums.is_blank(part) {
+                continue;
+            }
+            // No range is held, so only the read decides.
+            for (block, sum) in part.numbers().zip(self.look_up(part).await?) {
+                let block = BlockRange::single(block);
+                if ![0, UNKNOWN].contains(&sum) && self.hole_at(block)?.is_some() {
+                    let read = Arc::clone(self).queue_read(block.to_bytes(u64::MAX));
+                    result = result.and(read.await.map(drop));
+                }
+            }
+        }
+        result
+    }
+
+    fn queue_read(self: Arc<Self>, bytes: ByteRange) -> Completion {
+        let blocks = BlockRange::covering(bytes.clone());
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        Box::pin(async move {
+            range.granted().await;
+            if !self.is_started() {
+                return Arc::clone(&self.file).submit(Operation::Read(bytes)).await;
+            }
+            let (data, found, right) = self.read_with_sums(blocks).await?;
+            if found != right {
+                self.judge(blocks, &found, &right);
+                drop(range);
+                self.has_ever_failed.store(true, Ordering::SeqCst);
+                // These fail if the drive has dropped its cache, and old data is then no damage.
+                self.image()?.check_readable()?;
+                unblock(move || self.settle_damage()).await?;
+                return Err(mismatch());
+            }
+            let wanted = within(&bytes, blocks.start * BLOCK_BYTES);
+            if wanted.len() == data.len() {
+                return Ok(data);
+            }
+            let mut part = Buffer::new(wanted.len());
+            part.copy_from_slice(&data[wanted]);
+            Ok(part)
+        })
+    }
+
+    /// A write whose blocks must first be opened fails with `WouldBlock`, unless its thread may block.
+    fn queue_write(self: Arc<Self>, offset: u64, parts: Vec<Bytes>, durably: bool) -> Completion {
+        let bytes = offset..offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        let blocks = BlockRange::covering(bytes.clone());
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
+        Box::pin(async move {
+            let range = range;
+            range.granted().await;
+            if self.skips_change() {
+                let write = Operation::Write {
+                    offset,
+                    parts,
+                    durably,
+                };
+                return Arc::clone(&self.file).submit(write).await;
+            }
+            // The intent is dropped first, so nobody reads what a failed write has left before it is unproven.
+            let intent = self.open_for_write(blocks)?;
+            let concerns_damage = self.write(intent, bytes, parts, durably).await?;
+            drop(range);
+            if concerns_damage {
+                unblock(move || self.settle_damage()).await?;
+            }
+            Ok(Buffer::new(0))
+        })
+    }
+
+    fn open_for_write(&self, blocks: BlockRange) -> io::Result<Intent> {
+        let mut intent = self.intend_write(blocks);
+        if !intent.to_open.is_empty() {
+            if !is_blocking() {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            self.open_blocks(std::mem::take(&mut intent.to_open))?;
+        }
+        Ok(intent)
+    }
+
+    /// Makes a write whose range is held. Returns whether it has met a damaged block.
+    async fn write(
+        &self,
+        mut intent: Intent,
+        bytes: ByteRange,
+        parts: Vec<Bytes>,
+        durably: bool,
+    ) -> io::Result<bool> {
+        let blocks = BlockRange::covering(bytes.clone());
+        let whole = blocks.to_bytes(self.length.load(Ordering::Acquire));
+        let edges = match whole == bytes {
+            true => Vec::new(),
+            false => Box::pin(self.read_edges(&bytes, &whole)).await?,
+        };
+        let old = |part: ByteRange| {
+            let edge = edges
+                .iter()
+                .find(|edge| edge.block == part.start / BLOCK_BYTES);
+            edge.map_or(&[][..], |edge| {
+                &edge.old[within(&part, edge.block * BLOCK_BYTES)]
+            })
+        };
+        let (before, after) = (
+            old(whole.start..bytes.start),
+            old(bytes.end..whole.end.max(bytes.end)),
+        );
+        let new = parts.iter().map(|part| &part[..]);
+        let mut sums = sums_of(std::iter::once(before).chain(new).chain([after]));
+
+        intent.is_writing = true;
+        let offset = bytes.start;
+        Arc::clone(&self.file)
+            .submit(Operation::Write {
+                offset,
+                parts,
+                durably,
+            })
+            .await?;
+        intent.is_writing = false;
+
+        let mut state = self.state.lock();
+        let is_edge = |block| u64::from(edges.iter().any(|edge| edge.block == block));
+        let (start, end) = (
+            blocks.start + is_edge(blocks.start),
+            blocks.end - is_edge(blocks.end - 1),
+        );
+        let mut concerns_damage = start < end && state.clear_damage(BlockRange::new(start, end));
+        for &Edge { block, found, .. } in &edges {
+            let sum = &mut sums[in_memory(block - blocks.start)];
+            *sum = found.map_or(UNKNOWN, |_| *sum);
+            let mut is_sound = true;
+            if let Some(damage) = state.damaged.get_mut(&block) {
+                // The right checksum changes by as much as the wrong one does.
+                damage.right ^= found.map_or(0, |found| found ^ *sum);
+                damage.overwritten |= sectors_in(block, &bytes);
+                is_sound = damage.overwritten == sectors_in(block, &whole);
+                *sum = if is_sound { *sum } else { damage.right };
+            }
+            concerns_damage |= !is_sound || state.clear_damage(BlockRange::single(block));
+        }
+        state.change(SumsChange::Written {
+            first: blocks.start,
+            sums,
+        });
+        for edge in edges.iter().filter(|edge| edge.found.is_none()) {
+            state.change(SumsChange::Unproven(BlockRange::single(edge.block)));
+        }
+        Ok(concerns_damage)
+    }
+
+    /// Reads and judges the blocks that `whole` has and `bytes` has only in part.
+    async fn read_edges(&self, bytes: &ByteRange, whole: &ByteRange) -> io::Result<Vec<Edge>> {
+        let rests = [whole.start..bytes.start, bytes.end..whole.end];
+        let rests = rests.iter().filter(|rest| !rest.is_empty());
+        let mut blocks = Vec::from_iter(rests.map(|rest| rest.start / BLOCK_BYTES));
+        blocks.dedup();
+        let mut edges = Vec::new();
+        for block in blocks {
+            let (old, found) = match self.read_with_sums(BlockRange::single(block)).await {
+                Ok((old, found, right)) => {
+                    self.judge(BlockRange::single(block), &found, &right);
+                    (old, Some(found[0]))
+                }
+                Err(error) if is_media_error(&error) => (zeroes(in_memory(BLOCK_BYTES)), None),
+                Err(error) => return Err(error),
+            };
+            edges.push(Edge { block, old, found });
+        }
+        Ok(edges)
+    }
+
+    /// Runs `work`, which replaces the whole blocks `bytes` without a write, and then makes the change `outcome`.
+    fn replace(
+        &self,
+        bytes: &ByteRange,
+        outcome: fn(BlockRange) -> SumsChange,
+        work: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let blocks = BlockRange::covering(bytes.clone());
+        let whole = blocks.to_bytes(self.length.load(Ordering::Acquire));
+        assert!(bytes.start == whole.start, "only whole blocks are replaced");
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
+        block_on(range.granted());
+        if self.skips_change() {
+            return work();
+        }
+        let mut intent = block_on(async { self.open_for_write(blocks) })?;
+        intent.is_writing = true;
+        work()?;
+        intent.is_writing = false;
+        let mut state = self.state.lock();
+        state.change(outcome(blocks));
+        let concerns_damage = state.clear_damage(blocks);
+        drop((state, intent, range));
+        match concerns_damage {
+            true => self.settle_damage(),
+            false => Ok(()),
+        }
+    }
+}
+
+/// An image that has a sync counter or is in place has no checksums, so the methods for those are left out.
+impl File for Checksums {
+    fn submit(self: Arc<Self>, operation: Operation) -> Completion {
+        match operation {
+            Operation::Read(bytes) if !bytes.is_empty() => self.queue_read(bytes),
+            Operation::Write {
+                offset,
+                parts,
+                durably,
+            } if parts.iter().any(|it| !it.is_empty()) => self.queue_write(offset, parts, durably),
+            Operation::Drain => {
+                let range = self.ranges.enqueue(0..u64::MAX, Access::Read);
+                Box::pin(async move {
+                    range.granted().await;
+                    drop(range);
+                    Arc::clone(&self.file).submit(Operation::Drain).await
+                })
+            }
+            other => Arc::clone(&self.file).submit(other),
+        }
+    }
+
+    fn claim(&self) -> io::Result<()> {
+        self.file.claim()
+    }
+
+    /// An image's data goes only through [`File::submit`].
+    fn read_at(&self, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_at(&self, _parts: &[&[u8]], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn punch(&self, bytes: ByteRange) -> io::Result<()> {
+        self.replace(&bytes, SumsChange::Zeroed, || {
+            self.file.punch(bytes.clone())
+        })
+    }
+
+    fn zero_in_place(&self, bytes: ByteRange) -> io::Result<()> {
+        self.replace(&bytes, SumsChange::Zeroed, || {
+            self.file.zero_in_place(bytes.clone())
+        })
+    }
+
+    fn share_from(&self, source: &dyn File, bytes: ByteRange) -> io::Result<()> {
+        self.replace(&bytes, SumsChange::Unproven, || {
+            self.file.share_from(source, bytes.clone())
+        })
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)?;
+        self.length.store(length, Ordering::Release);
+        Ok(())
+    }
+
+    /// A damaged block is never a hole, or it would be copied as zeroes and no trim would reach it.
+    fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        let data = self.file.seek_data(offset)?;
+        let state = self.state.lock();
+        let damaged = state.damaged.range(offset / BLOCK_BYTES..).next();
+        let damaged = damaged.map(|(block, _)| offset.max(block * BLOCK_BYTES));
+        Ok(data.into_iter().chain(damaged).min())
+    }
+
+    fn seek_hole(&self, offset: u64) -> io::Result<u64> {
+        self.file.seek_hole(offset)
+    }
+
+    fn mapped_data_end(&self, bytes: &ByteRange) -> Option<u64> {
+        self.file.mapped_data_end(bytes)
+    }
+
+    fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
+        self.file.allocate(bytes)
+    }
+
+    fn is_shared(&self, bytes: &ByteRange) -> bool {
+        self.file.is_shared(bytes)
+    }
+
+    fn unshare(&self, bytes: ByteRange) -> io::Result<()> {
+        self.file.unshare(bytes)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.file.free_bytes()
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.file.descriptor()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn sync_with_attributes(&self) -> io::Result<()> {
+        self.file.sync_with_attributes()
+    }
+
+    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
+        self.file.unsynced_writes()
+    }
+
+    fn takes_space(&self, bytes: &ByteRange) -> bool {
+        self.file.takes_space(bytes)
+    }
+
+    fn watch_new_blocks(&self, witness: Option<Arc<Witness>>) -> io::Result<()> {
+        self.file.watch_new_blocks(witness)
+    }
+
+    fn has_lost_new_blocks(&self) -> bool {
+        self.file.has_lost_new_blocks()
+    }
+
+    /// No sync has covered those writes, so the log still calls their blocks open or unproven.
+    fn undo_new_blocks(&self) -> io::Result<()> {
+        self.file.undo_new_blocks()
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        self.file.length()
+    }
+
+    fn allocated_bytes(&self) -> io::Result<u64> {
+        self.file.allocated_bytes()
+    }
+
+    fn evict(&self, bytes: ByteRange) {
+        self.file.evict(bytes);
+    }
+}

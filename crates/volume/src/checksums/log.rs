@@ -1,0 +1,172 @@
+//! The file `sums.log`, which says which blocks may be changing, and has the checksums that the table lacks.
+//!
+//! Without this file no checksum counts. So whatever cannot be written to it is made good by removing it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_bitmap::RangeSet;
+
+use super::damage::BlockDamage;
+use super::sums::{Sums, SumsChange};
+use super::{DRAFT_FILE, LOG_FILE};
+use crate::error::VolumeError;
+use crate::storage::{Directory, Reader, Writer, is_media_error, read_around, sync_and_evict};
+use crate::units::{BlockRange, Runs};
+
+/// One record of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum SumsEntry {
+    /// These blocks may change from now on.
+    Opened(Runs),
+    /// Each of these is true of the durable image, unless its blocks are open.
+    Changed(Vec<SumsChange>),
+    /// It replaces the one before it, and every [`SumsEntry::Opened`] so far.
+    Settled(Settlement),
+}
+
+/// What holds once the changes so far are in the log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Settlement {
+    pub table_salt: u64,
+    /// No page of the table has a later generation.
+    pub generation: u32,
+    /// The blocks that may still change.
+    pub open: Runs,
+    /// The blocks that are known to be wrong.
+    pub damaged: BTreeMap<u64, BlockDamage>,
+}
+
+/// The state of the file.
+#[derive(Debug)]
+pub(super) enum Log {
+    /// There is durably none.
+    Absent,
+    /// It is whole. Its first `snapshot_bytes` were written at once.
+    Open { writer: Writer, snapshot_bytes: u64 },
+    /// There may be one that lacks entries.
+    Broken,
+    /// The directory may have been opened anew.
+    Closed,
+}
+
+impl Log {
+    /// Reads the log, if there is one. The blocks that it leaves open come back as unproven.
+    pub(super) fn recover(
+        directory: &dyn Directory,
+    ) -> io::Result<Option<(Self, Sums, Settlement)>> {
+        let Some(file) = directory.open(Path::new(LOG_FILE))? else {
+            return Ok(None);
+        };
+        // The last entry may be only in the page cache.
+        sync_and_evict(&*file)?;
+        let mut salt = [0; 8];
+        read_around(&file, &mut salt, 0)?;
+        let mut reader = Reader::new(file, u64::from_le_bytes(salt));
+        let (mut sums, mut opened) = (Sums::default(), Runs::new());
+        let (mut last, mut snapshot_bytes) = (None, None);
+        while let Some((entry, _)) = reader.read()? {
+            match entry {
+                SumsEntry::Opened(runs) => opened.extend(runs),
+                SumsEntry::Changed(changes) => changes.iter().for_each(|it| sums.apply(it)),
+                SumsEntry::Settled(settlement) => {
+                    opened.clear();
+                    last = Some(settlement);
+                    snapshot_bytes.get_or_insert(reader.offset());
+                }
+            }
+        }
+        let Some((mut last, snapshot_bytes)) = last.zip(snapshot_bytes) else {
+            return Ok(None);
+        };
+        let open = RangeSet::from_iter(last.open.iter().chain(&opened).map(|run| run.numbers()));
+        last.open = runs_of(&open);
+        let mut writer = match reader.finish_and_erase(directory.reserve()) {
+            // Every later attempt would meet the same bad sector.
+            Err(error) if is_media_error(&error) => return Ok(None),
+            writer => writer?,
+        };
+        writer.set_reserve(None);
+        Ok(Some((
+            Self::Open {
+                writer,
+                snapshot_bytes,
+            },
+            sums,
+            last,
+        )))
+    }
+
+    /// Makes sure that no crash leaves a log without `entries`.
+    pub(super) fn append(
+        &mut self,
+        directory: &dyn Directory,
+        entries: impl IntoIterator<Item = SumsEntry>,
+    ) -> io::Result<()> {
+        match self {
+            Self::Absent => return Ok(()),
+            Self::Closed => return Err(VolumeError::Closed.into()),
+            Self::Broken => {}
+            Self::Open { writer, .. } => match write(directory, writer, entries) {
+                Ok(()) => return Ok(()),
+                Err(error) => {
+                    tracing::warn!(%error, "a restart would now have to compute the checksums anew")
+                }
+            },
+        }
+        *self = Self::Broken;
+        (directory.remove(Path::new(LOG_FILE)))
+            .and_then(|()| directory.sync())
+            .map_err(VolumeError::ChecksumLog)?;
+        *self = Self::Absent;
+        Ok(())
+    }
+
+    /// Whether [`Log::replace`] is due.
+    pub(super) fn wants_snapshot(&self, slack_bytes: u64) -> bool {
+        match self {
+            Self::Absent | Self::Broken => true,
+            Self::Open {
+                writer,
+                snapshot_bytes,
+            } => writer.length() > 2 * snapshot_bytes + slack_bytes,
+            Self::Closed => false,
+        }
+    }
+
+    /// Atomically replaces the log with one that has `entries`.
+    pub(super) fn replace(
+        &mut self,
+        directory: &dyn Directory,
+        entries: impl IntoIterator<Item = SumsEntry>,
+    ) -> io::Result<()> {
+        let draft = Path::new(DRAFT_FILE);
+        let mut writer = Writer::new(directory.create(draft)?, directory.salt()?);
+        write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
+        *self = Self::Broken;
+        directory.rename(draft, Path::new(LOG_FILE))?;
+        directory.sync()?;
+        let snapshot_bytes = writer.length();
+        *self = Self::Open {
+            writer,
+            snapshot_bytes,
+        };
+        Ok(())
+    }
+}
+
+fn write(
+    directory: &dyn Directory,
+    writer: &mut Writer,
+    entries: impl IntoIterator<Item = SumsEntry>,
+) -> io::Result<()> {
+    (entries.into_iter()).try_for_each(|entry| writer.append(&entry, &[]))?;
+    writer.prepare(directory.limits().log_step_bytes)?;
+    writer.sync_and_prove_twice()
+}
+
+pub(super) fn runs_of(blocks: &RangeSet) -> Runs {
+    Vec::from_iter(blocks.iter().map(|run| BlockRange::new(run.start, run.end)))
+}

@@ -1,0 +1,258 @@
+//! A checksum for each block of an image, which every read is checked against.
+//!
+//! [`Checksums`] stands between an [`Image`] and its file, so no reader or writer can pass it by. A block that fails
+//! its check reads as a bad sector does.
+//!
+//! An image is overwritten in place, so a crash can part a block from its checksum. Three rules keep that from
+//! looking like damage:
+//!
+//! 1. A block is written only while the log durably calls it *open*.
+//! 2. *Settling* syncs the image, then logs the new checksums, and only then closes their blocks.
+//! 3. A block that a crash has left open, or whose write has failed, is *unproven*. It is not checked until it has
+//!    been written again, or read in the background. The blocks of an image that had no checksums start out so too.
+//!
+//! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So
+//! damage goes unnoticed if nothing has read it before a crash that finds its block open. Damage that has been found
+//! is logged before it is reported, and outlasts any crash. `journal/checksums.md` has the other designs.
+//!
+//! Nothing is computed or stored before [`Checksums::start`], unless the image has had checksums already.
+//!
+//! Locks are taken in this order: `upkeep`, a range, `settling`, `log`, `state`.
+
+mod damage;
+mod file;
+mod log;
+mod pending;
+mod state;
+mod sums;
+mod table;
+mod upkeep;
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use tidewater_ownership::DiskName;
+
+pub(crate) use self::file::is_mismatch;
+use self::log::{Log, Settlement, SumsEntry};
+pub(crate) use self::state::Intent;
+use self::state::State;
+use self::sums::{Sums, SumsChange};
+use self::upkeep::Upkeep;
+use crate::error::VolumeError;
+use crate::image::Image;
+use crate::storage::{Directory, File, RangeLock, is_corrupt, is_out_of_space, unblock};
+use crate::units::{BLOCK_BYTES, BlockRange, Runs, block_count};
+use crate::write_op::WriteOp;
+
+const LOG_FILE: &str = "sums.log";
+const DRAFT_FILE: &str = "sums.new";
+const TABLE_FILE: &str = "sums";
+/// The files that hold an image's checksums. They are true only of that very image.
+pub const CHECKSUM_FILES: [&str; 3] = [LOG_FILE, DRAFT_FILE, TABLE_FILE];
+
+/// A large disk has this many regions, so a guest that writes all over it waits for no more syncs than that.
+const REGIONS_MAX: u64 = 256;
+
+/// The checksums of one image.
+///
+/// Somebody must call [`Checksums::keep_up`] every few seconds, and [`Checksums::prove_some`] while any block is unproven.
+#[derive(Debug)]
+pub struct Checksums {
+    directory: Arc<dyn Directory>,
+    disk: DiskName,
+    is_started: AtomicBool,
+    has_ever_failed: AtomicBool,
+    /// The image's own file, and its length.
+    file: Arc<dyn File>,
+    length: AtomicU64,
+    /// Every sync goes through the image, which remembers a failure.
+    image: OnceLock<Weak<Image>>,
+    /// Made by the first merge.
+    table: OnceLock<Arc<dyn File>>,
+    table_salt: u64,
+    /// Holds a block and its checksum together. Its ranges are numbers of blocks.
+    ranges: Arc<RangeLock>,
+    upkeep: Mutex<Upkeep>,
+    settling: Mutex<()>,
+    log: Mutex<Log>,
+    /// The lock is never held over I/O.
+    state: Arc<Mutex<State>>,
+}
+
+impl Checksums {
+    /// Opens the checksums of the image in `file`. If it has none, or their log is damaged, all its data is unproven.
+    /// A drive that fails as a whole is waited for, because the log may be all that knows of some damage.
+    pub(crate) fn open(
+        directory: &Arc<dyn Directory>,
+        disk: &DiskName,
+        file: Arc<dyn File>,
+    ) -> io::Result<Self> {
+        let length = file.length()?;
+        // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
+        file.evict(0..length);
+        let recovered = match Log::recover(&**directory) {
+            Err(error) if is_corrupt(&error) || is_out_of_space(&error) => {
+                tracing::warn!(%error, "the checksums cannot be used, and will be computed anew");
+                None
+            }
+            recovered => recovered?,
+        };
+        let is_started = recovered.is_some().into();
+        let (log, sums, last) = match recovered {
+            Some(recovered) => recovered,
+            None => {
+                Self::forget(&**directory)?;
+                let data = file.seek_data(0)?;
+                let first = Settlement {
+                    table_salt: directory.salt()?,
+                    open: Vec::from_iter(data.map(|start| BlockRange::covering(start..length))),
+                    ..Settlement::default()
+                };
+                (Log::Absent, Sums::default(), first)
+            }
+        };
+        let table = directory.open(Path::new(TABLE_FILE))?;
+        table.as_ref().map_or(Ok(()), |table| table.claim())?;
+        let mut state = State::default();
+        (state.sums, state.generation) = (sums, last.generation);
+        (state.damaged, state.confirmed) = (last.damaged.clone(), last.damaged);
+        (last.open.into_iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
+        Ok(Self {
+            directory: Arc::clone(directory),
+            disk: disk.clone(),
+            is_started,
+            has_ever_failed: false.into(),
+            file,
+            length: length.into(),
+            image: OnceLock::new(),
+            table: table.map_or_else(OnceLock::new, OnceLock::from),
+            table_salt: last.table_salt,
+            ranges: Arc::default(),
+            upkeep: Mutex::default(),
+            settling: Mutex::default(),
+            log: Mutex::new(log),
+            state: Arc::new(Mutex::new(state)),
+        })
+    }
+
+    /// Durably removes any checksums, which must happen before their image is changed without them.
+    pub(crate) fn forget(directory: &dyn Directory) -> io::Result<()> {
+        let mut has_removed = false;
+        for name in CHECKSUM_FILES.map(Path::new) {
+            if directory.open(name)?.is_some() {
+                directory.remove(name)?;
+                has_removed = true;
+            }
+        }
+        match has_removed {
+            true => directory.sync(),
+            false => Ok(()),
+        }
+    }
+
+    /// Names the image that reads and writes through this.
+    pub(crate) fn attach(&self, image: &Arc<Image>) -> io::Result<()> {
+        self.image.get_or_init(|| Arc::downgrade(image));
+        // The log may have come with the image from an earlier copy.
+        match self.is_started() {
+            true => image.shut_out_older_versions(),
+            false => Ok(()),
+        }
+    }
+
+    /// Begins to keep checksums. Soon afterwards no older version can open the copy. This never waits for I/O.
+    pub fn start(&self) {
+        self.is_started.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether checksums are being kept. No other public method may be called before that.
+    pub fn is_started(&self) -> bool {
+        self.is_started.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether a change of the image, whose range is held, goes without checksums. Every block is then unproven.
+    fn skips_change(&self) -> bool {
+        if self.is_started() {
+            return false;
+        }
+        // The first log is a snapshot of the state, so it has this change unless the start comes before the lock.
+        let (mut state, all) = (self.state.lock(), self.all_blocks());
+        let skips = !self.is_started();
+        if skips && !sums::covers(&state.sums.unproven, all) {
+            state.change(SumsChange::Unproven(all));
+        }
+        skips
+    }
+
+    /// Returns how much of the disk has no checksums yet. That may include holes. This never waits for I/O.
+    pub fn unproven_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let runs = state.sums.unproven.overlapping(self.all_blocks().numbers());
+        runs.map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
+    }
+
+    /// Whether [`Checksums::unproven_bytes`] is above 0. This is quicker.
+    pub fn has_unproven_blocks(&self) -> bool {
+        let state = self.state.lock();
+        let mut runs = state.sums.unproven.overlapping(self.all_blocks().numbers());
+        runs.next().is_some()
+    }
+
+    /// Returns the blocks that are known to be wrong, in order. This never waits for I/O.
+    pub fn damaged_blocks(&self) -> Vec<u64> {
+        let state = self.state.lock();
+        let blocks = state.confirmed.keys().copied();
+        Vec::from_iter(blocks.filter(|block| state.damaged.contains_key(block)))
+    }
+
+    /// Whether any read has failed its check since the image was opened.
+    pub fn has_ever_failed(&self) -> bool {
+        self.has_ever_failed.load(Ordering::SeqCst)
+    }
+
+    /// Opens the blocks of `writes` with one sync, for as long as the result is kept.
+    pub(crate) async fn intend(self: &Arc<Self>, writes: &[WriteOp]) -> io::Result<Intent> {
+        let mut intent =
+            Intent::of_batch(&self.state, writes.iter().map(WriteOp::blocks).collect());
+        if !intent.to_open.is_empty() {
+            let (this, runs) = (Arc::clone(self), std::mem::take(&mut intent.to_open));
+            unblock(move || this.open_blocks(runs)).await?;
+        }
+        Ok(intent)
+    }
+
+    fn intend_write(&self, blocks: BlockRange) -> Intent {
+        let least = block_count(self.directory.limits().open_region_bytes);
+        let step = least.max(self.all_blocks().end / REGIONS_MAX);
+        let region = BlockRange::new(
+            blocks.start / step * step,
+            blocks.end.next_multiple_of(step),
+        );
+        Intent::of_write(&self.state, blocks, region)
+    }
+
+    /// Has the log call `runs` open. The caller must have an [`Intent`] for those that it needs. It blocks.
+    fn open_blocks(&self, mut runs: Runs) -> io::Result<()> {
+        let mut log = self.log.lock();
+        let state = self.state.lock();
+        runs.retain(|run| !sums::covers(&state.open, *run));
+        drop(state);
+        if !runs.is_empty() {
+            log.append(&*self.directory, [SumsEntry::Opened(runs.clone())])?;
+            (self.state.lock().open).extend(runs.into_iter().map(BlockRange::numbers));
+        }
+        Ok(())
+    }
+
+    fn image(&self) -> io::Result<Arc<Image>> {
+        Ok((self.image.get().and_then(Weak::upgrade)).ok_or(VolumeError::Closed)?)
+    }
+
+    fn all_blocks(&self) -> BlockRange {
+        BlockRange::covering(0..self.length.load(Ordering::Acquire))
+    }
+}

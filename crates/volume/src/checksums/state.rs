@@ -1,0 +1,180 @@
+//! What the readers, the writers and the upkeep of one image's checksums share. Nothing here does I/O.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slab::Slab;
+use tidewater_bitmap::RangeSet;
+
+use super::damage::{BlockDamage, DamagedBlocks};
+use super::log::runs_of;
+use super::sums::{Sums, SumsChange, by_page, covers};
+use super::table::{PAGE_BLOCKS, Page, UNKNOWN};
+use crate::units::{BlockRange, Runs, in_memory, within};
+
+/// How many pages of the table stay in memory. They take 16 MiB, and describe 16 GiB.
+const CACHED_PAGES_MAX: u64 = 4096;
+/// No more damaged blocks are listed. Reads of the others fail all the same. The value is a judgement.
+const DAMAGED_BLOCKS_MAX: usize = 4096;
+/// One change gathers this many single blocks, and is then no larger than that of a write of 1 MiB.
+const SCATTERED_MAX: usize = 128;
+
+/// A page of the table, with its number and its generation.
+pub(super) type LoadedPage = ((u64, u32), Page);
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    pub sums: Sums,
+    /// The changes to `sums` that the log lacks, oldest first.
+    pub unlogged: Vec<SumsChange>,
+    /// The blocks that may be written. The log calls at least these open.
+    pub open: RangeSet,
+    /// The blocks of each [`Intent`].
+    intents: Slab<Runs>,
+    /// How many of those are for whole batches.
+    batches: usize,
+    /// The regions in which single writes were made in this period, and in the one before.
+    pub regions: [RangeSet; 2],
+    /// The blocks that were found to be wrong.
+    pub damaged: DamagedBlocks,
+    /// What `damaged` held at the last settling that has ended, and at one that is under way.
+    pub confirmed: DamagedBlocks,
+    pub confirming: DamagedBlocks,
+    /// The generation that a merge gives to its pages.
+    pub generation: u32,
+    cache: HashMap<u64, LoadedPage>,
+}
+
+impl State {
+    pub(super) fn change(&mut self, change: SumsChange) {
+        self.sums.apply(&change);
+        let single = match &change {
+            SumsChange::Written { first, sums } if sums.len() == 1 => (*first, sums[0]),
+            _ => return self.unlogged.push(change),
+        };
+        match self.unlogged.last_mut() {
+            Some(SumsChange::Scattered(sums)) if sums.len() < SCATTERED_MAX => sums.push(single),
+            _ => self.unlogged.push(SumsChange::Scattered(vec![single])),
+        }
+    }
+
+    /// Returns the checksums that `blocks` should have, or `None` if that takes a page which is neither
+    /// cached nor `loaded`.
+    pub(super) fn look_up(&self, blocks: BlockRange, loaded: &[LoadedPage]) -> Option<Vec<u32>> {
+        let mut sums = vec![0; in_memory(blocks.len())];
+        for (page, part) in by_page(blocks).filter(|(_, part)| self.sums.needs_table(*part)) {
+            let key = (page, self.sums.generation(page));
+            let mut known = (loaded.iter()).chain(self.cache.get(&(page % CACHED_PAGES_MAX)));
+            let (_, stored) = known.find(|(found, _)| *found == key)?;
+            sums[within(&part.numbers(), blocks.start)]
+                .copy_from_slice(&stored[within(&part.numbers(), page * PAGE_BLOCKS)]);
+        }
+        self.sums.overlay(blocks, &mut sums);
+        for (block, damage) in self.damaged.range(blocks.numbers()) {
+            sums[in_memory(block - blocks.start)] = damage.right;
+        }
+        Some(sums)
+    }
+
+    /// Takes in a page that has been read, unless it has changed meanwhile.
+    pub(super) fn admit(&mut self, loaded: &LoadedPage) {
+        let ((page, generation), stored) = loaded;
+        if self.sums.generation(*page) != *generation {
+            return;
+        }
+        if stored.contains(&UNKNOWN) {
+            for run in runs_of(&self.sums.lost_in(page * PAGE_BLOCKS, stored)) {
+                tracing::warn!(blocks = ?run, "some checksums are damaged, and will be computed anew");
+                self.change(SumsChange::Unproven(run));
+            }
+        }
+        self.cache.insert(page % CACHED_PAGES_MAX, loaded.clone());
+    }
+
+    /// Notes that `block` lacks the contents that have the checksum `right`.
+    pub(super) fn note_damage(&mut self, block: u64, right: u32) {
+        if self.damaged.len() < DAMAGED_BLOCKS_MAX && right != UNKNOWN {
+            let overwritten = 0;
+            (self.damaged.entry(block)).or_insert(BlockDamage { right, overwritten });
+        }
+    }
+
+    /// Notes that `blocks` have been replaced. Returns whether a crash could still bring any back as damaged.
+    pub(super) fn clear_damage(&mut self, blocks: BlockRange) -> bool {
+        let lists = [&self.damaged, &self.confirming, &self.confirmed];
+        let was_listed = (lists.iter()).any(|it| it.range(blocks.numbers()).next().is_some());
+        if was_listed {
+            self.damaged.retain(|block, _| !blocks.contains(*block));
+        }
+        was_listed
+    }
+
+    /// Closes every block that no write needs. Returns what was open before, if that was more.
+    pub(super) fn close_idle_blocks(&mut self) -> Option<RangeSet> {
+        let intended = self.intents.iter().flat_map(|(_, runs)| runs);
+        let needed =
+            (intended.map(|run| run.numbers())).chain(self.regions.iter().flat_map(RangeSet::iter));
+        let open = RangeSet::from_iter(needed.flat_map(|run| self.open.overlapping(run)));
+        (open != self.open).then(|| std::mem::replace(&mut self.open, open))
+    }
+}
+
+/// Keeps the blocks of coming writes from being closed, until it is dropped.
+#[derive(Debug)]
+pub(crate) struct Intent {
+    state: Arc<Mutex<State>>,
+    key: usize,
+    is_batch: bool,
+    /// What the log must call open before the first write.
+    pub(super) to_open: Runs,
+    /// Whether the blocks may hold anything, because their write has begun and has not succeeded.
+    pub(super) is_writing: bool,
+}
+
+impl Intent {
+    /// Announces one write to `blocks`. It opens all of `region`, so that the next writes there need not wait.
+    pub(super) fn of_write(
+        shared: &Arc<Mutex<State>>,
+        blocks: BlockRange,
+        region: BlockRange,
+    ) -> Self {
+        let mut state = shared.lock();
+        let is_open = covers(&state.open, blocks);
+        if (!is_open || state.batches == 0) && !covers(&state.regions[0], region) {
+            state.regions[0].insert(region.numbers());
+        }
+        Self {
+            state: Arc::clone(shared),
+            key: state.intents.insert(vec![blocks]),
+            is_batch: false,
+            to_open: Vec::from_iter((!is_open).then_some(region)),
+            is_writing: false,
+        }
+    }
+
+    /// Announces the writes of a batch, and opens no more than their `runs`.
+    pub(super) fn of_batch(shared: &Arc<Mutex<State>>, runs: Runs) -> Self {
+        let mut state = shared.lock();
+        state.batches += 1;
+        let closed = runs.iter().filter(|run| !covers(&state.open, **run));
+        Self {
+            state: Arc::clone(shared),
+            to_open: closed.copied().collect(),
+            key: state.intents.insert(runs),
+            is_batch: true,
+            is_writing: false,
+        }
+    }
+}
+
+impl Drop for Intent {
+    fn drop(&mut self) {
+        let mut state = self.state.lock();
+        state.batches -= usize::from(self.is_batch);
+        let runs = state.intents.remove(self.key);
+        if self.is_writing {
+            (runs.into_iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The file `sums`, which has a place for the checksum of every block.
+//!
+//! ```text
+//! page:   8 sectors
+//! sector: 126 checksums | generation: u32 | crc: u32
+//! ```
+//!
+//! A sector vouches for itself, so a torn page is harmless. Its `crc` includes the table's salt and its place, which
+//! shows a misplaced write. The log has the least *generation* of each page, which shows a lost one.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use bytes::{Buf, BufMut};
+use crc_fast::crc32_iscsi as crc;
+use tidewater_device::Buffer;
+
+use crate::storage::{File, Operation, is_media_error};
+use crate::units::{BLOCK_BYTES, in_memory};
+
+const BLOCK: usize = 4096;
+const SECTOR: usize = 512;
+const SECTOR_SUMS: usize = 126;
+/// How many blocks one page describes.
+pub(super) const PAGE_BLOCKS: u64 = 8 * SECTOR_SUMS as u64;
+/// Stands where a checksum is not known. One content in 2^32 really has this checksum, and is not checked.
+pub(super) const UNKNOWN: u32 = u32::MAX;
+
+/// The checksums of one page.
+pub(super) type Page = Arc<[u32]>;
+
+/// Returns the checksum of each block in the concatenation of `parts`.
+///
+/// A short last block is filled with zeroes, so that growth leaves its checksum alone. Zeroes have the checksum 0,
+/// which makes the function linear: the checksum of `a ^ b` is that of `a` XOR that of `b`.
+pub(super) fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
+    static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| crc(&[0; BLOCK]));
+    let sum = |block: &[u8]| crc(block) ^ *OF_ZEROES;
+    let (mut sums, mut begun) = (Vec::new(), Vec::new());
+    for mut part in parts {
+        if !begun.is_empty() {
+            let start;
+            (start, part) = part.split_at(part.len().min(BLOCK - begun.len()));
+            begun.extend_from_slice(start);
+            if begun.len() == BLOCK {
+                sums.push(sum(&std::mem::take(&mut begun)));
+            }
+        }
+        let blocks = part.chunks_exact(BLOCK);
+        begun.extend_from_slice(blocks.remainder());
+        sums.extend(blocks.map(sum));
+    }
+    if !begun.is_empty() {
+        begun.resize(BLOCK, 0);
+        sums.push(sum(&begun));
+    }
+    sums
+}
+
+/// Reads the pages from `first` on, which must have reached `generations`. Whatever is missing, damaged or older
+/// reads as [`UNKNOWN`]. A page of generation 0 describes only zeroes, whatever the file has.
+pub(super) async fn read(
+    file: Option<&Arc<dyn File>>,
+    salt: u64,
+    first: u64,
+    generations: &[u32],
+) -> io::Result<Vec<u32>> {
+    let bytes = bytes_of(first..first + generations.len() as u64);
+    let mut stored = None;
+    if let Some(file) = file.filter(|_| generations.iter().any(|it| *it > 0)) {
+        match Arc::clone(file).submit(Operation::Read(bytes)).await {
+            Err(error) if is_media_error(&error) => {}
+            found => stored = Some(found?),
+        }
+    }
+    let mut sums = vec![0; generations.len() * in_memory(PAGE_BLOCKS)];
+    for (index, sums) in sums.chunks_mut(SECTOR_SUMS).enumerate() {
+        let least = generations[index / 8];
+        let is_current = |sector: &&[u8]| {
+            let mut trailer = &sector[4 * SECTOR_SUMS..];
+            trailer.get_u32_le() >= least
+                && trailer.get_u32_le() == seal(sector, salt, 8 * first + index as u64)
+        };
+        let sector = stored.as_ref().map(|it| &it[index * SECTOR..][..SECTOR]);
+        match sector.filter(is_current) {
+            _ if least == 0 => {}
+            Some(sector) => {
+                for (sum, word) in sums.iter_mut().zip(sector.as_chunks().0) {
+                    *sum = u32::from_le_bytes(*word);
+                }
+            }
+            None => sums.fill(UNKNOWN),
+        }
+    }
+    Ok(sums)
+}
+
+/// Returns the write that stores `sums` in the pages from `first` on.
+pub(super) fn write(salt: u64, first: u64, generation: u32, sums: &[u32]) -> Operation {
+    let mut encoded = Buffer::new(sums.len() / SECTOR_SUMS * SECTOR);
+    let sectors = encoded.chunks_mut(SECTOR).zip(sums.chunks(SECTOR_SUMS));
+    for (number, (sector, sums)) in (8 * first..).zip(sectors) {
+        let mut rest = &mut *sector;
+        sums.iter().for_each(|sum| rest.put_u32_le(*sum));
+        rest.put_u32_le(generation);
+        let seal = seal(sector, salt, number);
+        (&mut sector[SECTOR - 4..]).put_u32_le(seal);
+    }
+    Operation::write(first * BLOCK_BYTES, encoded.freeze())
+}
+
+fn seal(sector: &[u8], salt: u64, number: u64) -> u32 {
+    crc(&sector[..SECTOR - 4]) ^ crc(&salt.wrapping_add(number).to_le_bytes())
+}
+
+fn bytes_of(pages: Range<u64>) -> Range<u64> {
+    pages.start * BLOCK_BYTES..pages.end * BLOCK_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checksums_depend_neither_on_how_data_is_cut_nor_on_zeroes_at_its_end() {
+        let data = Vec::from_iter((0..9000_u32).map(|at| (at % 251).to_le_bytes()[0]));
+        let cut = [&data[..512], &data[512..600], &data[600..], &[0; 99]];
+        assert_eq!(sums_of(cut), sums_of([&data[..]]));
+        assert_eq!(sums_of([&[0; 4608][..]]), [0, 0]);
+    }
+}

@@ -1,0 +1,390 @@
+//! The work beside guests' requests: settling, merging into the table, proving and repairing.
+//! Every function here blocks, unless it says otherwise.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+use tidewater_device::Buffer;
+
+use super::log::{Log, Settlement, SumsEntry, runs_of};
+use super::state::State;
+use super::sums::{SumsChange, blocks_of};
+use super::table::{self, sums_of};
+use super::{Checksums, TABLE_FILE};
+use crate::error::VolumeError;
+use crate::storage::{Access, Operation, block_on, expect_room, is_media_error, read_each_block};
+use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, in_memory};
+
+/// A region is closed once it has had no write for one or two periods of this many rounds. A shorter time would leave
+/// less unproven after a crash, and make more writes wait for a sync. The constants here are judgements.
+const REGION_ROUNDS: u64 = 8;
+/// One step of proving reads this many blocks, which are 1 MiB.
+const STEP_BLOCKS: u64 = 256;
+/// One entry of the log has at most this many changes.
+const ENTRY_CHANGES_MAX: usize = 4096;
+/// An idle disk keeps one part in this many of the pending checksums that a busy one may have.
+const IDLE_SHARE: usize = 64;
+
+/// How far the work has got.
+#[derive(Debug, Default)]
+pub(super) struct Upkeep {
+    rounds: u64,
+    /// The page at which the sweep goes on, and the block at which proving does.
+    merged_to: u64,
+    proven_to: u64,
+    is_closed: bool,
+}
+
+impl Checksums {
+    /// Whether [`Checksums::keep_up`] has anything to do. This never waits for I/O.
+    pub fn needs_upkeep(&self) -> bool {
+        let has_log = (self.log.try_lock()).is_some_and(|log| matches!(*log, Log::Open { .. }));
+        let state = self.state.lock();
+        !(has_log && state.unlogged.is_empty() && state.open.is_empty())
+            || state.damaged != state.confirmed
+            || state.sums.pending.len() > self.directory.limits().pending_sums / IDLE_SHARE
+    }
+
+    /// Does one round of upkeep. It stores the new checksums, closes idle blocks, and frees memory.
+    pub fn keep_up(&self) -> io::Result<()> {
+        let mut upkeep = self.lock_upkeep()?;
+        upkeep.rounds += 1;
+        let pending_max = self.directory.limits().pending_sums;
+        let mut state = self.state.lock();
+        if upkeep.rounds.is_multiple_of(REGION_ROUNDS) {
+            state.regions[1] = std::mem::take(&mut state.regions[0]);
+        }
+        let kept = pending_max
+            / if state.unlogged.is_empty() {
+                IDLE_SHARE
+            } else {
+                1
+            };
+        let must_merge = state.sums.pending.len() > kept;
+        // The log gets a generation before any page does, so that none is ever used twice.
+        state.generation += u32::from(must_merge);
+        drop(state);
+        self.settle(must_merge)?;
+        let compacted = self.compact();
+        if must_merge {
+            self.sweep(&mut upkeep, kept).inspect_err(|_| {
+                let mut state = self.state.lock();
+                if state.sums.pending.len() > 2 * pending_max {
+                    tracing::warn!("the checksums cannot be stored, and will be computed anew");
+                    state.change(SumsChange::Unproven(self.all_blocks()));
+                    state.sums.pending = Default::default();
+                }
+            })?;
+        }
+        compacted
+    }
+
+    /// Stores everything and closes every block. No file changes afterwards, even if this fails.
+    pub(crate) fn close(&self) -> io::Result<()> {
+        let Ok(mut upkeep) = self.lock_upkeep() else {
+            return Ok(());
+        };
+        upkeep.is_closed = true;
+        if !self.is_started() {
+            *self.log.lock() = Log::Closed;
+            return Ok(());
+        }
+        self.state.lock().regions = Default::default();
+        let stored = self.settle(false).and_then(|()| self.compact());
+        *self.log.lock() = Log::Closed;
+        self.state.lock().open = Default::default();
+        stored
+    }
+
+    fn lock_upkeep(&self) -> io::Result<MutexGuard<'_, Upkeep>> {
+        let upkeep = self.upkeep.lock();
+        Ok(Some(upkeep)
+            .filter(|it| !it.is_closed)
+            .ok_or(VolumeError::Closed)?)
+    }
+
+    /// Makes the list of damaged blocks durable. The caller holds no range.
+    pub(super) fn settle_damage(&self) -> io::Result<()> {
+        let settling = self.settling.lock();
+        let state = self.state.lock();
+        let is_stored = state.damaged == state.confirmed && state.confirming.is_empty();
+        drop((state, settling));
+        match is_stored {
+            true => Ok(()),
+            false => self.settle(true),
+        }
+    }
+
+    /// Syncs the image, logs the changes that this has made durable, and closes their blocks.
+    fn settle(&self, is_forced: bool) -> io::Result<()> {
+        let _settling = self.settling.lock();
+        let has_log = matches!(*self.log.lock(), Log::Open { .. });
+        let mut state = self.state.lock();
+        let was_open = state.close_idle_blocks();
+        let is_current =
+            was_open.is_none() && state.unlogged.is_empty() && state.damaged == state.confirmed;
+        if is_current && has_log && !is_forced {
+            return Ok(());
+        }
+        let (changes, damaged) = (std::mem::take(&mut state.unlogged), state.damaged.clone());
+        state.confirming.extend(&damaged);
+        drop((state, was_open));
+
+        // After an error the changes are not needed again. The image then never syncs, or the log is replaced.
+        self.image()?.sync_regardless()?;
+        let mut log = self.log.lock();
+        let settlement = Settlement {
+            damaged: damaged.clone(),
+            ..self.settlement(&self.state.lock())
+        };
+        log.append(
+            &*self.directory,
+            entries_of(changes).chain([SumsEntry::Settled(settlement)]),
+        )?;
+
+        let mut state = self.state.lock();
+        let is_new = |block: &u64| !state.confirmed.contains_key(block);
+        let found = BlockSet::from_iter(
+            damaged
+                .keys()
+                .copied()
+                .filter(is_new)
+                .map(BlockRange::single),
+        );
+        state.confirmed = damaged;
+        state.confirming.clear();
+        drop(state);
+        for run in found.iter() {
+            let (offset, blocks) = (run.start * BLOCK_BYTES, run.len());
+            tracing::error!(damaged_disk = %self.disk, offset, blocks, "the image fails its checksums");
+        }
+        Ok(())
+    }
+
+    fn settlement(&self, state: &State) -> Settlement {
+        Settlement {
+            table_salt: self.table_salt,
+            generation: state.generation,
+            open: runs_of(&state.open),
+            damaged: state.confirmed.clone(),
+        }
+    }
+
+    /// Writes a new log, if that is due. The caller holds `upkeep`, and has settled since it took that. So any
+    /// checksum in memory that is not true of the durable image belongs to an open block.
+    fn compact(&self) -> io::Result<()> {
+        let _settling = self.settling.lock();
+        let mut log = self.log.lock();
+        if !log.wants_snapshot(self.directory.limits().log_slack_bytes) {
+            return Ok(());
+        }
+        // A settling that has failed since then has closed blocks that are not durable.
+        self.image()?.check()?;
+        self.image()?.shut_out_older_versions()?;
+        let state = self.state.lock();
+        let generations = state.sums.generations.clone();
+        let bytes_max = 16 * (generations.len() + state.sums.pending.len()) as u64;
+        let unproven = runs_of(&state.sums.unproven)
+            .into_iter()
+            .map(SumsChange::Unproven);
+        let settlement = self.settlement(&state);
+        drop(state);
+        expect_room(&*self.directory, bytes_max)?;
+        let mut from = 0;
+        let pending = std::iter::from_fn(|| {
+            let change;
+            (change, from) = self.state.lock().sums.pending_from(from)?;
+            Some(SumsEntry::Changed(vec![change]))
+        });
+        let entries = entries_of([SumsChange::Merged {
+            first: 0,
+            generations,
+        }])
+        .chain(pending)
+        .chain(entries_of(unproven))
+        .chain([SumsEntry::Settled(settlement)]);
+        log.replace(&*self.directory, entries)
+    }
+
+    /// Merges pending checksums into the table until only `kept` are left. It writes no page twice.
+    fn sweep(&self, upkeep: &mut Upkeep, kept: usize) -> io::Result<()> {
+        let start = upkeep.merged_to;
+        for mut rest in [start..u64::MAX, 0..start] {
+            loop {
+                let state = self.state.lock();
+                let pages = state.sums.next_merge(rest.start);
+                let is_due =
+                    |pages: &Range<u64>| pages.start < rest.end && state.sums.pending.len() > kept;
+                let Some(pages) = pages.filter(is_due) else {
+                    break;
+                };
+                drop(state);
+                rest.start = pages.end.min(rest.end);
+                upkeep.merged_to = rest.start;
+                self.merge(pages.start..rest.start)?;
+            }
+        }
+        // A page that is lost all the same shows that by its generation.
+        self.table.get().map_or(Ok(()), |table| table.sync())
+    }
+
+    fn merge(&self, pages: Range<u64>) -> io::Result<()> {
+        let (first, blocks) = (pages.start, blocks_of(pages.clone()));
+        let generations = || {
+            let state = self.state.lock();
+            Vec::from_iter(pages.clone().map(|page| state.sums.generation(page)))
+        };
+        if generations().contains(&0) {
+            expect_room(&*self.directory, (pages.end - first) * BLOCK_BYTES)?;
+        }
+        let table = match self.table.get() {
+            Some(table) => table,
+            None => {
+                let table = self.directory.create(Path::new(TABLE_FILE))?;
+                self.directory.sync()?;
+                self.table.get_or_init(|| table)
+            }
+        };
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        block_on(range.granted());
+        let mut generations = generations();
+        let mut sums = block_on(table::read(
+            Some(table),
+            self.table_salt,
+            first,
+            &generations,
+        ))?;
+        let state = self.state.lock();
+        state.sums.overlay(blocks, &mut sums);
+        generations.fill(state.generation);
+        drop(state);
+        block_on(Arc::clone(table).submit(table::write(
+            self.table_salt,
+            first,
+            generations[0],
+            &sums,
+        )))?;
+        let mut state = self.state.lock();
+        state.sums.pending.remove(blocks);
+        state.change(SumsChange::Merged { first, generations });
+        Ok(())
+    }
+
+    /// Gives checksums to the next unproven blocks, which are taken as they are. Returns how many bytes it has read.
+    pub fn prove_some(&self) -> io::Result<u64> {
+        let mut upkeep = self.lock_upkeep()?;
+        let (state, end) = (self.state.lock(), self.all_blocks().end);
+        let next = |from: u64| state.sums.unproven.overlapping(from.min(end)..end).next();
+        let Some(run) = next(upkeep.proven_to).or_else(|| next(0)) else {
+            return Ok(0);
+        };
+        drop(state);
+        let run = BlockRange::new(run.start, run.end);
+        if let Some(hole) = self.hole_at(run)?.filter(|hole| hole.len() >= STEP_BLOCKS) {
+            let range = self.ranges.enqueue(hole.numbers(), Access::Read);
+            block_on(range.granted());
+            // A write that nobody waits for any more may still be on its way.
+            block_on(Arc::clone(&self.file).submit(Operation::Drain))?;
+            if let Some(hole) = self.hole_at(hole)? {
+                self.state.lock().change(SumsChange::Zeroed(hole));
+                upkeep.proven_to = hole.end;
+            }
+            return Ok(0);
+        }
+        let blocks = BlockRange::new(run.start, run.end.min(run.start + STEP_BLOCKS));
+        upkeep.proven_to = blocks.end;
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        block_on(range.granted());
+        let (first, sums) = (blocks.start, self.examine(blocks)?);
+        self.state
+            .lock()
+            .change(SumsChange::Written { first, sums });
+        Ok(blocks.len_bytes())
+    }
+
+    /// Returns the hole with which `blocks` begin, if any.
+    pub(super) fn hole_at(&self, blocks: BlockRange) -> io::Result<Option<BlockRange>> {
+        let data = self.file.seek_data(blocks.start * BLOCK_BYTES)?;
+        Ok(blocks.before(data.map_or(u64::MAX, |offset| offset / BLOCK_BYTES)))
+    }
+
+    /// Reads `blocks`, and brings [`Checksums::damaged_blocks`] up to date for them.
+    pub fn check(&self, blocks: BlockRange) -> io::Result<()> {
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        block_on(range.granted());
+        self.examine(blocks)?;
+        drop(range);
+        self.settle_damage()
+    }
+
+    /// Judges `blocks`, whose range is held, and returns the checksums that they should have.
+    fn examine(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
+        let (found, right) = match block_on(self.read_with_sums(blocks)) {
+            Ok((_, found, right)) => (found, right),
+            Err(error) if is_media_error(&error) => {
+                let mut data = vec![0; in_memory(blocks.len_bytes())];
+                let unreadable =
+                    read_each_block(&self.file, &mut data, blocks.start * BLOCK_BYTES)?;
+                let (mut found, mut right) =
+                    (sums_of([&data[..]]), block_on(self.look_up(blocks))?);
+                for (block, (found, right)) in
+                    blocks.numbers().zip(found.iter_mut().zip(&mut right))
+                {
+                    if unreadable.contains(&block) {
+                        // A block that cannot be read shows nothing, so what is known of it stays.
+                        let is_damaged = self.state.lock().damaged.contains_key(&block);
+                        *found = *right ^ u32::from(is_damaged);
+                    } else if *right == table::UNKNOWN {
+                        *right = *found;
+                    }
+                }
+                (found, right)
+            }
+            Err(error) => return Err(error),
+        };
+        self.judge(blocks, &found, &right);
+        Ok(right)
+    }
+
+    /// Puts `data` in the place of a damaged `block`, if it is what the block should hold. Returns whether it was.
+    ///
+    /// The data may come from any copy at any time, because the checksum decides. The disk's contents do not
+    /// change, so no log, replica or snapshot needs to hear of this. A crash leaves the block listed as damaged.
+    pub fn repair(&self, block: u64, data: Bytes) -> io::Result<bool> {
+        let _upkeep = self.lock_upkeep()?;
+        let blocks = BlockRange::single(block);
+        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
+        block_on(range.granted());
+        let damage = self.state.lock().damaged.get(&block).copied();
+        let Some(damage) = damage.filter(|_| data.len() as u64 == bytes.end - bytes.start) else {
+            return Ok(false);
+        };
+        let present = match damage.overwritten {
+            0 => Buffer::new(0),
+            _ => block_on(Arc::clone(&self.file).submit(Operation::Read(bytes.clone())))?,
+        };
+        if !damage.is_repaired_by(&data, &present) {
+            return Ok(false);
+        }
+        block_on(Arc::clone(&self.file).submit(Operation::write(bytes.start, data)))?;
+        // The drive has been wrong here before.
+        self.examine(blocks)?;
+        let is_repaired = !self.state.lock().damaged.contains_key(&block);
+        drop(range);
+        self.settle_damage().map(|()| is_repaired)
+    }
+}
+
+fn entries_of(changes: impl IntoIterator<Item = SumsChange>) -> impl Iterator<Item = SumsEntry> {
+    let mut changes = changes.into_iter();
+    std::iter::from_fn(move || {
+        let some = Vec::from_iter(changes.by_ref().take(ENTRY_CHANGES_MAX));
+        (!some.is_empty()).then_some(SumsEntry::Changed(some))
+    })
+}

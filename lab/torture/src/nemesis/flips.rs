@@ -1,0 +1,161 @@
+//! Flips bits in images, and holds every report of damage against those flips.
+//!
+//! Each flip strikes a disk of its own, whose contents are known. So it excuses nothing on the other disks.
+
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tidewater_rig::{MoveState, Role, StandbyState, wait_for, wait_until};
+
+use super::Nemesis;
+use crate::{
+    harness::{Aftermath, may_fail},
+    history::{FaultKind, RECOVERY},
+    nbd::{Client, Header, Verb, tls_config},
+};
+
+const DISK_BYTES: u32 = 1 << 20;
+/// What an agent logs when it finds a block that fails its checksum, and when it gives a block up.
+const MISMATCH: &str = "the image fails its checksums";
+const GIVEN_UP: &str = "passed on as lost";
+
+/// The copy in which a bit flips.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Victim {
+    LoneOwner,
+    Owner,
+    Standby,
+    Destination,
+}
+
+impl Nemesis<'_> {
+    /// Flips a bit in each kind of copy.
+    pub(super) fn flip_bits(&self, random: &mut Rng) -> Result<Aftermath> {
+        use Victim::{Destination, LoneOwner, Owner, Standby};
+        if let Err(error) = self.harness.cli.run(&["upgrade", "finish"]) {
+            return self.call_off(&error.into());
+        }
+        self.harness.stop_operators();
+        self.harness.await_stopped_operators();
+        for victim in [LoneOwner, Owner, Standby, Destination] {
+            let disk = format!("flipped-{:x}", random.u32(..));
+            // Operators may have left its hosts cordoned.
+            if let Err(error) = self.flip_in(&disk, victim, random) {
+                self.log(&format!("the flip in {victim:?} is called off: {error:#}"))?;
+            }
+            may_fail(self.harness.cli.disk_delete(&disk).map_err(Into::into));
+        }
+        Ok(self.aftermath(None))
+    }
+
+    fn flip_in(&self, disk: &str, victim: Victim, random: &mut Rng) -> Result<()> {
+        let cli = &self.harness.cli;
+        let mut hosts = Vec::from_iter(self.harness.hosts.keys().map(String::as_str));
+        random.shuffle(&mut hosts);
+        let (owner, other) = (hosts[0], hosts[1]);
+        cli.disk_create(disk, DISK_BYTES.into(), owner)?;
+        let mut data = vec![0; DISK_BYTES as usize];
+        random.fill(&mut data);
+        self.request(disk, owner, Verb::Write, &data)?;
+        let mut held = None;
+        if victim == Victim::Destination {
+            let id = cli.move_start(disk, &["--to", other, "--hold"])?.id;
+            held = Some(cli.wait_for_move(&id, MoveState::Ready)?.id);
+        } else if victim != Victim::LoneOwner {
+            cli.standby_add(disk, &["--to", other, "--sync"][..random.usize(2..=3)])?;
+            cli.wait_for_standby(disk, StandbyState::Current)?;
+        }
+
+        let is_owner = matches!(victim, Victim::LoneOwner | Victim::Owner);
+        let host = if is_owner { owner } else { other };
+        let view = cli.disk(disk)?;
+        ensure!(view.owner == owner, "the disk has been evacuated");
+        let path = &view.copy_on(host).context("the copy has gone")?.path;
+        let image = File::options().read(true).write(true).open(path)?;
+        let (at, mut byte) = (random.usize(..data.len()), [0]);
+        wait_until("the data to reach the image", RECOVERY, || {
+            image.read_exact_at(&mut byte, at as u64)?;
+            Ok(byte == [data[at]])
+        })?;
+        let start = self.harness.now();
+        (self.flipped.lock()).push((disk.to_owned(), at as u64 / 4096 * 4096));
+        image.write_all_at(&[data[at] ^ (1 << random.u8(..8))], at as u64)?;
+        image.sync_data()?;
+        let what = format!("byte {at} of {disk} in {victim:?}");
+        self.record(
+            FaultKind::FlippedBit,
+            self.cluster.node(host),
+            start,
+            None,
+            what.clone(),
+        );
+
+        // Either command may refuse a copy in which it has found damage.
+        if let Some(id) = held {
+            may_fail(cli.move_complete(&id, &["--wait"]).map_err(Into::into));
+            may_fail(cli.move_abort(&id).map_err(Into::into));
+        } else if victim == Victim::Standby {
+            may_fail(cli.standby_promote(disk).map_err(Into::into));
+        }
+        let read = || self.request(disk, owner, Verb::Read, &[]);
+        let has_sound_copy = matches!(victim, Victim::Owner | Victim::Standby);
+        match if has_sound_copy {
+            wait_for("a read", RECOVERY, read)
+        } else {
+            read()
+        } {
+            Ok(found) if found != data => self
+                .harness
+                .surprise(format!("a guest has read the flip of {what}")),
+            Err(error) if has_sound_copy => {
+                (self.harness).surprise(format!("the flip of {what} is not mended: {error:#}"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Writes or reads all of `disk` through `host`, and returns what was read.
+    fn request(&self, disk: &str, host: &str, verb: Verb, data: &[u8]) -> Result<Vec<u8>> {
+        let tls = (self.harness.issuer)(disk)?
+            .map(|it| tls_config(&it))
+            .transpose()?;
+        let (address, export) = (self.harness.hosts[host], format!("follow/{disk}"));
+        let mut client = Client::connect(address, &export, tls.as_ref(), Duration::from_secs(20))?;
+        let header = Header {
+            verb,
+            fua: !data.is_empty(),
+            cookie: 0,
+            offset: 0,
+            length: DISK_BYTES,
+        };
+        client.send(&header, data)?;
+        let (_, error) = client.receive()?;
+        ensure!(error == 0, "the guest gets error {error}");
+        let mut found = vec![0; DISK_BYTES as usize - data.len()];
+        client.receive_data(&mut found)?;
+        Ok(found)
+    }
+
+    /// Records a surprise for each block that an agent has called damaged or lost, although no bit was flipped in it.
+    pub(crate) fn check_reports_of_damage(&self) -> Result<()> {
+        let flipped = self.flipped.lock();
+        let is_true = |line: &str| {
+            (flipped.iter())
+                .any(|(disk, at)| line.ends_with(&format!("={disk} offset={at} blocks=1")))
+        };
+        for agent in self.cluster.with_role(Role::Agent) {
+            let log = agent.log()?;
+            let is_false =
+                |it: &&str| it.contains(GIVEN_UP) || (it.contains(MISMATCH) && !is_true(it));
+            if let Some(line) = log.lines().find(is_false) {
+                (self.harness).surprise(format!(
+                    "{} has reported damage falsely: {line}",
+                    agent.name()
+                ));
+            }
+        }
+        Ok(())
+    }
+}
