@@ -366,6 +366,7 @@ fn a_check_finds_damage_and_only_the_right_data_repairs_it() {
             image.punch(host.bytes(block)).unwrap();
             let extents = host.volume.extents(host.bytes(block)).unwrap();
             assert!(extents.iter().all(|extent| !extent.hole));
+            assert!(host.read(block).is_err());
         }
         assert_eq!(host.sums().damaged_blocks(), [block]);
         assert!(!host.sums().repair(block, stale.into()).unwrap());

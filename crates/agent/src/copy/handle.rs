@@ -77,7 +77,7 @@ pub(crate) struct LocalCopy {
     pub(super) verifications: watch::Sender<usize>,
     /// Notified when the image may have come to lack blocks.
     pub(super) provisioning_due: tokio::sync::Notify,
-    /// Held while damaged blocks are fetched from the standby.
+    /// Held while damaged blocks are fetched for a guest.
     pub(super) repairing: tokio::sync::Mutex<()>,
     pub migrating: Migrating,
     pub probation: Probation,
@@ -356,8 +356,7 @@ impl LocalCopy {
             let read =
                 (self.volume).execute_with(staging, requester, request.clone(), &mut hung_up);
             let reply = read.await;
-            // Another reader may have repaired the block by now.
-            if !(matches!(reply, Err(Error::Io(_))) && sums.has_ever_failed())
+            if !matches!(reply, Err(Error::Io(_)))
                 || !Box::pin(self.repair_for_guest(sums, blocks)).await
             {
                 return reply;

@@ -43,8 +43,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const OVERRULED_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an owner reads before it tells the operator why its disk is down. It is a judgement.
 const SLOW_AFTER: Duration = Duration::from_secs(5);
-/// How much old data a standby saves for an owner that reads from it while its stream goes on. It is a judgement.
-const LENT_BYTES_MAX: u64 = 64 << 20;
 
 /// On an owner that `record` has approved: takes back what the standby has of its interrupted writes.
 ///
@@ -278,16 +276,13 @@ async fn fetch_spans(
     Ok(left)
 }
 
-/// On a standby: serves the newest recovery point to the disk's owner, as NBD. That owner takes its last writes back,
-/// or repairs a damaged block.
+/// On a standby: serves the newest recovery point to the disk's owner, as NBD. Nothing is saved for the
+/// reader, because that owner sends no stream until it has finished.
 pub(crate) async fn lend_writes(
     copy: Arc<LocalCopy>,
     mut connection: Connection,
 ) -> io::Result<()> {
-    let opened = on_blocking_thread(&copy.volume, |volume| {
-        volume.replica().open_snapshot(LENT_BYTES_MAX)
-    })
-    .await;
+    let opened = on_blocking_thread(&copy.volume, |volume| volume.replica().open_snapshot(0)).await;
     match opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point")) {
         Ok(Some(snapshot)) => lend(copy, connection, snapshot, None).await,
         _ => send_response(&mut connection, &PeerResponse::NoPoint).await,

@@ -24,6 +24,7 @@ mod inbound;
 mod interrupted;
 mod limiter;
 mod limping;
+mod mending;
 mod missing_writes;
 mod notes;
 mod open_backups;
@@ -45,6 +46,7 @@ pub(crate) use backups::{BackupError, begin_backup, export_for_owner, take_chang
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use interrupted::{lend_tail, lend_writes};
+pub(crate) use mending::lend_blocks;
 pub(crate) use missing_writes::lend_image;
 pub(crate) use open_backups::OpenBackup;
 pub(crate) use rebuild::lend_point;

@@ -172,6 +172,13 @@ pub enum PeerRequest {
         /// The stamps at its end.
         stamps: Stamps,
     },
+    /// An owner wants another copy's version of some blocks that fail their checksums.
+    DamagedBlocks {
+        /// The owner's copy.
+        from: CopyId,
+        /// The numbers of the blocks.
+        blocks: Vec<u64>,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -282,6 +289,8 @@ pub enum PeerResponse {
     MirrorOnProbation(Duration),
     /// The copy's latest epoch, and the caller's stamp, unless that cannot be told.
     Stamp(Option<(Epoch, Stamp)>),
+    /// The data of each of the first blocks that were asked for. It is empty if the copy cannot read it.
+    Blocks(Vec<Vec<u8>>),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -506,6 +515,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | Reach(_)
         | Probe(_)
         | TryDrive { .. }
+        | DamagedBlocks { .. }
         | Verdict { .. }
         | PeerRequest::Stamp { .. }
         | InheritStamps { .. }

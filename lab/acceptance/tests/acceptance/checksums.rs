@@ -103,3 +103,15 @@ fn a_standby_that_finds_a_damaged_block_gets_it_from_its_owner() -> Result<()> {
         })
     })
 }
+
+#[test]
+fn an_owner_gets_a_damaged_block_from_the_copy_that_it_has_left() -> Result<()> {
+    run_scenario(hosts_in_memory()?, |cluster| {
+        let guest = filled_disk(cluster)?;
+        cluster.move_to("db", "cedar")?;
+        damage(cluster, "cedar")?;
+        let found = wait_for("a read", TIMEOUT, || guest.read(OFFSET, 4096))?;
+        ensure!(found == [1; 4096][..] && is_sound(cluster, "cedar")?);
+        Ok(())
+    })
+}

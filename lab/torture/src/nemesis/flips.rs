@@ -99,7 +99,7 @@ impl Nemesis<'_> {
             may_fail(cli.standby_promote(disk).map_err(Into::into));
         }
         let read = || self.request(disk, owner, Verb::Read, &[]);
-        let has_sound_copy = matches!(victim, Victim::Owner | Victim::Standby);
+        let has_sound_copy = victim != Victim::LoneOwner;
         match if has_sound_copy {
             wait_for("a read", RECOVERY, read)
         } else {

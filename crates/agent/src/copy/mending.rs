@@ -1,0 +1,185 @@
+//! Repairs an owner's damaged blocks from any other copy of its disk.
+//!
+//! The block's checksum decides which data is right, so it does not matter how old that copy is. A replica's blocks are
+//! repaired by its stream instead, like its bad sectors.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_ownership::{CopyLocation, Epoch};
+use tidewater_volume::{
+    BLOCK_BYTES, BlockRange, BlockSet, Checksums, Volume, block_count, unblock,
+};
+use tokio::time::{sleep, timeout};
+
+use super::handle::LocalCopy;
+use super::point_reader::ReadError;
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
+
+/// The pause between two tries at the same blocks doubles within these bounds. The constants here are judgements.
+const PAUSE_MIN: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// How long a guest's read waits for a repair. It is well below the 30 s after which Linux calls a disk hung.
+const GUEST_PATIENCE: Duration = Duration::from_secs(10);
+/// The pause before a replica is asked again for a guest. It may have been behind, or restarting.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// This many blocks fit in one response.
+const LENT_BLOCKS_MAX: usize = 12;
+
+/// Runs `work` on a thread that may block.
+pub(super) async fn run<T: Send + 'static>(
+    sums: &Arc<Checksums>,
+    work: impl FnOnce(&Checksums) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sums, span) = (Arc::clone(sums), tracing::Span::current());
+    unblock(move || span.in_scope(|| work(&sums))).await
+}
+
+/// Repairs what a scrub, a move or a backup has found.
+pub(super) async fn keep_mended(copy: &LocalCopy, sums: &Arc<Checksums>) {
+    let (mut tried, mut tried_at) = (Vec::new(), Instant::now());
+    let mut pause = PAUSE_MIN;
+    loop {
+        sleep(PAUSE_MIN).await;
+        let damaged = sums.damaged_blocks();
+        if damaged.is_empty() || (damaged == tried && tried_at.elapsed() < pause) {
+            continue;
+        }
+        pause = if damaged == tried {
+            PAUSE_MAX.min(2 * pause)
+        } else {
+            PAUSE_MIN
+        };
+        if let Err(error) = run(sums, forget_passing_damage).await {
+            tracing::debug!(%error, "cannot read the damaged blocks again");
+        }
+        fetch(copy, sums, BlockRange::new(0, u64::MAX)).await;
+        list_as_unreadable(copy, sums).await;
+        (tried, tried_at) = (damaged, Instant::now());
+    }
+}
+
+/// Has the damaged blocks treated as bad sectors, also those that only a write has met, and ends that for repaired ones.
+async fn list_as_unreadable(copy: &LocalCopy, sums: &Checksums) {
+    let damaged = BlockSet::from_iter(sums.damaged_blocks().into_iter().map(BlockRange::single));
+    let volume = Arc::clone(&copy.volume);
+    unblock(move || {
+        volume.unreadable().note(BlockRange::default(), &damaged);
+        volume.unreadable().retry(volume.image());
+    })
+    .await;
+}
+
+/// Reads the damaged blocks again, up to the first that is still wrong.
+fn forget_passing_damage(sums: &Checksums) -> io::Result<()> {
+    for block in sums.damaged_blocks().into_iter().map(BlockRange::single) {
+        sums.check(block)?;
+        if !damaged_in(sums, block).is_empty() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn damaged_in(sums: &Checksums, blocks: BlockRange) -> Vec<u64> {
+    let mut damaged = sums.damaged_blocks();
+    damaged.retain(|block| blocks.contains(*block));
+    damaged
+}
+
+/// On an owner: asks every other copy once for the damaged ones among `blocks`. Returns whether a replica may yet get them.
+async fn fetch(copy: &LocalCopy, sums: &Arc<Checksums>, blocks: BlockRange) -> bool {
+    let record = copy.record_cache.record();
+    let Some(record) = record.filter(|_| copy.volume.gate().is_open()) else {
+        return false;
+    };
+    let others = record.copies().filter(|(at, _)| at.copy != copy.id());
+    let mut asked =
+        FuturesUnordered::from_iter(others.map(|(at, _)| fetch_from(copy, sums, at, blocks)));
+    while !damaged_in(sums, blocks).is_empty()
+        && let Some(result) = asked.next().await
+    {
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot repair the image from another copy");
+        }
+    }
+    let may_get_them = |at: &CopyLocation| {
+        let lacking = copy
+            .mirror(at.copy)
+            .map_or(Vec::new(), |it| it.peers_unreadable());
+        lacking.iter().all(|run| run.overlap(blocks).is_none())
+    };
+    record.replicas().any(may_get_them)
+}
+
+async fn fetch_from(
+    copy: &LocalCopy,
+    sums: &Arc<Checksums>,
+    other: &CopyLocation,
+    blocks: BlockRange,
+) -> Result<(), ReadError> {
+    for wanted in damaged_in(sums, blocks).chunks(LENT_BLOCKS_MAX) {
+        let (from, blocks) = (copy.id(), wanted.to_vec());
+        let hello = copy.hello(other, PeerRequest::DamagedBlocks { from, blocks });
+        let (_, PeerResponse::Blocks(found)) = dial(&copy.context, other, &hello).await? else {
+            return Err(ReadError::UnexpectedResponse);
+        };
+        for (&block, data) in wanted.iter().zip(found) {
+            if run(sums, move |sums| sums.repair(block, data.into())).await? {
+                let offset = block * BLOCK_BYTES;
+                tracing::warn!(parent: copy.span(), offset, from = %other.host, "repaired a damaged block");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns what `volume` holds in each of `blocks`, or nothing where it cannot read that. It blocks.
+pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
+    // A standby's image may lack its newest recovery point.
+    let snapshot =
+        match volume.epochs().won == Epoch::UNINITIALIZED && volume.replica().point().is_some() {
+            true => volume.replica().open_snapshot(u64::MAX).ok().flatten(),
+            false => None,
+        };
+    let size_bytes = (snapshot.as_ref()).map_or(volume.size_bytes(), |it| it.size_bytes());
+    let read = |&block: &u64| {
+        (block < block_count(size_bytes) && !volume.is_image_given_back()).then_some(())?;
+        let bytes = BlockRange::single(block).to_bytes(size_bytes);
+        match &snapshot {
+            Some(snapshot) => snapshot.read_with_marks(bytes).ok(),
+            None => volume.image().read(bytes).ok(),
+        }
+    };
+    Vec::from_iter((blocks.iter().take(LENT_BLOCKS_MAX)).map(|it| read(it).unwrap_or_default()))
+}
+
+impl LocalCopy {
+    /// Follows a guest's read of `blocks` that has failed. Returns whether they are worth reading again.
+    pub(super) async fn repair_for_guest(&self, sums: &Arc<Checksums>, blocks: BlockRange) -> bool {
+        // The list of damaged blocks cannot tell, because another reader may have had them repaired by now.
+        if !sums.has_ever_failed() {
+            return false;
+        }
+        let is_sound = || damaged_in(sums, blocks).is_empty();
+        let repair = async {
+            while !is_sound() {
+                let turn = self.repairing.lock().await;
+                let has_hope = fetch(self, sums, blocks).await;
+                drop(turn);
+                if is_sound() {
+                    return list_as_unreadable(self, sums).await;
+                } else if !has_hope {
+                    return;
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(GUEST_PATIENCE, repair).await.ok();
+        // A read that meets a closed gate is passed on to the next owner.
+        is_sound() || !self.volume.gate().is_open()
+    }
+}
