@@ -23,7 +23,9 @@ from cluster import (
 for name in 'ash', 'birch', 'cedar': agent(name, size='200M')
 start(); create('db', 'ash', 60); create('tenant', 'ash', 170, 0); stale = image('db')
 tw('move start db --to birch --wait'); protect('db', 'cedar')
-with open(image('db'), 'r+b') as file: file.seek(30 * MIB); file.write(b'rot' * 100)
+with open(image('db'), 'r+b', buffering=0) as file:  # The block keeps its CRC-32C, so only a comparison finds this.
+    old = os.pread(file.fileno(), 5, 30 * MIB)
+    os.pwrite(file.fileno(), bytes(a ^ b for a, b in zip(old, bytes.fromhex('0103836bf2'), strict=True)), 30 * MIB)
 if run('disk verify db').returncode != 1: cannot('no difference was found')
 if not IS_CONTROL: tw('standby remove db')
 guest = connect('tenant')

@@ -5,7 +5,7 @@ from operator_rig import *
 begin('ash', 'birch', 'cedar', flags=['--keep-stale', '3s', '--keep-abandoned', '3s'])
 tw('disk create db --size 4M --host ash'); backup = back_up()
 good = os.urandom(4 << 20); put('db', good); protect('db', 'birch'); put('db', good[:4096]); time.sleep(2)
-with open(image('ash'), 'r+b') as f: f.seek(2 << 20); f.write(b'x' * 4096); f.flush(); os.fsync(f.fileno())
+damage_unnoticed(image('ash'), 2 << 20)
 assert run('disk verify db').returncode == 1
 time.sleep(2); kill('birch'); restore(backup); start_controller(); hosts_up('ash', 'cedar'); time.sleep(6)
 if show()['waiting']: print('waiving'); tw('host waive birch')

@@ -5,7 +5,7 @@ With `control`, the standby is asynchronous."""
 from operator_rig import *
 begin('ash', 'birch')
 tw('disk create db --size 4M --host ash'); put('db', b'\1' * (4 << 20)); protect('db', 'birch', '' if CONTROL else '--sync'); time.sleep(2)
-with open(image('ash'), 'r+b') as f: f.seek(2 << 20); f.write(b'x' * 4096); f.flush(); os.fsync(f.fileno())
+damage_unnoticed(image('ash'), 2 << 20)
 assert run('disk verify db').returncode == 1
 kill('ash'); assert until(lambda: 'host_down' in alerts(), 30)
 assert run('standby promote db').returncode == 1

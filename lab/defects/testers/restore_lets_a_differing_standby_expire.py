@@ -7,7 +7,7 @@ from operator_rig import *
 begin('ash', 'birch', flags=['--keep-stale', '3s', '--keep-abandoned', '3s'])
 tw('disk create db --size 4M --host ash'); backup = back_up()
 good = os.urandom(4 << 20); put('db', good); protect('db', 'birch', '--sync'); put('db', good[:4096]); time.sleep(2)
-with open(image('ash'), 'r+b') as f: f.seek(2 << 20); f.write(b'x' * 4096); f.flush(); os.fsync(f.fileno())
+damage_unnoticed(image('ash'), 2 << 20)
 assert run('disk verify db').returncode == 1 and until(lambda: 'copy_differs' in alerts(), 10)
 if CONTROL: tw('standby remove db')
 time.sleep(2); restore(None if 'empty' in sys.argv else backup); start_controller(); hosts_up('ash', 'birch')
