@@ -15,6 +15,8 @@ use crate::{
     nbd::{Client, Header, Verb, tls_config},
 };
 
+/// The cluster's first version with checksums.
+const FIRST_VERSION: u64 = 11;
 const DISK_BYTES: u32 = 1 << 20;
 /// What an agent logs when it finds a block that fails its checksum, and when it gives a block up.
 const MISMATCH: &str = "the image fails its checksums";
@@ -33,8 +35,8 @@ impl Nemesis<'_> {
     /// Flips a bit in each kind of copy.
     pub(super) fn flip_bits(&self, random: &mut Rng) -> Result<Aftermath> {
         use Victim::{Destination, LoneOwner, Owner, Standby};
-        if let Err(error) = self.harness.cli.run(&["upgrade", "finish"]) {
-            return self.call_off(&error.into());
+        if let Err(error) = self.finish_upgrade() {
+            return self.call_off(&error);
         }
         self.harness.stop_operators();
         self.harness.await_stopped_operators();
@@ -47,6 +49,23 @@ impl Nemesis<'_> {
             may_fail(self.harness.cli.disk_delete(&disk).map_err(Into::into));
         }
         Ok(self.aftermath(None))
+    }
+
+    /// Fails unless every agent keeps checksums afterwards.
+    fn finish_upgrade(&self) -> Result<()> {
+        let version = |verb| -> Result<_> {
+            let status: serde_json::Value = self.harness.cli.json(&["upgrade", verb])?;
+            Ok(status["cluster_version"].as_u64())
+        };
+        if version("status")? < Some(FIRST_VERSION) {
+            ensure!(
+                version("finish")? >= Some(FIRST_VERSION),
+                "no daemon has been upgraded"
+            );
+            // The agents learn of it with their next reports.
+            crate::harness::sleep_ms(5000);
+        }
+        Ok(())
     }
 
     fn flip_in(&self, disk: &str, victim: Victim, random: &mut Rng) -> Result<()> {
