@@ -1,6 +1,6 @@
 # A checksum for each block
 
-Date: 2027-01-08. Status: half built, and not in the product. The code is at 9c3ea84d, behind an agent's flag `--checksums`. It raised the file format even without that flag, and [much remains](#what-remains).
+Date: 2027-01-09. Status: built, and on after `upgrade finish`. It has yet to pass [its campaign and a tester](#what-remains). The first attempt is at 9c3ea84d, behind a flag.
 
 ## The problem
 
@@ -29,7 +29,10 @@ and a mismatch takes the paths that bad sectors already had. The header of that 
 | What if the checksums are damaged, or cannot be stored? | They are computed anew. A log that refuses a write is removed, and memory goes on checking. | Failing the guest's write would break the promise that an overwrite needs no space. |
 | What does a write of 512 bytes do? | It reads and checks its block first. A damaged block stays so until all its sectors have been written. | Taking the block's new checksum as it is would hide the damage. |
 | Which data may repair a block? | Any that has its checksum, and agrees with the sectors written since. So the standby's lag does not matter. | Comparing positions would refuse nearly every async standby. |
-| How does the data travel? | An owner reads its standby's recovery point, as it does after a power cut. A replica lists the blocks in its next hello, as it does its tail. | New messages need protocol 11, which could not run beside version 9. |
+| How does the data travel? | An owner asks every other copy for the block, stale ones too. A replica's damage is [mended like its bad sectors](lost-blocks.md). | At first only the standby's recovery point was read. A move back onto the only sound copy then never ended, and neither did a resync. |
+| How do they begin under a running guest? | The layer is always in place, and passes requests through until the cluster has version 11. A write before that makes the whole image unproven. | Opening the copy anew would pause its guest. |
+| What keeps 805ffc35 from writing without them? | The copy's `state` gets format 6 before the first log. Every other file keeps format 5. | Raising the format at once would keep a host from going back. |
+| Is a bad sector listed as damage? | No. It has its own list. | See below. |
 | What about files that were copied or put back? | Their checksums are computed anew. | They may each be from another moment. |
 
 ## What went wrong on the way
@@ -39,8 +42,21 @@ and a mismatch takes the paths that bad sectors already had. The header of that 
   of the old version, which a lagging standby has. Reading the code found that. The first test for it let the mutant `repair-undoes-a-sector` live, because a tracker's first flush is never replayed.
 - **A drain held the whole image while it waited for the file's own drain,** which hung the simulation.
 - **An idle standby never asked for its damaged block.** It looked only at pings and checkpoints, and an idle stream may carry neither. The first run of its test passed by luck.
+- **A read that failed for a while could become a lasting false report.** A bad sector was listed with its checksum. A partial write, or one that failed but landed, left that checksum in force. Reading the code found that.
+  So an owner's bad sector is no longer repaired from its standby.
+- **The checksums of an edited image were removed only after the evidence of the edit.** A crash in between would have kept them.
 
 ## The figures
+
+Against 805ffc35, this is the agent's CPU time for one request over NBD to a lone disk of 256 MiB, in µs. Both are optimized debug builds, in three alternating runs on an overloaded machine, where rates would mean nothing.
+
+| request | 805ffc35 | with checksums | ratio of the medians |
+| --- | --- | --- | --- |
+| write of 1 MiB | 503, 498, 513 | 757, 723, 757 | 1.5 |
+| write of 4 KiB | 19.8, 19.7, 23.3 | 29.0, 34.5, 37.3 | 1.7 |
+| read of 4 KiB | 17.0, 18.8, 18.3 | 26.0, 28.3, 30.2 | 1.5 |
+
+That includes every other change since that release. A clone that shares its template's blocks now also reads them all. The other figures here are from 9c3ea84d.
 
 These are three alternating runs of one release build without and with `TIDEWATER_CHECKSUMS=true`, on a virtual machine with 32 cores, in requests a second. No check of the data failed, and the last run with checksums was disturbed.
 The commands were `serving --guests vhost --size-gib 1 --seconds 1`, whose random requests are skewed, and `mirroring --seconds 2` for the last row. Runs this short hardly meet the upkeep, and a disk of 1 GiB has all its checksums in memory.
@@ -85,10 +101,33 @@ Torture's usual mix passed one run of 200 s with checksums, with 98 faults, 12 p
 
 ## What was tested
 
-- `lab/simulation/tests/checksums.rs` raised no false report in 8,668 power cuts, and catches four mutants. No existing test was changed or replaced.
-- With checksums, the acceptance tests of moves, returns and standbys pass. So did those of restarts, resizing and reverted images, and the run of torture, before `pending.rs` was written.
-  One test of scrubbing and eight of verifying failed before that run was stopped. They seem to rely on damage staying in a standby, but their messages were not read.
-- Without checksums, the tests of `volume`, `mirror`, `agent` and the simulation pass, as do the acceptance tests of upgrades. No cluster has mixed this build with one of file format 5, or agents with and without the flag.
+Torture now fails on any report of a damaged or lost block that it has not flipped. There was none in these 1,335 faults, on three successive builds. Clock jumps count among them.
+
+| mix | faults | result |
+| --- | --- | --- |
+| usual | 239 | passed |
+| usual, with second drives and crash points | 360 | passed |
+| rollbacks | 220 | passed |
+| vms | 90 | passed |
+| caches | 84 | passed |
+| flips | 43, of which 20 flips | passed |
+| flips, from 805ffc35 through `upgrade finish` | 171, of which 50 flips | passed |
+| the same, earlier | 72, of which 23 flips | Failed, because the rig flipped 11 bits before the upgrade was finished. All 11 were read, and none of the 12 later ones. |
+| flips, with TLS | 56, of which 24 flips | **Failed:** one disk recovered after 32.8 s instead of 30. |
+
+In the last run the machine's load was above 150 on 32 cores. That disk answered requests in every second, but overlapping writes to parts of blocks queued for up to 7 s. Each of those now reads its block first, so the checksums may share the blame.
+
+- The 15 tests in `lab/simulation/tests/checksums.rs` pass, as do `damaged_block_is_served.py` and `damage_replaces_a_sound_copy.py`. The four mutants still apply, but were not run again.
+- These acceptance tests passed: checksums, verifying, scrubbing, upgrades, versions, backups, templates, imports, conversions, common points, returns, restarts, resizing, commits, and those of reverted images and of full, failing, hung and emptied drives.
+  `a_recovery_stops_short_of_filling_its_host` failed, at a refusal by the controller that has nothing to do with checksums.
+- 35 older stories about damage, failed syncs and restored files were played. Five needed the changes below, and then passed.
+
+### The tests that changed
+
+The nine tests of verifying and scrubbing that had failed change a byte of an image, and expect the copies to stay different. The damage is now mended at once. Their subject remains, since damage can be older than its checksum.
+So they now XOR five bytes into the block that leave its CRC as it is, and no assertion has changed. The same goes for two tests of backup chains and four stories. Nobody else has checked that yet.
+
+`failed_sync_of_another_file_hides_lost_writes.py` writes to its neighbour once beforehand, because opening a region flushed the cache that it needs filled.
 
 ## What they do for the known defects
 
@@ -103,20 +142,27 @@ Torture's usual mix passed one run of 200 s with checksums, with 98 faults, 12 p
 
 - **Damage that nothing has read before a crash finds its block open.** With a replica, that concerns the last 2 s of writes. On a lone disk or during a first pass it concerns every region that was written in the last 32 s,
   which may be the whole disk. A region has 16 MiB, or a 256th of the disk. A kill counts as a power cut here, although shared memory could make it exact.
-- **Damage from before the checksums were last computed.** That happens after an import, a change of drive, a restore of the files, a start without `--checksums`, and any damage to `sums.log`.
+- **Damage from before the checksums were last computed.** That happens after the upgrade, an import, a change of drive, a restore or a `chown` of the files, and any damage to `sums.log`.
+- **Damage to an image that is still in place,** which has no checksums.
 - **Damage on the way.** Each copy computes its own checksums as it writes its image. The logs have theirs, but the stream, the spill and the old blocks of snapshots and pins have none.
-- **Data that the file system has turned into a hole** fails a read, a move and a scrub. But until one of those has met it, a backup, a template or an outrun stream copies it as zeroes.
 
 One pair of faults can still raise a false report: the drive loses or damages the last record of `sums.log`, and the power fails before the next.
 
 ## What remains
 
-1. **A bad block cannot travel,** so a disk that has one with no good copy cannot move. That, and checksums on the wire, need protocol 11. So do a disk's opting out, progress in `disk show`, the event, the count for each drive, and repair from a move's
-   destination or a stale copy. Until then the switch stays off.
-2. A block that was written in part while it was damaged is repaired only if the damage lay in other sectors. Otherwise its standby must be promoted.
-3. An old copy is still dropped without its successor having been read back. Handovers from standbys and returns still compare everything first.
-4. The samples and the sampled last write stay, because disks without checksums need them.
-5. Torture has no silent faults. The simulation's histories run with checksums, but then without steps in the middle of an operation, and its failovers do not.
-6. The scrub keeps no place across restarts, and has no flags. No test runs the agent's loop for it.
-7. A standby that has repaired itself keeps `copy_differs` until the next verification. The failures of the tests of scrubbing and verifying must be understood before checksums become the default.
-8. The missed targets above.
+Before this is released:
+
+1. A campaign of 2,000 faults on one build and a quiet machine, with the outside check. The mixes `failovers` and `rollouts` have not run to their end. The late recovery above must be ruled out.
+2. A new tester must try to cause a false report. Files that are put back from a backup in ways that leave no evidence are the likeliest way.
+3. The whole suite and all stories. Those that write to an image behind its agent may need the same change as above. The tests of hypervisors, of the agent and of the other simulations have not run.
+4. `lab/formats/golden` needs `files-6`, with a copy that has checksums, and protocol 11 needs `DamagedBlocks`.
+5. The rates against 805ffc35, on a quiet machine.
+
+Known limits:
+
+- A block that was written in part while it was damaged is repaired only if the damage lay in other sectors. Otherwise its standby must be promoted.
+- Torture flips bits only in small idle disks, and never at the time of another fault.
+- Nothing reads a lone disk in the background, so its damage is found only when something needs the block.
+- A standby that has been mended keeps `copy_differs` until the next verification.
+- A CRC does not stop a hostile host that has a copy of the disk from forging a repair.
+- The simulation's histories run with checksums, but then without steps in the middle of an operation, and its failovers do not.

@@ -7,7 +7,7 @@ Date: 2027-01-09. Status: in force.
 | option | verdict |
 | --- | --- |
 | A list of lost blocks beside the image | It must change atomically with the image. So the owner's log, the standby's log, the spill, each pin and each snapshot would need a new kind of record, and a power cut between a write and the list gives either a false error or wrong data. |
-| A wrong checksum for the block | Images have none yet. They would also be computed anew after a crash or a copy of the files, which turns the block into data. |
+| A wrong checksum for the block | Checksums are computed anew after a crash or a copy of the files, which turns the block into data. |
 | **A mark in place of the sector** | Chosen. Everything between two images carries it as data, a write of 512 bytes ends it, and no file changes its format. |
 
 A mark has the disk's id and its own offset. Without the id, a file full of marks for guessed offsets could make a guest's own disk fail. With it, an import of an `image.raw` as another disk serves the mark's text, as does any program that reads that file.
@@ -27,5 +27,5 @@ Each read compares eight bytes of every sector, and so does each write to a repl
 ## What remains
 
 - A destination that has an older version of the block refuses the mark, so that move must be aborted and begun again.
-- An owner is not mended from its standby. The standby must be promoted.
+- An owner's bad sector is not mended from its standby. The standby must be promoted.
 - A clone of a disk with a lost block fails as a whole.

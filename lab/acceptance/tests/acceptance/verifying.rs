@@ -30,6 +30,11 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
 /// comparison finds it, as it must find damage that is older than the checksums.
 pub(crate) const HIDDEN_FLIP: [u8; 5] = [1, 0x03, 0x83, 0x6b, 0xf2];
 
+/// Returns the first bytes of `data`, with [`HIDDEN_FLIP`] XORed into them.
+pub(crate) fn with_hidden_flip(data: &[u8]) -> [u8; 5] {
+    std::array::from_fn(|at| data[at] ^ HIDDEN_FLIP[at])
+}
+
 /// Changes some zeroes of the image on `host` that no guest writes, and returns the image.
 pub(crate) fn damage(cluster: &Cluster, host: &str) -> Result<File> {
     let path = cluster.image("db", host)?;

@@ -300,7 +300,7 @@ fn a_chain_that_was_read_from_a_damaged_standby_is_right_again_after_the_repair(
         let image = fs::File::options()
             .write(true)
             .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&[!disk.content()[0]], 0)?;
+        image.write_all_at(&crate::verifying::with_hidden_flip(&disk.content()), 0)?;
         image.sync_all()?;
         chain.take(&["db"])?;
         let open = disk.begin("--name open")?;
@@ -324,7 +324,7 @@ fn a_restored_registry_does_not_trust_a_backup_that_was_read_from_a_damaged_stan
         let image = fs::File::options()
             .write(true)
             .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&[!disk.content()[0]], 0)?;
+        image.write_all_at(&crate::verifying::with_hidden_flip(&disk.content()), 0)?;
         image.sync_all()?;
         chain.take(&["db"])?;
         let backup = cluster.sandbox().path("registry.json");
