@@ -10,12 +10,13 @@ use super::handle::LocalCopy;
 
 impl LocalCopy {
     /// Lets the other standbys of the VM find this copy, if `record` makes it one of them. A copy that no
-    /// longer needs a common point releases its pins, whose undo files would otherwise keep growing.
+    /// longer needs a common point releases its pins, whose undo files would otherwise keep growing. A provisional
+    /// record may only have forgotten that need, and nothing is written under it.
     pub(super) fn reconcile_common_point(&self, record: &DiskRecord) {
         let is_member =
             record.needs_common_point() && record.role(self.id()) == Some(Role::Standby);
         (self.context.common_points).list_standby(&self.volume, is_member);
-        if !record.needs_common_point() {
+        if !record.needs_common_point() && record.provisional.is_none() {
             self.release_pins();
         }
     }

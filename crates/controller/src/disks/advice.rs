@@ -104,9 +104,11 @@ pub(crate) fn why_start_tears(
     record: &DiskRecord,
     host: &HostName,
 ) -> Option<String> {
-    let vm = record.vm.as_ref().filter(|_| record.needs_common_point())?;
-    let tears =
-        record.standby_locations().any(|at| at.host == *host) && !has_last_writes(cluster, record);
+    let vm = record.vm.as_deref().unwrap_or("its VM");
+    let known = (record.standby_locations()).filter(|_| record.needs_common_point());
+    let mut holders = known.chain(standbys::forgotten_holders(cluster, record));
+    let tears = holders.any(|at| at.host == *host && *at != record.owner)
+        && !has_last_writes(cluster, record);
     tears.then(|| {
         format!(
             "the standby on {host} would start from its own point, which may not fit the other disks of \
@@ -117,9 +119,10 @@ pub(crate) fn why_start_tears(
 
 /// Whether the disk has a standby in sync, and each other disk of its VM has one or is served.
 fn has_last_writes(cluster: &Cluster, record: &DiskRecord) -> bool {
-    standbys::unit(cluster, record).all(|member| {
-        member.in_sync().is_some() || (member.id != record.id && cluster.is_serving(member))
-    })
+    let of_vm = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
+    let forgotten = of_vm.filter(|it| standbys::forgotten_holders(cluster, it).next().is_some());
+    let mut members = standbys::unit(cluster, record).chain(forgotten);
+    record.in_sync().is_some() && members.all(|it| it.in_sync().is_some() || cluster.is_serving(it))
 }
 
 /// The command to give in order to go on with the copy on `host`. It recovers the whole VM if a forced start would tear that.

@@ -25,7 +25,7 @@ pub(crate) use state::{
     standby_report, why_unreadable,
 };
 pub(crate) use units::{
-    has_no_point_to_lose, is_unit_apart, is_unit_seeding, lacks_common_point,
+    forgotten_holders, has_no_point_to_lose, is_unit_apart, is_unit_seeding, lacks_common_point,
     may_hold_last_common_point, may_replace_standby, standbys_host, standbys_on, unit,
     vm_recovery_command,
 };

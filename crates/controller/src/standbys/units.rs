@@ -10,6 +10,7 @@ use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired, R
 use super::protection::active_replacement;
 use super::state::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
+use crate::roll_call;
 use crate::store::Versioned;
 
 /// The records of the unit that `record` belongs to, including its own. A disk that has left the unit is
@@ -110,20 +111,47 @@ fn reports_common_point(cluster: &Cluster, standby: &CopyLocation) -> Option<boo
     (!is_unopened).then_some(copy.common_point_taken_at.is_some())
 }
 
+/// The copies that have a part in a common point of which the record knows nothing, because the registry has gone back
+/// to before the VM's protection.
+pub(crate) fn forgotten_holders<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a CopyLocation> {
+    let may_have_forgotten = record.provisional.is_some() && !record.needs_common_point();
+    roll_call::reported_copies(cluster, record.id)
+        .filter(move |(at, copy)| {
+            may_have_forgotten
+                && copy.common_point_taken_at.is_some()
+                && record.role(at.copy) != Some(Role::Discarded)
+                && roll_call::is_genuine(cluster, record, at)
+        })
+        .map(|(at, _)| at)
+}
+
 /// The command that recovers the record's VM from its common point, unless the disk is known to have no part in one.
 pub(crate) fn vm_recovery_command(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
-    let vm = record.vm.as_ref().filter(|_| record.needs_common_point())?;
-    let may_have_part = |(at, role): &(&CopyLocation, Role)| {
-        reports_common_point(cluster, at).unwrap_or(*role == Role::Standby)
-            && *role != Role::Discarded
-    };
-    let host = &record.copies().find(may_have_part)?.0.host;
-    let is_whole = cluster.catalog.of_vm(vm).all(|member| {
-        member.needs_common_point()
-            && (member.copies().filter(may_have_part)).any(|(at, _)| at.host == *host)
-    });
+    let vm = record.vm.as_ref()?;
+    let host = hosts_with_part(cluster, record).next()?;
+    let is_whole = (cluster.catalog.of_vm(vm))
+        .all(|member| hosts_with_part(cluster, member).any(|it| it == host));
     let partial = if is_whole { "" } else { " --partial" };
     Some(format!("tidewater vm recover {vm} --as NEW{partial}"))
+}
+
+/// The hosts on which the disk may have a part in a common point.
+fn hosts_with_part<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a HostName> {
+    let known = record.copies().filter(|(at, role)| {
+        record.needs_common_point()
+            && reports_common_point(cluster, at).unwrap_or(*role == Role::Standby)
+            && *role != Role::Discarded
+    });
+    let holders = known
+        .map(|(at, _)| at)
+        .chain(forgotten_holders(cluster, record));
+    holders.map(|at| &at.host)
 }
 
 /// Whether some standby of the unit is still being seeded, so that no common point can be expected yet.

@@ -47,6 +47,10 @@ pub(super) async fn recover_vm(
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
     let source = controller.read_current(|cluster| {
+        if let Some((host, copies)) = forgotten_point(cluster, &vm) {
+            checks::expect_up(cluster, host)?;
+            return Ok((host.clone(), copies, None, None));
+        }
         let (record, standby) = choose_standby(cluster, &vm)?;
         if let Some((host, copies)) = promoted_point(cluster, record)
             && (*host == standby.host || standbys::lacks_common_point(cluster, record, standby))
@@ -153,12 +157,13 @@ fn pinned_at(cluster: &Cluster, copy: &CopyLocation) -> Option<u64> {
 /// The copy on `host` that may have a part in the newest common point there. A standby counts even if it reports
 /// none, because it judges only by the other standbys.
 fn holder<'a>(
-    cluster: &Cluster,
+    cluster: &'a Cluster,
     record: &'a DiskRecord,
     host: &HostName,
 ) -> Option<&'a CopyLocation> {
     let is_standby = |at: &CopyLocation| record.role(at.copy) == Some(Role::Standby);
     possible_holders(record)
+        .chain(standbys::forgotten_holders(cluster, record))
         .filter(|at| at.host == *host && !cluster.is_missing(at))
         .filter(|at| is_standby(at) || pinned_at(cluster, at).is_some())
         .max_by_key(|at| (pinned_at(cluster, at), is_standby(at)))
@@ -180,6 +185,17 @@ fn promoted_point<'a>(
         (standbys.as_ref() != Some(&copies)).then_some((taken_at, host, copies))
     });
     points.max().map(|(_, host, copies)| (host, copies))
+}
+
+/// The host with the newest common point of `vm` that the registry has forgotten, and the [`holder`]s there.
+fn forgotten_point<'a>(cluster: &'a Cluster, vm: &'a str) -> Option<(&'a HostName, Vec<CopyId>)> {
+    let disks = || cluster.catalog.of_vm(vm);
+    let forgotten = disks().flat_map(|it| standbys::forgotten_holders(cluster, it));
+    let host = &forgotten.max_by_key(|at| pinned_at(cluster, at))?.host;
+    let holders = disks().filter_map(|it| holder(cluster, it, host));
+    let pinned = holders.filter(|at| pinned_at(cluster, at).is_some());
+    let copies = Vec::from_iter(pinned.map(|at| at.copy));
+    (copies.len() > 1).then_some((host, copies))
 }
 
 /// Chooses one of the unit's standbys, whose host and lag stand for those of all.
@@ -271,8 +287,9 @@ fn new_disks(
     let mut update = cluster.new_update();
     let mut disks = Vec::new();
     for old in cluster.catalog.of_vm(vm) {
-        let is_in_point =
-            !old.protected_with.is_empty() && cut.is_none_or(|cut| cut.disks.contains(&old.id));
+        let is_member = !old.protected_with.is_empty()
+            || standbys::forgotten_holders(cluster, old).next().is_some();
+        let is_in_point = is_member && cut.is_none_or(|cut| cut.disks.contains(&old.id));
         let is_chosen = |at: &CopyLocation| {
             standbys.contains(&at.copy) && old.standby_locations().any(|it| it == at)
         };
