@@ -14,7 +14,7 @@ Members were found only by the hosts' own addresses, and any other was assumed t
 
 An agent reports whether a hypervisor holds a tap open. While any controller or member is at no host's address, a rollout hands no such host out, unless it has `--allow-controller-outage`.
 Demanding that every member be declared was rejected, because it would stop each rollout of every cluster whose etcd has machines of its own.
-A container with its own address, and a VM with no tap on a host without the libvirt service, are still not seen.
+A VM with no tap on a host without the libvirt service is still not seen. [Containers are](rollout-takes-down-members-in-containers.md).
 
 ## Test
 

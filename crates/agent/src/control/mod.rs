@@ -4,6 +4,7 @@
 //! can be reached, guests and mirrors carry on with the last orders.
 
 mod activity;
+mod addresses;
 mod host_task;
 mod lag_bounds;
 pub(crate) mod orders;

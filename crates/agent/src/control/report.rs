@@ -4,14 +4,13 @@
 //! leave out the copies that have not changed; `journal/scale.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    ADDRESSES_MAX, AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase,
-    Registration, Report, StandbyReport, Standing,
+    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase, Registration,
+    Report, StandbyReport, Standing,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, ReplicaNotes};
@@ -75,7 +74,7 @@ pub(crate) async fn keep_reporting(
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
     reporter.agent = Some(agent);
-    let addresses = addresses();
+    let mut addresses = super::addresses::watch();
     let mut positions = Positions::default();
     let mut activity = ActivityMeter::default();
     let mut is_failing = false;
@@ -95,6 +94,9 @@ pub(crate) async fn keep_reporting(
             true => FAILOVER_INTERVAL,
             false => interval(&report, wants_fewer_reports),
         };
+        reporter
+            .last_sent
+            .take_if(|_| addresses.borrow().has_changed());
         let copies = reporter.omit_unchanged(&mut report);
         (report.arrivals, report.deletions) = match report.changed_since {
             None => (arrivals.borrow().clone(), deletions.borrow().clone()),
@@ -104,7 +106,7 @@ pub(crate) async fn keep_reporting(
             ),
         };
         if report.changed_since.is_none() {
-            report.addresses.clone_from(&addresses);
+            report.addresses.clone_from(&addresses.borrow_and_update());
         }
         report.standing = *standing.borrow();
         report.is_shutting_down = is_shutting_down();
@@ -199,13 +201,6 @@ fn is_shutting_down() -> bool {
     let refusal = std::fs::read_to_string("/run/nologin").unwrap_or_default();
     refusal.contains("going down")
         || std::path::Path::new("/run/systemd/shutdown/scheduled").exists()
-}
-
-/// The addresses at which other machines may reach this one.
-fn addresses() -> Vec<IpAddr> {
-    let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    let reachable = all.filter(|it| !it.is_loopback() && !it.is_link_local());
-    reachable.map(|it| it.ip()).take(ADDRESSES_MAX).collect()
 }
 
 /// Counts the standbys in `report` that need a point in common with others, and have none.
