@@ -12,10 +12,12 @@ The default assumed that no reboot follows.
 
 ## Fix
 
-`rollout start --exec` demands `--expect-reboot` or `--no-reboot`, and otherwise exits 2 before anything has changed. That breaks scripts which gave neither.
-Expecting a reboot by default would instead fail a sound canary after an hour. The patcher reports only after its own reboot, so it needs no choice.
-No choice is demanded of an orchestrator or of a caller of the API, because `rollout start` cannot tell those from the patcher. An orchestrator that says `done` before its reboot still needs `--expect-reboot`.
+`rollout start` demands `--expect-reboot` or `--no-reboot`, and otherwise exits 2 before anything has changed. The API demands `options.expect_reboot` likewise. That breaks scripts which gave neither. Dry runs and running rollouts are not affected.
+Expecting a reboot by default would instead fail a sound canary after an hour.
+
+At first only `--exec` had to choose, which left an orchestrator that says `done` before its reboot unguarded. The patcher reports only after its own reboot, but `rollout start` cannot tell that no orchestrator will take a host first.
+The previous release's command line always sends the field, so it works as before.
 
 ## Test
 
-`rollouts::workers::a_command_is_refused_unless_it_is_known_whether_a_reboot_follows`.
+`rollouts::workers::a_rollout_is_refused_unless_it_is_known_whether_a_reboot_follows`.

@@ -4,7 +4,7 @@ Right: a host that was ready stays closed until it is reported or skipped, or an
 from cluster import IS_CONTROL, agent, await_, run, start, tw, verdict
 
 agent('ash', size='100M'); agent('birch', size='100M'); start()
-rollout = tw('rollout start --host ash --max-out 1')['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1')['id']
 await_('ash to be ready', lambda: tw(f'rollout show {rollout}')['hosts'][0]['state'] == 'ready')
 if IS_CONTROL: tw(f'rollout take {rollout} --host ash')
 tw(f'rollout cancel {rollout}')

@@ -6,7 +6,7 @@ from cluster import IS_CONTROL, agent, run, sh, start, started, tw, until, verdi
 
 def stop(): started[-1].kill(); started[-1].wait()
 agent('ash', size='100M'); agent('birch', size='100M'); start()
-rollout = tw('rollout start --host ash --max-out 1')['id']; tw('registry backup backup.json')
+rollout = tw('rollout start --no-reboot --host ash --max-out 1')['id']; tw('registry backup backup.json')
 stop(); sh('cp -a store old'); start()
 tw(f'rollout cancel {rollout}'); tw('disk create db --host birch --size 4M')
 stop(); sh('rm -r store')

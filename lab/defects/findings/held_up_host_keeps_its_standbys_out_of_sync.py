@@ -20,7 +20,7 @@ def connect(): guest.connect_uri('nbd://127.0.0.1:7602/follow/db')
 def is_ready(): return tw('rollout list')[0]['hosts'][0]['state'] == 'ready'
 agent('ash', size='200M'); agent('birch', size='200M'); start(); create('db', 'ash', 4); protect('db', 'birch'); guest = nbd.NBD()
 if IS_CONTROL: connect()
-tw('rollout start --host birch --max-out 1 --keep-standbys')
+tw('rollout start --no-reboot --host birch --max-out 1 --keep-standbys')
 if not IS_CONTROL: await_('birch to be ready', is_ready); connect()
 is_protected = until(lambda: show('db')['standby']['can_promote'], 20)
 guest.shutdown(); await_('birch to be ready again', is_ready)

@@ -4,7 +4,7 @@ and `backup begin` exports from it, just before it reboots. Right: the first thr
 from cluster import IS_CONTROL, agent, await_, create, protect, run, start, tw, verdict
 
 agent('ash'); agent('birch'); start(); create('db', 'ash', 4); protect('db', 'birch')
-rollout = tw('rollout start --host birch --max-out 1 --keep-standbys')['id']
+rollout = tw('rollout start --no-reboot --host birch --max-out 1 --keep-standbys')['id']
 def state(): return tw(f'rollout show {rollout}')['hosts'][0]['state']
 await_('birch to be ready', lambda: state() == 'ready'); tw(f'rollout take {rollout} --host birch')
 if IS_CONTROL: tw(f'rollout done {rollout} --host birch'); await_('birch to be back', lambda: state() == 'done')

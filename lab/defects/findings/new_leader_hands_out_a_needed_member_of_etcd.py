@@ -12,7 +12,7 @@ def is_decided(): return was_ready() or 'etcd needs its member' in run('rollout 
 controller = control(); agent('ash')
 await_('ash', lambda: 'ash' in run('host list').stdout); members[2].kill()
 await_('etcd to need ash', lambda: '"safe_to_power_off":false' in run('host list --json').stdout)
-tw('rollout start --all --max-out 1')
+tw('rollout start --no-reboot --all --max-out 1')
 for _ in range(6):
     await_('the rollout to decide', is_decided)
     if was_ready(): break

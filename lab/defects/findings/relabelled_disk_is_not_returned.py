@@ -4,7 +4,7 @@ Right: the disk ends on ash. With `control` its label stays."""
 from cluster import IS_CONTROL, agent, await_, create, show, start, tw, verdict
 
 agent('ash', size='100M'); agent('birch', size='100M'); start(); create('db', 'ash', 4)
-rollout = tw('rollout start --host ash --max-out 1 --return')['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1 --return')['id']
 await_('ash to be ready', lambda: tw(f'rollout show {rollout}')['hosts'][0]['state'] == 'ready')
 if not IS_CONTROL: tw('disk set db --vm web')
 tw(f'rollout work {rollout} --exec true')

@@ -5,7 +5,7 @@ from cluster import IS_CONTROL, agent, create, start, tw, until, verdict
 
 agent('ash', size='100M'); agent('birch', size='100M'); start(); create('db', 'ash', 4)
 tw(f'move start db --to birch {"" if IS_CONTROL else "--hold"}')
-rollout = tw('rollout start --host ash --max-out 1')['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1')['id']
 def shown(): it = tw(f'rollout show {rollout}'); return it['hosts'][0]['state'], it['seconds_left'], it['hosts'][0]['blocked_by']
 def is_true(): state, left, why = shown(); return state == 'ready' or (left is None and 'move complete' in (why or ''))
 verdict(not until(is_true, 15), f'the rollout shows {shown()}', f'the rollout shows {shown()}')

@@ -33,7 +33,7 @@ def alerts(): return [it for it in tw('alerts') if it['kind'] in ('drive_slow', 
 tw('host cordon cedar')
 if purpose == 'standby': protect('db', 'birch')
 else:
-    order = {'move': 'move start db', 'vm': 'vm move web', 'evacuation': 'evacuate --host ash', 'rollout': 'rollout start --host ash --max-out 1'}[purpose]
+    order = {'move': 'move start db', 'vm': 'vm move web', 'evacuation': 'evacuate --host ash', 'rollout': 'rollout start --no-reboot --host ash --max-out 1'}[purpose]
     spawn(f'{BIN} {order}'); await_('the move', lambda: any(it['bytes_sent'] for it in tw('move list')))
 tw('host uncordon cedar'); set_fault(True); began = time.monotonic()
 named = until(lambda: [it for it in alerts() if it['host'] == 'birch' and (it['kind'] == 'drive_slow') == (fault == 'drive')], 60); noticed = time.monotonic() - began

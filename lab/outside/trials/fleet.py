@@ -80,7 +80,7 @@ class Rollout:
     def __init__(self, max_out, max_down, flags):
         self.max_out, self.max_down, self.flags = max_out, max_down, flags
         self.views, self.patches, self.workers, self.locks = [], [], {}, {name: threading.Lock() for name in (*RACKS, 'ctl')}
-        self.before, line = tw('disk list'), f'rollout start --label pool=main --max-out {max_out} --max-down {max_down} {flags}'
+        self.before, line = tw('disk list'), f'rollout start --no-reboot --label pool=main --max-out {max_out} --max-down {max_down} {flags}'
         def state(): return places(tw('disk list')), [host['cordoned'] for host in tw('host list')], len(tw('rollout list')), tw('move list --active')
         before = state(); judge(161, command(f'{line} --dry-run').code == 0 and state() == before, 'a dry run failed, or changed something')
         self.id = command(line).value['id']
@@ -160,7 +160,7 @@ def window_is_kept(_):
     def window(start): return '--window ' + '-'.join(time.strftime('%H:%M', time.localtime(start + offset)) for offset in (0, 3600))
     busy('one', 'ash', options='--vm one'); opens = (time.time() + 75) // 60 * 60
     for start, until in (opens + 7200, time.time() + 4), (opens, opens - 0.5):
-        rollout = tw(f'rollout start --host ash --max-out 1 {window(start)}')['id']; ctl.kill(); ctl.start()
+        rollout = tw(f'rollout start --no-reboot --host ash --max-out 1 {window(start)}')['id']; ctl.kill(); ctl.start()
         while (shown := tw(f'rollout show {rollout}')) and time.time() < until: judge(158, not count(shown, OUT), shown); time.sleep(0.5)
         if start == opens: judge(158, eventually(lambda rollout=rollout: count(tw(f'rollout show {rollout}'), DOWN)), 'no host went out in an open window'); tw(f'rollout skip {rollout} --host ash')
         else: tw(f'rollout cancel {rollout}')
@@ -183,7 +183,7 @@ def closed_host_stays_closed(disk):
     "A rollout is cancelled when oak is ready. In the next one its patch fails, and in the third it succeeds."
     def takes_a_disk(): return command(f'disk create {disk} --size 4M --host oak').code == 0
     def hand_out():
-        rollout = tw('rollout start --host oak --max-out 1')['id']; assert eventually(lambda: count(tw(f'rollout show {rollout}'), DOWN))
+        rollout = tw('rollout start --no-reboot --host oak --max-out 1')['id']; assert eventually(lambda: count(tw(f'rollout show {rollout}'), DOWN))
         return rollout
     tw(f'rollout cancel {hand_out()}'); ctl.kill(); ctl.start(); hosts_up(agents['oak']); judge(191, not takes_a_disk(), 'a host that may be being patched took a disk')
     rollout = hand_out(); tw(f'rollout done {rollout} --host oak --failed'); command(f'rollout cancel {rollout}'); ctl.power_off(); ctl.power_on()
@@ -197,7 +197,7 @@ def registry_forgets_a_cancel(_):
     busy('one', 'ash'); store = f'{ctl.dir}/store'
     for is_backup in False, True:
         link = Nbd(f'nbd://{agents["oak"].ip}:7600/follow/one'); link.request('flush'); assert eventually(lambda: listed('oak')['guests'])
-        rollout = tw('rollout start --host oak --max-out 1')['id']; tw(f'registry backup {store}.json'); ctl.kill(); shutil.copytree(store, f'{store}.old'); ctl.start()
+        rollout = tw('rollout start --no-reboot --host oak --max-out 1')['id']; tw(f'registry backup {store}.json'); ctl.kill(); shutil.copytree(store, f'{store}.old'); ctl.start()
         hosts_up(*agents.values()); tw(f'rollout cancel {rollout}'); link.close(); time.sleep(3); ctl.kill(); shutil.rmtree(store)
         if is_backup: tw(f'registry restore {store}.json --store {store}'); shutil.rmtree(f'{store}.old')
         else: os.rename(f'{store}.old', store)
@@ -207,7 +207,7 @@ def registry_forgets_a_cancel(_):
 def rollout_has_no_room(disk):
     busy(disk, 'ash', ballast=40)
     for name in RACKS: agents[name].fill(leave=36 * MIB)
-    assert eventually(lambda: all(listed(name)['free_bytes'] < 44 * MIB for name in RACKS)); answer = command('rollout start --host ash --max-out 1')
+    assert eventually(lambda: all(listed(name)['free_bytes'] < 44 * MIB for name in RACKS)); answer = command('rollout start --no-reboot --host ash --max-out 1')
     if answer.code: return judge(194, answer.code == 1 and 'room' in answer.errors, answer)
     def ash(): return tw(f'rollout show {answer.value["id"]}')['hosts'][0]
     judge(194, eventually(lambda: 'room' in str(ash()['blocked_by'])) and ash()['state'] == 'waiting', ash); agents['oak'].make_room()

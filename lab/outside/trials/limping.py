@@ -276,7 +276,7 @@ def files_of_a_stopped_agent_are_copied(disk):
 def registry_is_patched(disk):
     "Each patch is a power cut. At first one member of etcd is dead, and then two controllers are."
     busy(disk, ash, cedar); sick, *others = draw.sample(registry, 3)
-    def start(chosen, flags=''): return tw(f'rollout start --max-out 3 --canary 0 {flags} ' + ' '.join(f'--host {host.name}' for host in chosen))['id']
+    def start(chosen, flags=''): return tw(f'rollout start --no-reboot --max-out 3 --canary 0 {flags} ' + ' '.join(f'--host {host.name}' for host in chosen))['id']
     def handed_out(): return [host['name'] for host in tw(f'rollout show {rollout}')['hosts'] if host['state'] in ('ready', 'down')]
     sick.kill('etcd'); time.sleep(3); rollout = start(others)
     judge(157, not eventually(handed_out, 5), 'a second member of etcd was handed out'); tw(f'rollout cancel {rollout}'); sick.start('etcd')

@@ -95,13 +95,21 @@ async fn await_rollout(
 }
 
 /// Starts to empty hosts, a few at a time, and to hand each out to be patched. A host can be part of only one
-/// rollout that has not ended.
-#[utoipa::path(post, path = "/v1/rollouts", tag = "rollouts", responses((status = OK, body = Rollout)))]
+/// rollout that has not ended. Except in a dry run, `options.expect_reboot` must be given.
+#[utoipa::path(post, path = "/v1/rollouts", tag = "rollouts", request_body = StartRollout,
+    responses((status = OK, body = Rollout)))]
 async fn start_rollout(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
-    Json(request): Json<StartRollout>,
+    Json(request): Json<serde_json::Value>,
 ) -> Reply<Rollout> {
+    let has_chosen = request["options"].get("expect_reboot").is_some();
+    let request: StartRollout = serde_json::from_value(request).map_err(ApiError::invalid)?;
+    if !has_chosen && !request.dry_run {
+        return Err(ApiError::invalid(
+            "set options.expect_reboot to true if a host is back only once it has rebooted, and otherwise to false",
+        ));
+    }
     controller.await_hosts().await;
     controller.await_libvirt().await;
     let propose = |cluster: &Cluster| rollout::propose(cluster, &request, &caller.name);

@@ -22,7 +22,7 @@ pub(super) async fn run(
     client: &Client,
     machines: Vec<Machine>,
 ) -> Result<Rollout> {
-    remark("Their guests are writing. Now: tidewater rollout start --all --max-out 1");
+    remark("Their guests are writing. Now: tidewater rollout start --no-reboot --all --max-out 1");
     let order = StartRollout {
         all: true,
         options: RolloutOptions {

@@ -5,7 +5,7 @@ from etcd_rig import *
 
 
 def having(state): return next((it['name'] for it in tw(f'rollout show {rollout}')['hosts'] if it['state'] == state), None)
-rollout = tw(f'rollout start --host {",".join(MEMBERS)} --max-out 1')['id']
+rollout = tw(f'rollout start --no-reboot --host {",".join(MEMBERS)} --max-out 1')['id']
 first = await_('a host to be ready', lambda: having('ready'))
 others, guests = [it for it in MEMBERS if it != first], {}
 for name in others: fill(name, 'douglas', 2); guests[name] = nbd.NBD(); guests[name].connect_uri(f'nbd://{ip_of(name)}:7600/follow/{name}')  # These guests make the emptying last.

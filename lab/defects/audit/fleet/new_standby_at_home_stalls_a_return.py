@@ -8,7 +8,7 @@ for name in ('ash', 'birch', 'cedar', 'douglas'): add_host(name)
 start_controller()
 for disk in 'ab': fill(disk, 'ash', 4, '--vm web')
 if 'swap' in sys.argv: tw('standby add a --to birch'); await_('the standby', lambda: show('a')['standby']['state'] == 'current')
-rollout = tw('rollout start --host ash --max-out 1 --return' + ' --keep-standbys' * ('keep' in sys.argv))['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1 --return' + ' --keep-standbys' * ('keep' in sys.argv))['id']
 await_turn(rollout, 'ash', 'ready'); tw(f'rollout pause {rollout}'); tw(f'rollout done {rollout} --host ash'); await_turn(rollout, 'ash', 'done')
 other = next(name for name in ('birch', 'cedar') if name != owner('a'))
 if 'swap' in sys.argv: tw('standby remove a'); tw('vm move web --to birch --wait')

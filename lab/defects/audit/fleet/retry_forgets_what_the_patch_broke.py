@@ -4,7 +4,7 @@ Right: ash fails again. With `control` the second try mends the member."""
 from etcd_rig import *
 
 tw('host cordon douglas'); fill('db', 'douglas', 2); guest = connect('db')  # This guest makes ash the canary.
-rollout = tw('rollout start --host ash,douglas --max-out 2 --host-timeout 8s')['id']
+rollout = tw('rollout start --no-reboot --host ash,douglas --max-out 2 --host-timeout 8s')['id']
 def patch(is_sound):
     await_('the turn of ash', lambda: run(f'rollout take {rollout} --host ash').returncode == 0)
     for it in {'ash', 'etcd-ash'} & set(running): power_off(it)

@@ -5,7 +5,7 @@ from etcd_rig import *
 
 
 def ready(): return next((it['name'] for it in tw(f'rollout show {rollout}')['hosts'] if it['state'] == 'ready'), None)
-rollout = tw(f'rollout start --host {",".join(MEMBERS)} --max-out 1')['id']
+rollout = tw(f'rollout start --no-reboot --host {",".join(MEMBERS)} --max-out 1')['id']
 first = await_('a host to be ready', ready)
 tw(f'rollout take {rollout} --host {first}'); tw(f'rollout pause {rollout}')
 machine_off(first); machine_on(first)
@@ -13,7 +13,7 @@ await_('the report', lambda: run(f'rollout done {rollout} --host {first}').retur
 if IS_CONTROL: tw(f'rollout cancel {rollout}')
 fill('db', first, 4); tw(f'evacuate --host {first} --wait')
 if say(f'host wait {first} --safe', 20).returncode: verdict(False, '', f'{first} is not called safe')
-if IS_CONTROL: rollout = tw(f'rollout start --host {",".join(it for it in MEMBERS if it != first)} --max-out 1')['id']
+if IS_CONTROL: rollout = tw(f'rollout start --no-reboot --host {",".join(it for it in MEMBERS if it != first)} --max-out 1')['id']
 else: tw(f'rollout resume {rollout}')
 second = until(ready, 15); say(f'rollout show {rollout}')
 if not second or run(f'rollout take {rollout} --host {second}').returncode: verdict(False, '', 'no second member is handed out')

@@ -7,7 +7,7 @@ from tls_rig import *
 if not IS_CONTROL:
     for name in ('birch', 'cedar'): sh(f'{BIN} tls issue ca --role controller --name {name} --out tls-controller-{name} --valid-for 15s')
 start_followers(); time.sleep(20); say('alerts')
-rollout = tw('rollout start --host ash --max-out 1')['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1')['id']
 is_taken = until(lambda: run(f'rollout take {rollout} --host ash').returncode == 0, 15); say(f'rollout show {rollout}')
 if not is_taken: verdict(False, '', 'ash is not handed out')
 machine_off('ash'); time.sleep(10)

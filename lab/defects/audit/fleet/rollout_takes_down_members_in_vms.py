@@ -17,7 +17,7 @@ for name, url in urls.items():
     spawn(f'etcd --name {name} --data-dir {ROOT}/etcd/{name} --listen-peer-urls {url}:2380 --initial-advertise-peer-urls {url}:2380 --initial-cluster {peers} '
           f'--listen-client-urls {url}:2379 --advertise-client-urls {url}:2379')
 spawn(f'{BIN} controller --listen 127.0.0.1:7400 --store etcd://127.0.2.1:2379,127.0.2.2:2379,127.0.2.3:2379'); await_hosts()
-rollout = tw('rollout start --host ash,birch --max-out 2 --canary 0')['id']
+rollout = tw('rollout start --no-reboot --host ash,birch --max-out 2 --canary 0')['id']
 def are_both_ready(): return all(turn(rollout, name)['state'] == 'ready' for name in ('ash', 'birch'))
 is_early = until(are_both_ready, 8) and not IS_CONTROL; say(f'rollout show {rollout}')
 os.close(tap); await_('both hosts to be ready', are_both_ready)

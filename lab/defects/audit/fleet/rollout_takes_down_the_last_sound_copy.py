@@ -11,7 +11,7 @@ if is_dead: tw('standby add db --to birch'); await_('the standby', lambda: show(
 else: protect('db', 'birch')
 if is_dead and not IS_CONTROL: power_off('ash'); time.sleep(2)
 elif not IS_CONTROL: sh(f'rm {image("db")}'); await_('the alert', lambda: 'copy_error' in run('alerts').stdout); say('alerts')
-rollout = tw('rollout start --host birch --max-out 1 --keep-standbys')['id']
+rollout = tw('rollout start --no-reboot --host birch --max-out 1 --keep-standbys')['id']
 is_taken = until(lambda: run(f'rollout take {rollout} --host birch').returncode == 0, 15)
 if not is_taken or show('db')['standby']['host'] != 'birch' or owner('db') != 'ash': verdict(False, '', 'birch is not handed out with the last sound copy')
 if is_dead: verdict(not IS_CONTROL, 'birch was handed out with the only copy of db, whose owner had died before the rollout began', 'birch was handed out beside a sound owner')

@@ -5,7 +5,7 @@ from fleet_rig import *
 
 for name in ('ash', 'birch', 'cedar'): add_host(name)
 start_controller(); fill('db', 'ash', 4)
-rollout = tw('rollout start --host ash --max-out 1 --return --host-timeout 8s')['id']
+rollout = tw('rollout start --no-reboot --host ash --max-out 1 --return --host-timeout 8s')['id']
 await_turn(rollout, 'ash', 'ready'); tw(f'rollout take {rollout} --host ash'); power_off('ash')
 await_turn(rollout, 'ash', 'failed')
 if not IS_CONTROL: tw(f'rollout skip {rollout} --host ash')

@@ -8,7 +8,7 @@ cluster('ash birch cedar')
 tw('disk create db --size 4M --host ash'); put('db', b'A' * 4 * MIB); tw('standby add db --to cedar --sync')
 def is_protected(): return disk('db')['standby']['can_promote']
 assert until(is_protected)
-rollout = tw('rollout start --max-out 1 --host cedar --keep-standbys')['id']
+rollout = tw('rollout start --no-reboot --max-out 1 --host cedar --keep-standbys')['id']
 assert until(lambda: run(f'rollout take {rollout} --host cedar').returncode == 0, 30, .2)
 tw(f'registry backup {ROOT}/registry.json')
 down('cedar', 'stop'); up('cedar'); time.sleep(2); tw(f'rollout done {rollout} --host cedar')

@@ -9,10 +9,10 @@ with open(f'{ROOT}/patch', 'w') as script: script.write(f'#!/bin/sh\nmktemp {ROO
 os.chmod(f'{ROOT}/patch', 0o755)
 def runs(): return len(glob.glob(f'{ROOT}/patched.*'))
 spawn([BIN, 'patcher', '--name', 'cedar', '--script', f'{ROOT}/patch', '--reboot', '', '--state', f'{ROOT}/patcher'], 'patcher')
-rollout = tw('rollout start --host cedar --max-out 1')['id']
+rollout = tw('rollout start --no-reboot --host cedar --max-out 1')['id']
 assert until(runs); tw(f'registry backup {ROOT}/registry.json')
 assert until(lambda: tw(f'rollout show {rollout}')['state'] == 'completed')
-if not CONTROL: tw('rollout start --host cedar --max-out 1 --wait')
+if not CONTROL: tw('rollout start --no-reboot --host cedar --max-out 1 --wait')
 before = runs(); restore_registry(f'{ROOT}/registry.json')
 has_run = until(lambda: runs() > before, 15); say(f'rollout show {rollout}')
 verdict(has_run, 'cedar has run its patch in a paused rollout', 'the patch has not run again')

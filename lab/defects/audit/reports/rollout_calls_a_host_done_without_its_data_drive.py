@@ -8,7 +8,7 @@ for name in 'abc': drive(name); agent(name)
 start()
 for name in 'abc':
     create(name, name); link = connect(follow(name, name)); link.pwrite(os.urandom(8 * MIB), 0); link.flush(); link.shutdown()
-rollout = tw('rollout start --all --max-out 1')['id']
+rollout = tw('rollout start --no-reboot --all --max-out 1')['id']
 def having(state): return [it['name'] for it in tw(f'rollout show {rollout}')['hosts'] if it['state'] == state]
 for _ in 'abc':
     name = await_('a ready host', lambda: having('ready'))[0]

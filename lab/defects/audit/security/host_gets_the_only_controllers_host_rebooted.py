@@ -20,7 +20,7 @@ mallory, rebooted = Elsewhere(), f'{ROOT}/rebooted'
 spawn([BIN, 'patcher', '--name', 'ash', '--tls', hosts_tls['ash'], '--script', '/bin/true', '--reboot', f'touch {rebooted}', '--state', f'{ROOT}/patcher'], 'patcher')
 time.sleep(3)
 operator = rig.ENV['TIDEWATER_TLS']
-status, rollout = api(operator, 'POST', '/v1/rollouts', {'hosts': ['ash']})
+status, rollout = api(operator, 'POST', '/v1/rollouts', {'hosts': ['ash'], 'options': {'expect_reboot': False}})
 assert status == 200, rollout
 def ash():
     host = api(operator, 'GET', f'/v1/rollouts/{rollout["id"]}')[1]['hosts'][0]

@@ -152,7 +152,7 @@ fn perform(site: &Site, options: &Options, seed: u64, figures: &Figures) -> Resu
 fn roll(site: &Site, options: &Options) -> Result<Record> {
     let (fleet, order) = (site.fleet, options.order);
     let mut line = format!(
-        "rollout start --max-out {} --canary {}",
+        "rollout start --no-reboot --max-out {} --canary {}",
         fleet.max_hosts_out, order.canary
     );
     line.extend(order.max_down.map(|count| format!(" --max-down {count}")));

@@ -21,7 +21,10 @@ fn every_host_patches_and_reboots_itself_from_one_order_while_the_vms_keep_runni
         )?;
 
         // Only the rule for etcd keeps these hosts from going down together.
-        let rollout = operate(site, "rollout start --all --max-out 3 --canary 0 --return")?;
+        let rollout = operate(
+            site,
+            "rollout start --no-reboot --all --max-out 3 --canary 0 --return",
+        )?;
         let id = rollout["id"].as_str().context("no id")?;
         site.cli()
             .with_timeout(5 * TIMEOUT)
@@ -34,7 +37,7 @@ fn every_host_patches_and_reboots_itself_from_one_order_while_the_vms_keep_runni
         site.on_every_host(r#"[ "$(cat /root/patches)" = patched ]"#)?;
 
         // This command returns before its reboot has begun.
-        let again = ". /etc/profile; tidewater rollout start --host cedar --max-out 1 --keep-standbys --return \
+        let again = ". /etc/profile; tidewater rollout start --no-reboot --host cedar --max-out 1 --keep-standbys --return \
             --expect-reboot --exec 'ssh $TIDEWATER_HOST systemd-run sh -c \\\"sleep 2\\; reboot\\\"'";
         let workstation = site.boot_workstation()?;
         workstation

@@ -116,7 +116,7 @@ fn conduct(harness: &Harness, mut random: Rng) {
         let line = match (running, random.u16(..600)) {
             (None, 0..100) => "rebalance".to_owned(),
             (None, 100..300) => format!(
-                "rollout start --all --max-out {} --max-down {} --canary {} {} {}",
+                "rollout start --no-reboot --all --max-out {} --max-down {} --canary {} {} {}",
                 random.u8(1..=3),
                 random.u8(1..=2),
                 random.u8(..=2),

@@ -15,6 +15,7 @@ use crate::commands::values::Waiting;
 
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("what").required(true).multiple(true))]
+#[command(group = ArgGroup::new("reboot").required(true).multiple(true))]
 pub(crate) struct Start {
     // Off by default, so that the whole fleet is never patched by omission. There is no gain to measure.
     /// Patch every host
@@ -70,13 +71,15 @@ pub(crate) struct Start {
     /// Bring every VM back to the host where it began
     #[arg(long = "return")]
     returns: bool,
-    // Off by default, because not every patch reboots. With --exec, either this flag or the next must be given. See
+    // Off by default, because not every patch reboots. Either this flag or the next must be given. See
     // journal/bugs/host-is-done-before-its-delayed-reboot.md.
     /// Count a host as back only once its kernel has booted again
-    #[arg(long, group = "reboot")]
+    ///
+    /// Either this or --no-reboot must be given, except in a dry run.
+    #[arg(long, group = "reboot", conflicts_with = "no_reboot")]
     expect_reboot: bool,
-    // Off by default. It states a fact about the command, so there is no gain to measure.
-    /// Say that no reboot is still to come when the command of --exec ends
+    // Off by default. It states a fact about the patch, so there is no gain to measure.
+    /// Say that no reboot is still to come when a patch is reported as done
     #[arg(long, group = "reboot")]
     no_reboot: bool,
     // Off by default. One order then patches a cluster that has a single controller. It is off because no guest can
@@ -91,13 +94,13 @@ pub(crate) struct Start {
     /// Run this for each host that is ready. Exit 0 means that the host was patched
     ///
     /// It is run by `sh -c`, for several hosts at a time, with TIDEWATER_HOST and TIDEWATER_ROLLOUT set. It is never
-    /// interrupted, even if this command is. Implies --wait, and needs --expect-reboot or --no-reboot.
-    #[arg(long, value_name = "CMD", value_parser = shell_command, requires = "reboot")]
+    /// interrupted, even if this command is. Implies --wait.
+    #[arg(long, value_name = "CMD", value_parser = shell_command)]
     pub(super) exec: Option<String>,
     // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
     // because the command then patches nothing. Turn it on when planning maintenance. See journal/rollout.md.
     /// Show the order of the hosts and how long it should take, and change nothing. Exits 1 if it could not end
-    #[arg(long)]
+    #[arg(long, group = "reboot")]
     dry_run: bool,
     #[command(flatten)]
     pub(super) waiting: Waiting,

@@ -99,10 +99,10 @@ fn a_member_counts_as_gone_whichever_order_has_let_it_go() -> Result<()> {
             MACHINES
                 .iter()
                 .try_for_each(|(host, member)| share_machine(cluster, host, member))?;
-            cluster.operate("rollout start --host ash --max-out 1")?;
+            cluster.operate("rollout start --no-reboot --host ash --max-out 1")?;
             until(cluster, "ash", |it| hosts_in(it, &["ready"]) == ["ash"])?;
             steer(cluster, "skip --host ash")?;
-            cluster.operate("rollout start --host birch,cedar --max-out 1")?;
+            cluster.operate("rollout start --no-reboot --host birch,cedar --max-out 1")?;
             until_blocked(cluster, "ash has failed its patch or was skipped")?;
 
             cluster.operate("host uncordon ash")?;
@@ -126,7 +126,8 @@ fn a_canary_whose_member_stays_dead_fails_at_every_try() -> Result<()> {
         three_hosts()?.store(tidewater_rig::Store::Etcd { members: 3 }),
         |cluster| {
             share_machine(cluster, "ash", "etcd-0")?;
-            cluster.operate("rollout start --host ash --max-out 1 --host-timeout 3s")?;
+            cluster
+                .operate("rollout start --no-reboot --host ash --max-out 1 --host-timeout 3s")?;
             for _ in 0..2 {
                 wait_for("its turn", TIMEOUT, || steer(cluster, "take --host ash"))?;
                 cluster.node("etcd-0").kill();

@@ -167,7 +167,7 @@ fn a_host_stays_on_for_its_guest_and_for_the_last_copy_that_works() -> Result<()
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
         let writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::FlushHeavy)?;
-        cluster.operate("rollout start --host cedar --max-out 1 --keep-standbys")?;
+        cluster.operate("rollout start --no-reboot --host cedar --max-out 1 --keep-standbys")?;
         let blocked = until_blocked(cluster, "guests there are connected to db")?;
         ensure!(blocked["seconds_left"].is_null(), "{blocked}");
 

@@ -70,7 +70,7 @@ fn a_kept_standby_gets_back_in_sync_while_its_host_is_held_up() -> Result<()> {
         cluster.operate("disk create db --size 4M --host ash")?;
         cluster.operate("standby add db --to birch --sync")?;
         until_promotable()?;
-        cluster.operate("rollout start --host birch --max-out 1 --keep-standbys")?;
+        cluster.operate("rollout start --no-reboot --host birch --max-out 1 --keep-standbys")?;
         until_ready()?;
         let guest =
             tidewater_acceptance::Connection::open(&cluster.node("birch").follow_uri("db"))?;

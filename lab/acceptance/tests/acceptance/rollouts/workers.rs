@@ -128,7 +128,7 @@ fn a_host_runs_its_own_script_once_in_each_turn_and_never_for_an_operators_comma
         let _patcher = cluster.sandbox().spawn("patcher", &mut patcher)?;
 
         cluster.operate("rollout start --host ash --max-out 1 --no-reboot --exec true")?;
-        let halt = cluster.refusal("rollout start --host ash --max-out 1 --wait")?;
+        let halt = cluster.refusal("rollout start --no-reboot --host ash --max-out 1 --wait")?;
         ensure!(halt.contains("patch ended with exit status: 1"), halt);
         steer(cluster, "retry --host ash")?;
         steer(cluster, "resume")?;
@@ -143,7 +143,7 @@ fn a_rollout_that_has_expired_leaves_nothing_in_the_registry() -> Result<()> {
     let builder = three_hosts()?.args(tidewater_rig::Role::Controller, &["--keep-history", "1s"]);
     run_scenario(builder, |cluster| {
         cluster.small_disk("db", "ash")?;
-        cluster.operate("rollout start --host ash --max-out 1")?;
+        cluster.operate("rollout start --no-reboot --host ash --max-out 1")?;
         until(cluster, "ash to be ready", |it| {
             hosts_in(it, &["ready"]) == ["ash"]
         })?;
@@ -163,11 +163,13 @@ fn a_rollout_that_has_expired_leaves_nothing_in_the_registry() -> Result<()> {
 }
 
 #[test]
-fn a_command_is_refused_unless_it_is_known_whether_a_reboot_follows() -> Result<()> {
+fn a_rollout_is_refused_unless_it_is_known_whether_a_reboot_follows() -> Result<()> {
     with_cluster(|cluster| {
-        let line = words("rollout start --all --max-out 1 --exec true");
-        let output = cluster.cli().command(&line).output()?;
-        ensure!(output.status.code() == Some(2) && latest(cluster).is_err());
+        for way in ["", " --exec true"] {
+            let unchosen = format!("rollout start --all --max-out 1{way}");
+            let output = cluster.cli().command(&words(&unchosen)).output()?;
+            ensure!(output.status.code() == Some(2) && latest(cluster).is_err());
+        }
         Ok(())
     })
 }
