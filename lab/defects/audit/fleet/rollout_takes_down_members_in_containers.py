@@ -8,9 +8,9 @@ from fleet_rig import *
 enter, inside = network(['m1', 'm2', 'm3']), {}
 for number, name in enumerate(('ash', 'birch'), 1):
     sh(f'echo {uuid.uuid4()} >{name}.boot')
-    boot = f"""sh -c 'mount --bind {name}.boot /proc/sys/kernel/random/boot_id && exec "$@"' -"""
+    boot = f"""sh -c 'mount --bind {name}.boot /proc/sys/kernel/random/boot_id && touch {name}.on && until [ -e booted ]; do sleep .1; done && exec "$@"' -"""
     machine = agent(name, size='200M', prefix=f'unshare --pid --kill-child --mount-proc {boot}').pid
-    await_('the machine', lambda name=name: os.path.exists(f'{ROOT}/{name}/data'))
+    await_('the machine', lambda name=name: os.path.exists(f'{ROOT}/{name}.on'))
     if not IS_CONTROL: inside[f'm{number}'] = f'--pid=/proc/{machine}/ns/pid_for_children'
 mount('etcd', '-t tmpfs -o size=900M none')
 urls = {f'm{number}': f'http://10.9.0.{number}' for number in (1, 2, 3)}
@@ -18,8 +18,8 @@ peers = ','.join(f'{name}={url}:2380' for name, url in urls.items())
 for name, url in urls.items():
     spawn(f'{enter[name]} {inside.get(name, "")} etcd --name {name} --data-dir {ROOT}/etcd/{name} --listen-peer-urls {url}:2380 --initial-advertise-peer-urls {url}:2380 '
           f'--initial-cluster {peers} --listen-client-urls {url}:2379 --advertise-client-urls {url}:2379')
-ENV['TIDEWATER_CONTROLLER'] = '127.0.0.1:7400'
-spawn(f'{BIN} controller --listen 127.0.0.1:7400 --store etcd://10.9.0.1:2379,10.9.0.2:2379,10.9.0.3:2379'); await_hosts()
+await_('the members', lambda: len(os.listdir(f'{ROOT}/etcd')) == 3); sh('touch booted')
+spawn(f'{BIN} controller --listen 10.9.0.100:7400 --store etcd://10.9.0.1:2379,10.9.0.2:2379,10.9.0.3:2379'); await_hosts()
 rollout = tw('rollout start --host ash,birch --max-out 2 --canary 0 --no-reboot')['id']
 def ready(): return [it['name'] for it in tw(f'rollout show {rollout}')['hosts'] if it['state'] == 'ready']
 await_('a host to be ready', ready)

@@ -191,7 +191,7 @@ fn roll(site: &Site, options: &Options) -> Result<Record> {
         let hosts = Vec::from_iter(hosts);
         let watcher = scope.spawn(|| watch(site, &mut samples, &mut foretold, &is_over));
         let began = Instant::now();
-        let rollout = start(&["--no-reboot", "--exec", &command, "--wait"]);
+        let rollout = start(&["--exec", &command, "--wait"]);
         let during = began..Instant::now();
         is_over.store(true, Relaxed);
         let rollout = rollout.with_context(|| {
