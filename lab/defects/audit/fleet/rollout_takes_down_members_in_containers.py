@@ -6,6 +6,7 @@ import uuid
 from fleet_rig import *
 
 enter, inside = network(['m1', 'm2', 'm3']), {}
+ENV['TIDEWATER_CONTROLLER'] = '127.0.0.1:7400'
 for number, name in enumerate(('ash', 'birch'), 1):
     sh(f'echo {uuid.uuid4()} >{name}.boot')
     boot = f"""sh -c 'mount --bind {name}.boot /proc/sys/kernel/random/boot_id && touch {name}.on && until [ -e booted ]; do sleep .1; done && exec "$@"' -"""
@@ -19,7 +20,7 @@ for name, url in urls.items():
     spawn(f'{enter[name]} {inside.get(name, "")} etcd --name {name} --data-dir {ROOT}/etcd/{name} --listen-peer-urls {url}:2380 --initial-advertise-peer-urls {url}:2380 '
           f'--initial-cluster {peers} --listen-client-urls {url}:2379 --advertise-client-urls {url}:2379')
 await_('the members', lambda: len(os.listdir(f'{ROOT}/etcd')) == 3); sh('touch booted')
-spawn(f'{BIN} controller --listen 10.9.0.100:7400 --store etcd://10.9.0.1:2379,10.9.0.2:2379,10.9.0.3:2379'); await_hosts()
+spawn(f'{BIN} controller --listen 127.0.0.1:7400 --store etcd://10.9.0.1:2379,10.9.0.2:2379,10.9.0.3:2379'); await_hosts()
 rollout = tw('rollout start --host ash,birch --max-out 2 --canary 0 --no-reboot')['id']
 def ready(): return [it['name'] for it in tw(f'rollout show {rollout}')['hosts'] if it['state'] == 'ready']
 await_('a host to be ready', ready)
