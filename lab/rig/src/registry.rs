@@ -58,7 +58,14 @@ impl Cluster {
                 "--store",
                 &store,
             ];
-            wait_for("the restore", TIMEOUT, || Ok(self.cli.run(&arguments)?))?;
+            // etcd admits only controllers' certificates.
+            let cli = match self.authority {
+                Some(_) => self
+                    .cli
+                    .with_identity(&self.issue("controller", "restore")?),
+                None => self.cli.clone(),
+            };
+            wait_for("the restore", TIMEOUT, || Ok(cli.run(&arguments)?))?;
         }
         self.with_role(Role::Controller).try_for_each(Node::start)
     }

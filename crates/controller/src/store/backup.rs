@@ -36,6 +36,11 @@ pub enum RestoreError {
     /// The store could not be opened.
     #[error(transparent)]
     Open(#[from] tidewater_registry::OpenError),
+    /// The store did not answer the first request, so it may hold a registry that is in use.
+    #[error(
+        "{0}. Nothing has been restored. With TLS, etcd admits only a controller's certificate"
+    )]
+    Unanswered(tidewater_registry::Error),
     /// A write failed, so the store may hold part of the backup.
     #[error("{0}. Empty the store, and restore again")]
     Write(#[from] tidewater_registry::Error),
@@ -103,7 +108,8 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
 
     let registry = tidewater_registry::open(location, security.store_client_config()).await?;
     let reservation = Transaction::new().if_absent(HEAD).put(HEAD, "");
-    if registry.commit(reservation).await? == Outcome::Conflict {
+    let reserved = registry.commit(reservation).await;
+    if reserved.map_err(RestoreError::Unanswered)? == Outcome::Conflict {
         return Err(RestoreError::Occupied);
     }
     // The generation is written last. Controllers refuse a store without one, so they never use a

@@ -146,7 +146,8 @@ impl Findings {
 
     pub(super) fn into_violations(self) -> Vec<Violation> {
         let mut violations: Vec<_> = self.earliest.into_values().collect();
-        violations.sort_by_key(|violation| violation.at);
+        // A rig that has failed leaves its faults unrecorded, so earlier breaches may follow from a surprise.
+        violations.sort_by_key(|violation| (violation.breach != Breach::Surprise, violation.at));
         violations
     }
 }

@@ -98,6 +98,29 @@ fn another_sites_page_cannot_act_with_the_certificate_in_an_operators_browser() 
     })
 }
 
+#[test]
+fn a_restore_into_etcd_needs_a_controllers_certificate_and_advises_no_harm_without() -> Result<()> {
+    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 });
+    super::run_scenario(builder, |cluster| {
+        cluster.cli().disk_create("db", 1 << 20, "ash")?;
+        let backup = cluster.sandbox().path("registry.json");
+        cluster.back_up_registry(&backup)?;
+        let (file, store) = (backup.to_string_lossy(), cluster.store());
+        let refusal = (cluster.cli()).run(&["registry", "restore", &file, "--store", &store]);
+        let refusal = refusal.expect_err("etcd refuses an operator").to_string();
+        ensure!(
+            refusal.contains("a controller's certificate") && !refusal.contains("Empty the store"),
+            "{refusal}"
+        );
+
+        cluster.node("ash").kill();
+        cluster.replace_registry(Some(&backup))?;
+        tidewater_rig::wait_for("the restored record", tidewater_rig::TIMEOUT, || {
+            Ok(cluster.cli().disk("db").map(drop)?)
+        })
+    })
+}
+
 /// With `--client-cert-auth` alone, etcd would take any certificate of the authority, a guest's too.
 #[test]
 fn etcd_set_up_as_the_manual_says_lets_in_only_controllers() -> Result<()> {
