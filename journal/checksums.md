@@ -163,6 +163,5 @@ Known limits:
 - A block that was written in part while it was damaged is repaired only if the damage lay in other sectors. Otherwise its standby must be promoted.
 - Torture flips bits only in small idle disks, and never at the time of another fault.
 - Nothing reads a lone disk in the background, so its damage is found only when something needs the block.
-- A standby that has been mended keeps `copy_differs` until the next verification.
 - A CRC does not stop a hostile host that has a copy of the disk from forging a repair.
 - The simulation's histories run with checksums, but then without steps in the middle of an operation, and its failovers do not.

@@ -345,17 +345,42 @@ impl Image {
         })
     }
 
-    /// Returns the parts of `bytes` that are not holes, in order.
-    pub fn data_in(&self, bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
+    /// Returns the parts of `bytes` that are not holes, in order. Data that has wrongly become a hole counts as
+    /// data, so that its reader gets an error. It blocks.
+    pub fn data_in(&self, mut bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
+        std::iter::from_fn(move || {
+            let data = self.first_data_in(&bytes);
+            bytes.start = data.iter().flatten().next().map_or(bytes.end, |it| it.end);
+            data.transpose()
+        })
+    }
+
+    fn first_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
+        let find = || self.unchecked_data_in(bytes.clone()).next().transpose();
+        let data = find()?;
+        let hole = bytes.start..data.as_ref().map_or(bytes.end, |it| it.start);
+        if self.checksums.is_none() || hole.is_empty() {
+            return Ok(data);
+        }
+        match block_on(self.check_hole(BlockRange::covering(hole))) {
+            Err(error) if is_mismatch(&error) => find(),
+            checked => checked.map(|()| data),
+        }
+    }
+
+    /// Like [`Image::data_in`], but believes the file system. A caller that takes a hole for zeroes must
+    /// call [`Image::check_hole`] first.
+    pub(crate) fn unchecked_data_in(
+        &self,
+        bytes: ByteRange,
+    ) -> impl Iterator<Item = io::Result<ByteRange>> {
         data_in(&*self.file, bytes)
     }
 
-    /// Whether all of `bytes` is a hole.
+    /// Whether all of `bytes` is rightly a hole. It blocks.
     pub fn is_hole(&self, bytes: &ByteRange) -> io::Result<bool> {
-        Ok(self
-            .file
-            .seek_data(bytes.start)?
-            .is_none_or(|data| data >= bytes.end))
+        let next_data = self.file.seek_data(bytes.start)?;
+        Ok(next_data.is_none_or(|data| data >= bytes.end) && self.first_data_in(bytes)?.is_none())
     }
 
     /// Fails if the checksums show that any of `blocks` has wrongly become a hole. Such a block is no hole afterwards.
@@ -366,28 +391,9 @@ impl Image {
         }
     }
 
-    /// Like [`Image::check_hole`], for the blocks of `bytes`. It blocks.
-    pub(crate) fn expect_sound_hole(&self, bytes: &ByteRange) -> io::Result<()> {
-        match &self.checksums {
-            Some(_) => block_on(self.check_hole(BlockRange::covering(bytes.clone()))),
-            None => Ok(()),
-        }
-    }
-
-    /// Describes the data and the holes in `bytes`, or in a first part of it. Data that has wrongly become a hole
-    /// counts as data, so that its reader gets an error. It blocks.
+    /// Describes the data and the holes in `bytes`, or in a first part of it. It blocks.
     pub(crate) fn extents(&self, bytes: ByteRange) -> io::Result<Vec<Extent>> {
-        let describe = || extents(self.data_in(bytes.clone()), bytes.clone());
-        let (found, mut offset, mut is_sound) = (describe()?, bytes.start, true);
-        for extent in &found {
-            let part = offset..offset + extent.length;
-            offset = part.end;
-            match extent.hole.then(|| self.expect_sound_hole(&part)) {
-                Some(Err(error)) if is_mismatch(&error) => is_sound = false,
-                checked => checked.unwrap_or(Ok(()))?,
-            }
-        }
-        if is_sound { Ok(found) } else { describe() }
+        extents(self.data_in(bytes.clone()), bytes)
     }
 
     /// Makes sure that no version which keeps no checksums can open this image's copy. It blocks.
@@ -693,10 +699,7 @@ impl Image {
             self.fill(part.start, vec![zeroes.into()])?;
         }
         let blocks = whole_blocks_in(&bytes);
-        let is_sound = || self.expect_sound_hole(&blocks).is_ok();
-        if blocks.is_empty()
-            || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks) && is_sound())
-        {
+        if blocks.is_empty() || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks)) {
             return Ok(());
         }
         self.punch(blocks)

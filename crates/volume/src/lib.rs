@@ -35,6 +35,7 @@ mod lost_marks;
 mod new_image;
 mod notes;
 mod replica;
+mod salvage;
 mod state;
 pub mod storage;
 mod sync_ack;
@@ -44,7 +45,7 @@ mod unreadable;
 mod volume;
 mod write_op;
 
-pub use checksums::{CHECKSUM_FILES, Checksums};
+pub use checksums::{CHECKSUM_FILES, Checksums, is_mismatch};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,
@@ -61,6 +62,7 @@ pub use replica::{
     CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
     StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
+pub use salvage::Salvage;
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint, STATE_FILE};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};

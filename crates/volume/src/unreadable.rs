@@ -22,7 +22,7 @@ use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, Runs};
 const RUNS_MAX: usize = 256;
 /// An image with more unreadable blocks than this, or than the file can list, has a drive that fails as a whole and may
 /// come back. None of them is given up. The value is a judgement.
-const GIVEN_UP_BLOCKS_MAX: u64 = 4096;
+pub(crate) const GIVEN_UP_BLOCKS_MAX: u64 = 4096;
 /// The pause between two tries at the blocks doubles within these bounds, because a drive may spend many
 /// seconds on a bad sector. They are judgements.
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -107,7 +107,12 @@ impl UnreadableBlocks {
 
     /// Whether each of the blocks has been listed for long enough to count as a bad sector.
     pub(crate) fn has_lasted(&self) -> bool {
-        self.grown_at.lock().elapsed() >= self.directory.limits().unreadable_time
+        self.has_lasted_since(*self.grown_at.lock())
+    }
+
+    /// Whether a read that has kept failing since `began` counts as a bad sector.
+    pub(crate) fn has_lasted_since(&self, began: Instant) -> bool {
+        began.elapsed() >= self.directory.limits().unreadable_time
     }
 
     /// Whether the list has ever had a block.

@@ -9,14 +9,16 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_ownership::{CopyLocation, Epoch};
 use tidewater_volume::{
-    BLOCK_BYTES, BlockRange, BlockSet, Checksums, Volume, block_count, unblock,
+    BLOCK_BYTES, BlockRange, BlockSet, Checksums, SnapshotReader, Volume, block_count, unblock,
 };
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
 use super::point_reader::ReadError;
+use crate::export::snapshot::SnapshotDevice;
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 /// The pause between two tries at the same blocks doubles within these bounds. The constants here are judgements.
@@ -158,6 +160,24 @@ pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
 }
 
 impl LocalCopy {
+    /// Carries out `request` on one of this copy's snapshots. A read waits for a repair, as a guest's does.
+    pub(crate) async fn execute_on(
+        &self,
+        snapshot: &Arc<SnapshotReader>,
+        request: Request,
+    ) -> Result<Reply, Error> {
+        let device = SnapshotDevice(Arc::clone(snapshot));
+        let reply = device.execute(request.clone()).await;
+        if let (Err(Error::Io(_)), &Request::Read { offset, length }) = (&reply, &request)
+            && let Some(sums) = self.volume.image().checksums()
+            && let blocks = BlockRange::covering(offset..offset + u64::from(length))
+            && Box::pin(self.repair_for_guest(sums, blocks)).await
+        {
+            return device.execute(request).await;
+        }
+        reply
+    }
+
     /// Follows a guest's read of `blocks` that has failed. Returns whether they are worth reading again.
     pub(super) async fn repair_for_guest(&self, sums: &Arc<Checksums>, blocks: BlockRange) -> bool {
         // The list of damaged blocks cannot tell, because another reader may have had them repaired by now.

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_device::{BlockDevice, Reply, Request};
 use tidewater_mirror::Class;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_transport::Connection;
@@ -15,7 +16,6 @@ use tokio::time::sleep;
 
 use super::handle::LocalCopy;
 use crate::context::Context;
-use crate::export::snapshot::SnapshotDevice;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerResponse, send_response};
 use crate::peer::socket_route::overhead;
@@ -63,6 +63,20 @@ impl FrozenTemplate {
     }
 }
 
+impl BlockDevice for FrozenTemplate {
+    fn size_bytes(&self) -> u64 {
+        self.snapshot.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, tidewater_device::Error> {
+        self.copy.execute_on(&self.snapshot, request).await
+    }
+}
+
 impl Drop for FrozenTemplate {
     fn drop(&mut self) {
         let (volume, snapshot) = (Arc::clone(&self.copy.volume), Arc::clone(&self.snapshot));
@@ -95,10 +109,9 @@ pub(crate) async fn lend_template(
     };
     let rank = (0, new.owner.copy.0);
     let pacer = Pacer::new(&context, &new.owner.host, overhead(&connection));
-    let device = SnapshotDevice(Arc::clone(&frozen.snapshot));
-    let device = PacedReads::new(device, pacer.in_class(Class::Bulk { rank }));
+    let size_bytes = frozen.size_bytes();
+    let device = PacedReads::new(frozen, pacer.in_class(Class::Bulk { rank }));
     let revoked = context.security.revoked(connection.peer());
-    let size_bytes = frozen.snapshot.size_bytes();
     let serve = async move |mut connection| {
         send_response(&mut connection, &PeerResponse::Template { size_bytes }).await?;
         tokio::select! {

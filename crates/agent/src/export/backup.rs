@@ -1,17 +1,17 @@
 //! An open backup, as a read-only block device.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 
 use super::snapshot::SnapshotDevice;
-use crate::copy::OpenBackup;
+use crate::copy::{LocalCopy, OpenBackup};
 
 /// A device that shows a backup's instant, and the blocks that have changed since an earlier backup. Once
 /// the backup has been given up or ended, every request gets an error that says so.
 #[derive(Debug)]
-pub(super) struct BackupDevice(pub Arc<OpenBackup>);
+pub(super) struct BackupDevice(pub Arc<OpenBackup>, pub Weak<LocalCopy>);
 
 impl BackupDevice {
     fn check(&self) -> Result<(), Error> {
@@ -31,8 +31,11 @@ impl BlockDevice for BackupDevice {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        let snapshot = SnapshotDevice(Arc::clone(&self.0.snapshot));
-        let reply = snapshot.execute(request).await;
+        let snapshot = &self.0.snapshot;
+        let reply = match self.1.upgrade() {
+            Some(copy) => copy.execute_on(snapshot, request).await,
+            None => SnapshotDevice(Arc::clone(snapshot)).execute(request).await,
+        };
         // A reader of a standby is disconnected in silence. A backup program should log the reason.
         self.check().and(reply)
     }

@@ -23,7 +23,7 @@ use super::owner_proxy::{Follower, OwnerProxy};
 use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
-use crate::copy::{BackupError, OpenBackup};
+use crate::copy::BackupError;
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
@@ -101,8 +101,8 @@ impl tidewater_nbd::Exports for Exports {
         }
         let mut presence = None;
         let (kind, thread_group) = if let Some(id) = backup {
-            let (open, group) = self.find_backup(&name, id)?;
-            (Kind::Backup(BackupDevice(open)), group)
+            let (device, group) = self.find_backup(&name, id)?;
+            (Kind::Backup(device), group)
         } else if follows {
             let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
             presence = entered;
@@ -150,7 +150,7 @@ impl tidewater_nbd::Exports for Exports {
         let ExportName { disk, backup, .. } = export.parse().ok()?;
         let id = backup.filter(|_| may_open(peer.identity(), &disk))?;
         let (open, _) = self.find_backup(&disk, id).ok()?;
-        open.changes.as_ref().map(|(since, _)| since.to_string())
+        open.0.changes.as_ref().map(|(since, _)| since.to_string())
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
@@ -172,17 +172,15 @@ impl Exports {
     }
 
     /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
-    fn find_backup(
-        &self,
-        name: &DiskName,
-        id: BackupId,
-    ) -> Result<(Arc<OpenBackup>, u64), Refusal> {
+    fn find_backup(&self, name: &DiskName, id: BackupId) -> Result<(BackupDevice, u64), Refusal> {
         let copies = self
             .find(name)
             .map(|(disk, _)| disk.copies.borrow().clone());
         for copy in copies.unwrap_or_default().into_values() {
             match copy.open_backup(id) {
-                Ok(open) => return Ok((open, copy.thread_group)),
+                Ok(open) => {
+                    return Ok((BackupDevice(open, Arc::downgrade(&copy)), copy.thread_group));
+                }
                 Err(BackupError::Gone) => {}
                 Err(why) => {
                     let refusal = format!("this backup of {name} has been given up: {why}");

@@ -8,10 +8,11 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
+use tidewater_version::Version;
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
-    BlockSet, Identity, LostMarks, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash,
-    pieces,
+    BlockSet, Identity, LostMarks, NewImage, Salvage, SnapshotReader, Succession, Volume, WriteOp,
+    crash, pieces,
 };
 
 use crate::context::Context;
@@ -389,6 +390,8 @@ impl CopyStore {
         }
         let (mut offset, mut lost) = (0, BlockSet::default());
         let (marks, own_marks) = (source.unreadable().marks(), LostMarks(record.id));
+        let may_give_up = context.has_version(Version::LOST_BLOCKS);
+        let mut salvage = Salvage::new(source, snapshot.as_deref(), may_give_up);
         while offset < size_bytes {
             let extents = match &snapshot {
                 Some(snapshot) => snapshot.extents(offset..size_bytes)?,
@@ -398,10 +401,7 @@ impl CopyStore {
                 let bytes = offset..offset + extent.length;
                 offset = bytes.end;
                 for piece in pieces(bytes, RECOVERY_PIECE_BYTES).take_while(|_| !extent.hole) {
-                    let mut data = match &snapshot {
-                        Some(snapshot) => snapshot.read_with_marks(piece.clone())?,
-                        None => source.image().read(piece.clone())?,
-                    };
+                    let mut data = salvage.read(piece.clone())?;
                     marks.pass_on(own_marks, piece.start, &mut data, &mut lost);
                     let writes = Vec::from_iter(WriteOp::sparse(piece.start, &data.into()));
                     let bytes = writes

@@ -7,7 +7,8 @@
 use std::io;
 
 use tidewater_volume::{
-    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_unreadable, pieces,
+    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_mismatch, is_unreadable,
+    pieces,
 };
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
@@ -108,16 +109,19 @@ fn read_for_zeroes(replica: &Replica, bytes: ByteRange, differing: &mut Runs) ->
     Ok(())
 }
 
-/// Tries one `block` of a `piece` that cannot be read as a whole. Each failure uses up one of `tries_left`.
+/// Tries one `block` of a `piece` that cannot be read as a whole. Each bad sector uses up one of `tries_left`.
 fn is_block_readable(
     replica: &Replica,
     piece: &ByteRange,
     block: &ByteRange,
     tries_left: &mut u8,
 ) -> bool {
-    let is_readable = block != piece && *tries_left > 0 && replica.read(block.clone()).is_ok();
-    *tries_left = tries_left.saturating_sub(u8::from(!is_readable));
-    is_readable
+    if block == piece || *tries_left == 0 {
+        return false;
+    }
+    let read = replica.read(block.clone());
+    *tries_left -= u8::from(read.as_ref().is_err_and(|error| !is_mismatch(error)));
+    read.is_ok()
 }
 
 /// Appends `run`. Once the list is full, its last run grows to cover the new one. That reports

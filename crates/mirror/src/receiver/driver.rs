@@ -335,6 +335,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 }
             }
             self.order.borrow_mut().applied(1);
+            if !differing.is_empty() {
+                self.name_unreadable().await?;
+            }
             self.reply(Reply::Applied {
                 differing,
                 durable: self.volume.durable_position(),
@@ -396,6 +399,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         self.order.borrow_mut().applied(differing.len());
+        if differing.iter().any(|runs| !runs.is_empty()) {
+            self.name_unreadable().await?;
+        }
         let mut durable = self.volume.durable_position();
         let mut replies = self.replies.lock().await;
         for (index, differing) in differing.into_iter().enumerate() {
@@ -415,6 +421,17 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             replies.hold(&Reply::ShortOfCpu, &[])?;
         }
         Ok(inbound)
+    }
+
+    /// Precedes a reply with differing blocks, so that the sender knows which of them this copy is to blame for.
+    async fn name_unreadable(&self) -> io::Result<()> {
+        // The list is read under the lock, so that it cannot follow a newer one.
+        let mut replies = self.replies.lock().await;
+        let blocks = self.volume.unreadable().get();
+        if !blocks.is_empty() && self.version >= Version::LOST_BLOCKS {
+            replies.hold(&Reply::Unreadable(blocks), &[])?;
+        }
+        Ok(())
     }
 
     /// Runs work that the next frame must wait for. Unless it `is_quick`, the work runs on another

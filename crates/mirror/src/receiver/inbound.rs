@@ -507,6 +507,9 @@ impl Inbound {
             }
         }
         keep(&mut found)?;
+        if !differing.is_empty() {
+            self.volume.unreadable().recheck(self.volume.image());
+        }
         Ok(differing)
     }
 }

@@ -412,10 +412,15 @@ impl Verification {
         (frame.len() > 0).then_some(frame)
     }
 
-    /// Counts the peer's reply to the oldest step.
-    pub(crate) fn acknowledged(&mut self, differing: &Runs) {
+    /// Counts the peer's reply to the oldest step. The blocks that the peer calls `unreadable` are sent to it in any
+    /// case, so they count only as part of a repair.
+    pub(crate) fn acknowledged(&mut self, differing: &Runs, unreadable: &Runs) {
         assert!(self.unacknowledged > 0, "every acknowledged step was sent");
         self.unacknowledged -= 1;
+        let mut differing = BlockSet::from_iter(differing.iter().copied());
+        if self.mode != VerifyMode::Repair {
+            unreadable.iter().for_each(|run| differing.remove(*run));
+        }
         let blocks: u64 = differing.iter().map(|run| run.len()).sum();
         let different = &mut self.comparison.bytes_different;
         *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));

@@ -35,7 +35,7 @@ fn mismatch() -> io::Error {
 }
 
 /// Whether `error` says that a block has failed its checksum.
-pub(crate) fn is_mismatch(error: &io::Error) -> bool {
+pub fn is_mismatch(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EILSEQ)
 }
 

@@ -36,7 +36,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
-pub(crate) use self::file::is_mismatch;
+pub use self::file::is_mismatch;
 use self::log::{Log, Settlement, SumsEntry};
 pub(crate) use self::state::Intent;
 use self::state::State;

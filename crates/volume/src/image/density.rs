@@ -28,7 +28,7 @@ impl Image {
     /// Counts the data in the first extents of `slice`, and assumes that the rest is as dense.
     fn estimate_slice(&self, slice: ByteRange) -> io::Result<u64> {
         let mut data_bytes = 0;
-        for (index, data) in self.data_in(slice.clone()).enumerate() {
+        for (index, data) in self.unchecked_data_in(slice.clone()).enumerate() {
             let data = data?;
             if index == SAMPLED_EXTENTS {
                 let scaled = u128::from(data_bytes) * u128::from(slice.end - slice.start);

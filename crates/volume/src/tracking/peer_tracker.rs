@@ -204,7 +204,7 @@ impl PeerTracker {
         if !extent.contains(start) {
             let data = self
                 .image
-                .data_in(self.bytes(BlockRange::new(start, end)))
+                .unchecked_data_in(self.bytes(BlockRange::new(start, end)))
                 .next()
                 .transpose()?;
             *extent = data.map_or(BlockRange::new(end, end), BlockRange::covering);
@@ -288,7 +288,7 @@ impl PeerTracker {
         let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
         for &hole in &copy_batch.holes {
             // A write that landed here just before the batch was taken left no mark, so look again.
-            for data in self.image.data_in(self.bytes(hole)) {
+            for data in self.image.unchecked_data_in(self.bytes(hole)) {
                 self.backlog().mark(BlockRange::covering(data?));
             }
             self.image.check_hole(hole).await?;

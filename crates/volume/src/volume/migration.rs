@@ -214,11 +214,8 @@ impl Migration {
             let data = data.unwrap_or(window.end..window.end);
             if start < data.start {
                 // A hole that should be data is none once that is known.
-                if let Err(error) = image.expect_sound_hole(&(start..data.start)) {
-                    match image.is_hole(&(start..data.start))? {
-                        true => return Err(error),
-                        false => continue,
-                    }
+                if !image.is_hole(&(start..data.start))? {
+                    continue;
                 }
                 writes.push(WriteOp::zero(start..data.start));
             }

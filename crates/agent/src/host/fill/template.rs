@@ -19,7 +19,6 @@ use super::transfer::Source;
 use super::{FillError, Filler};
 use crate::context::{Backoff, Context};
 use crate::copy::FrozenTemplate;
-use crate::export::snapshot::SnapshotDevice;
 use crate::host::copy_store::StoreError;
 use crate::host::disk::{Disk, Finder, Stored};
 use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
@@ -184,10 +183,7 @@ impl Template {
 impl Frozen {
     async fn execute(&self, request: Request) -> Result<Reply, FillError> {
         match self {
-            Self::Local { frozen, .. } => {
-                let device = SnapshotDevice(Arc::clone(&frozen.snapshot));
-                device.execute(request).await.map_err(unreadable)
-            }
+            Self::Local { frozen, .. } => frozen.execute(request).await.map_err(unreadable),
             Self::Remote { client, .. } => {
                 let reply = timeout(REPLY_TIMEOUT, client.execute(request)).await;
                 let reply = reply.map_err(|_elapsed| unreadable("its owner has gone silent"))?;

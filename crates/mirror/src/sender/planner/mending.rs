@@ -12,6 +12,7 @@ impl Outbound {
         let backlog = &mut *peer_tracker.backlog();
         expect_within(blocks, backlog)?;
         self.unmended = BlockSet::from_iter(blocks.iter().copied());
+        self.peers_unreadable.clone_from(blocks);
         self.mark_unmended(backlog);
         Ok(())
     }

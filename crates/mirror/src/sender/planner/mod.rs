@@ -172,6 +172,8 @@ pub struct Outbound {
     sparing: Option<Sparing>,
     /// The blocks that the peer has asked for, and that this copy cannot read either.
     unmended: BlockSet,
+    /// All that the peer has last asked for.
+    peers_unreadable: Runs,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
 }
@@ -315,6 +317,7 @@ impl Outbound {
             scrub_rest: Default::default(),
             sparing: None,
             unmended: BlockSet::default(),
+            peers_unreadable: Runs::new(),
             heartbeat_at: now,
         };
         let resumes = shared.is_some();
@@ -582,7 +585,9 @@ impl Outbound {
                 self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)
             }
             (AckAction::CopyBatch, ..) => backlog.close_copy_batch(),
-            (AckAction::Comparison, _, Some(verification)) => verification.acknowledged(differing),
+            (AckAction::Comparison, _, Some(verification)) => {
+                verification.acknowledged(differing, &self.peers_unreadable)
+            }
             (AckAction::Point { progress, as_of }, Some(standby), _) => {
                 standby.has_sealed_point = true;
                 (standby.cut_in_flight).take_if(|(_, frames)| *frames < self.in_flight.applied());

@@ -1,0 +1,71 @@
+//! Reads a copy for a new disk that is recovered from it, although some of its sectors may be bad.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tidewater_device::{Error, SECTOR_BYTES};
+
+use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, pieces};
+use crate::unreadable::GIVEN_UP_BLOCKS_MAX;
+use crate::{SnapshotReader, Volume};
+
+/// The pause between two tries of a sector. It is a judgement.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// One pass over a copy's snapshot, or over its image. The copy itself does not change, so it can be tried again.
+#[derive(Debug)]
+pub struct Salvage<'a> {
+    source: &'a Volume,
+    snapshot: Option<&'a SnapshotReader>,
+    first_failure: Option<Instant>,
+    /// How many more sectors may be given up.
+    sectors_left: u64,
+}
+
+impl<'a> Salvage<'a> {
+    /// Unless it `may_give_up`, the pass fails at the first bad sector.
+    pub fn new(
+        source: &'a Volume,
+        snapshot: Option<&'a SnapshotReader>,
+        may_give_up: bool,
+    ) -> Self {
+        Self {
+            source,
+            snapshot,
+            first_failure: None,
+            sectors_left: u64::from(may_give_up) * GIVEN_UP_BLOCKS_MAX * BLOCK_BYTES / SECTOR_BYTES,
+        }
+    }
+
+    /// Reads `bytes`, with the source's marks for the sectors that are lost or stay unreadable. It blocks.
+    pub fn read(&mut self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
+        let (image, list) = (self.source.image(), self.source.unreadable());
+        loop {
+            let read = match self.snapshot {
+                Some(snapshot) => snapshot.read_with_marks(bytes.clone()),
+                None => image.read(bytes.clone()).map_err(Error::from),
+            };
+            if !matches!(read, Err(Error::Io(_))) || self.sectors_left == 0 {
+                return read;
+            }
+            let mut steps = [BLOCK_BYTES, SECTOR_BYTES].into_iter();
+            if let Some(step) = steps.find(|step| *step < bytes.end - bytes.start) {
+                let parts: Result<Vec<_>, _> =
+                    pieces(bytes, step).map(|it| self.read(it)).collect();
+                return Ok(parts?.concat());
+            }
+            let mut bad = BlockSet::default();
+            image.read_what_is_readable(BlockRange::covering(bytes.clone()), &mut bad)?;
+            list.expect_drive_answers()?;
+            if !list.has_lasted_since(*self.first_failure.get_or_insert_with(Instant::now)) {
+                sleep(RETRY_PAUSE);
+            } else if bad.is_empty() {
+                return read;
+            } else {
+                tracing::error!(offset = bytes.start, "this sector is passed on as lost");
+                self.sectors_left -= 1;
+                return Ok(list.marks().at(bytes.start).into());
+            }
+        }
+    }
+}
