@@ -3,7 +3,9 @@
 becomes a kept copy. A guest fills ash, and the stale copy there is deleted, although it alone can tell which of the other two is right.
 Right: it stays for as long as the difference is not settled. With `control` the standby is not removed."""
 import os
+import sys
 
+sys.path.append('lab/defects')
 from cluster import (
     IS_CONTROL,
     MIB,
@@ -19,13 +21,12 @@ from cluster import (
     tw,
     verdict,
 )
+from hidden_damage import damage_unnoticed
 
 for name in 'ash', 'birch', 'cedar': agent(name, size='200M')
 start(); create('db', 'ash', 60); create('tenant', 'ash', 170, 0); stale = image('db')
 tw('move start db --to birch --wait'); protect('db', 'cedar')
-with open(image('db'), 'r+b', buffering=0) as file:  # The block keeps its CRC-32C, so only a comparison finds this.
-    old = os.pread(file.fileno(), 5, 30 * MIB)
-    os.pwrite(file.fileno(), bytes(a ^ b for a, b in zip(old, bytes.fromhex('0103836bf2'), strict=True)), 30 * MIB)
+damage_unnoticed(image('db'), 30 * MIB)
 if run('disk verify db').returncode != 1: cannot('no difference was found')
 if not IS_CONTROL: tw('standby remove db')
 guest = connect('tenant')

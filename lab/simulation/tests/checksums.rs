@@ -319,6 +319,45 @@ fn a_flipped_lost_or_misplaced_write_to_the_checksums_costs_no_block() {
 }
 
 #[test]
+fn damage_to_the_last_entry_before_a_power_cut_costs_no_block() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        host.overwrite(any_block());
+        (0..16).for_each(|_| host.sums().keep_up().unwrap());
+        let fault = any(&[SilentFault::Flipped, SilentFault::Lost]);
+        host.disk.arm_silently(Path::new("sums.log"), fault);
+        let block = any_block();
+        let written = host.overwrite(block);
+        host.disk.crash(Fault::PowerCut);
+        host.start(false);
+        assert!(host.read(block).unwrap() == written);
+    });
+}
+
+#[test]
+fn no_error_or_full_drive_hides_known_damage_or_brings_back_what_was_overwritten() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        host.flip(1);
+        assert!(host.read(1).is_err());
+        host.disk
+            .arm(any(&[Fault::Error, Fault::Full]), fastrand::u32(..8));
+        host.volume.write_blocking(&noise(host.bytes(1005))).ok();
+        host.sums().keep_up().ok();
+        host.disk.heal();
+        let write = noise(host.bytes(1));
+        let overwritten = fastrand::bool()
+            .then(|| (host.volume.write_blocking(&write)).and_then(|()| host.volume.flush()));
+        host.crash();
+        match overwritten {
+            None => assert!(host.read(1).is_err()),
+            Some(Ok(())) => assert!(host.read(1).unwrap() == write.payload()),
+            Some(Err(_)) => {}
+        }
+    });
+}
+
+#[test]
 fn a_crash_of_a_tracked_disk_leaves_only_its_last_writes_unproven() {
     seeds(0..50, || {
         let mut host = Host::filled();

@@ -28,6 +28,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(60);
 const GUEST_PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before a replica is asked again for a guest. It may have been behind, or restarting.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A standby that lags by more than this has an alert.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 /// This many blocks fit in one response.
 const LENT_BLOCKS_MAX: usize = 12;
 
@@ -124,19 +126,37 @@ async fn fetch_from(
     blocks: BlockRange,
 ) -> Result<(), ReadError> {
     for wanted in damaged_in(sums, blocks).chunks(LENT_BLOCKS_MAX) {
+        let is_current = wanted.iter().any(|it| sums.is_partly_overwritten(*it))
+            && catches_up(copy, other).await;
         let (from, blocks) = (copy.id(), wanted.to_vec());
         let hello = copy.hello(other, PeerRequest::DamagedBlocks { from, blocks });
         let (_, PeerResponse::Blocks(found)) = dial(&copy.context, other, &hello).await? else {
             return Err(ReadError::UnexpectedResponse);
         };
         for (&block, data) in wanted.iter().zip(found) {
-            if run(sums, move |sums| sums.repair(block, data.into())).await? {
+            let repair = move |sums: &Checksums| {
+                Ok((is_current && sums.accept_if_equal(block, &data)?)
+                    || sums.repair(block, data.into())?)
+            };
+            if run(sums, repair).await? {
                 let offset = block * BLOCK_BYTES;
                 tracing::warn!(parent: copy.span(), offset, from = %other.host, "repaired a damaged block");
             }
         }
     }
     Ok(())
+}
+
+/// Returns whether `other` is a standby that soon has every write so far.
+async fn catches_up(copy: &LocalCopy, other: &CopyLocation) -> bool {
+    let asked = Instant::now();
+    while let Some(as_of) = copy.mirror(other.copy).and_then(|it| it.stats().as_of) {
+        if as_of >= asked || asked.elapsed() > CATCH_UP_PATIENCE {
+            return as_of >= asked;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    false
 }
 
 /// Returns what `volume` holds in each of `blocks`, or nothing where it cannot read that. It blocks.

@@ -79,6 +79,39 @@ impl Checksums {
         Ok((data, found, right))
     }
 
+    /// Like [`Checksums::read_with_sums`] for the blocks of `bytes`, which may have bad sectors outside of it. Such a
+    /// block cannot be checked, so its other sectors are taken as they are, unless it is known to be damaged.
+    async fn read_beside_bad_sectors(
+        &self,
+        bytes: &ByteRange,
+    ) -> io::Result<(Buffer, Vec<u32>, Vec<u32>)> {
+        let blocks = BlockRange::covering(bytes.clone());
+        let wanted = Arc::clone(&self.file).submit(Operation::Read(bytes.clone()));
+        let (mut data, start) = (
+            zeroes(in_memory(blocks.len_bytes())),
+            blocks.start * BLOCK_BYTES,
+        );
+        let wanted = wanted.await?;
+        data[within(bytes, start)].copy_from_slice(&wanted);
+        let (mut found, mut right) = (Vec::new(), Vec::new());
+        for block in blocks.pieces(1) {
+            let sums = match self.read_with_sums(block).await {
+                Ok((whole, found, right)) => {
+                    data[within(&block.to_bytes(u64::MAX), start)].copy_from_slice(&whole);
+                    (found[0], right[0])
+                }
+                Err(error) if !is_media_error(&error) => return Err(error),
+                Err(error) if self.state.lock().damaged.contains_key(&block.start) => {
+                    return Err(error);
+                }
+                Err(_) => (UNKNOWN, UNKNOWN),
+            };
+            found.push(sums.0);
+            right.push(sums.1);
+        }
+        Ok((data, found, right))
+    }
+
     /// Notes which of `blocks` are damaged, and that the others are not. The caller holds their range.
     pub(super) fn judge(&self, blocks: BlockRange, found: &[u32], right: &[u32]) {
         let mut state = self.state.lock();
@@ -119,7 +152,12 @@ impl Checksums {
             if !self.is_started() {
                 return Arc::clone(&self.file).submit(Operation::Read(bytes)).await;
             }
-            let (data, found, right) = self.read_with_sums(blocks).await?;
+            let (data, found, right) = match self.read_with_sums(blocks).await {
+                Err(error) if is_media_error(&error) && bytes != blocks.to_bytes(u64::MAX) => {
+                    Box::pin(self.read_beside_bad_sectors(&bytes)).await?
+                }
+                read => read?,
+            };
             if found != right {
                 self.judge(blocks, &found, &right);
                 drop(range);

@@ -1,19 +1,24 @@
 //! The file `sums.log`, which says which blocks may be changing, and has the checksums that the table lacks.
 //!
-//! Without this file no checksum counts. So whatever cannot be written to it is made good by removing it.
+//! Without this file no checksum counts. So whatever cannot be written to it is made good by *retiring* it, which
+//! takes no space: it becomes `sums.old`, of which only the list of damaged blocks counts.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::RangeSet;
 
 use super::damage::BlockDamage;
 use super::sums::{Sums, SumsChange};
-use super::{DRAFT_FILE, LOG_FILE};
-use crate::error::VolumeError;
-use crate::storage::{Directory, Reader, Writer, is_media_error, read_around, sync_and_evict};
+use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
+use crate::error::{Corruption, VolumeError};
+use crate::storage::{
+    Directory, File, Reader, Writer, is_media_error, is_out_of_space, read_around, sync_and_evict,
+};
 use crate::units::{BlockRange, Runs};
 
 /// One record of the log.
@@ -53,18 +58,17 @@ pub(super) enum Log {
 }
 
 impl Log {
-    /// Reads the log, if there is one. The blocks that it leaves open come back as unproven.
+    /// Reads the log called `name`, if there is one. The blocks that it leaves open come back as unproven.
     pub(super) fn recover(
         directory: &dyn Directory,
+        name: &str,
     ) -> io::Result<Option<(Self, Sums, Settlement)>> {
-        let Some(file) = directory.open(Path::new(LOG_FILE))? else {
+        let Some(file) = directory.open(Path::new(name))? else {
             return Ok(None);
         };
         // The last entry may be only in the page cache.
         sync_and_evict(&*file)?;
-        let mut salt = [0; 8];
-        read_around(&file, &mut salt, 0)?;
-        let mut reader = Reader::new(file, u64::from_le_bytes(salt));
+        let mut reader = reader_of(file)?;
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
         let (mut last, mut snapshot_bytes) = (None, None);
         while let Some((entry, _)) = reader.read()? {
@@ -105,19 +109,26 @@ impl Log {
         directory: &dyn Directory,
         entries: impl IntoIterator<Item = SumsEntry>,
     ) -> io::Result<()> {
+        let entries = Vec::from_iter(entries);
         match self {
             Self::Absent => return Ok(()),
             Self::Closed => return Err(VolumeError::Closed.into()),
             Self::Broken => {}
-            Self::Open { writer, .. } => match write(directory, writer, entries) {
-                Ok(()) => return Ok(()),
-                Err(error) => {
-                    tracing::warn!(%error, "a restart would now have to compute the checksums anew")
-                }
-            },
+            Self::Open { writer, .. } => {
+                let (file, durable) = (writer.durable_part().0, writer.length());
+                let stored = match write(directory, writer, &entries) {
+                    Err(error) if !is_out_of_space(&error) => read_entries(file, durable)
+                        .and_then(|old| self.replace(directory, old.into_iter().chain(entries))),
+                    stored => stored,
+                };
+                let Err(error) = stored else { return Ok(()) };
+                tracing::warn!(%error, "a restart would now have to compute the checksums anew");
+            }
         }
         *self = Self::Broken;
-        (directory.remove(Path::new(LOG_FILE)))
+        // An earlier try may have renamed it, and a file system may be too full even for that.
+        (directory.rename(Path::new(LOG_FILE), Path::new(RETIRED_FILE)))
+            .or_else(|_| remove_files(directory, &[LOG_FILE]))
             .and_then(|()| directory.sync())
             .map_err(VolumeError::ChecksumLog)?;
         *self = Self::Absent;
@@ -148,6 +159,7 @@ impl Log {
         *self = Self::Broken;
         directory.rename(draft, Path::new(LOG_FILE))?;
         directory.sync()?;
+        directory.remove(Path::new(RETIRED_FILE)).ok();
         let snapshot_bytes = writer.length();
         *self = Self::Open {
             writer,
@@ -157,14 +169,35 @@ impl Log {
     }
 }
 
+fn reader_of(file: Arc<dyn File>) -> io::Result<Reader> {
+    let mut salt = [0; 8];
+    read_around(&file, &mut salt, 0)?;
+    Ok(Reader::new(file, u64::from_le_bytes(salt)))
+}
+
+/// Returns the entries of a log, which must reach at least to the offset `durable`.
+fn read_entries(file: Arc<dyn File>, durable: u64) -> io::Result<Vec<SumsEntry>> {
+    let (mut reader, mut entries) = (reader_of(file)?, Vec::new());
+    while let Some((entry, _)) = reader.read()? {
+        entries.push(entry);
+    }
+    match reader.offset() {
+        offset if offset < durable => Err(Corruption::DamagedLog { offset }.into()),
+        _ => Ok(entries),
+    }
+}
+
 fn write(
     directory: &dyn Directory,
     writer: &mut Writer,
-    entries: impl IntoIterator<Item = SumsEntry>,
+    entries: impl IntoIterator<Item = impl Borrow<SumsEntry>>,
 ) -> io::Result<()> {
-    (entries.into_iter()).try_for_each(|entry| writer.append(&entry, &[]))?;
+    (entries.into_iter()).try_for_each(|entry| writer.append(entry.borrow(), &[]))?;
     writer.prepare(directory.limits().log_step_bytes)?;
-    writer.sync_and_prove_twice()
+    writer.sync_and_prove_twice()?;
+    // Without a durable proof, damage to the last entry would pass for a torn write, and the blocks that it has
+    // opened would be held against their old checksums.
+    writer.sync_records()
 }
 
 pub(super) fn runs_of(blocks: &RangeSet) -> Runs {

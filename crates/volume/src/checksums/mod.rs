@@ -50,9 +50,10 @@ use crate::write_op::WriteOp;
 
 const LOG_FILE: &str = "sums.log";
 const DRAFT_FILE: &str = "sums.new";
+const RETIRED_FILE: &str = "sums.old";
 const TABLE_FILE: &str = "sums";
 /// The files that hold an image's checksums. They are true only of that very image.
-pub const CHECKSUM_FILES: [&str; 3] = [LOG_FILE, DRAFT_FILE, TABLE_FILE];
+pub const CHECKSUM_FILES: [&str; 4] = [RETIRED_FILE, LOG_FILE, DRAFT_FILE, TABLE_FILE];
 
 /// A large disk has this many regions, so a guest that writes all over it waits for no more syncs than that.
 const REGIONS_MAX: u64 = 256;
@@ -94,27 +95,29 @@ impl Checksums {
         let length = file.length()?;
         // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
         file.evict(0..length);
-        let recovered = match Log::recover(&**directory) {
+        let recover = |name| match Log::recover(&**directory, name) {
             Err(error) if is_corrupt(&error) || is_out_of_space(&error) => {
                 tracing::warn!(%error, "the checksums cannot be used, and will be computed anew");
-                None
+                Ok(None)
             }
-            recovered => recovered?,
+            recovered => recovered,
         };
-        let is_started = recovered.is_some().into();
-        let (log, sums, last) = match recovered {
+        let (log, sums, last) = match recover(LOG_FILE)? {
             Some(recovered) => recovered,
             None => {
-                Self::forget(&**directory)?;
+                remove_files(&**directory, &[LOG_FILE, DRAFT_FILE, TABLE_FILE])?;
+                let retired = recover(RETIRED_FILE)?.map(|(_, _, last)| last.damaged);
                 let data = file.seek_data(0)?;
                 let first = Settlement {
                     table_salt: directory.salt()?,
                     open: Vec::from_iter(data.map(|start| BlockRange::covering(start..length))),
+                    damaged: retired.unwrap_or_default(),
                     ..Settlement::default()
                 };
                 (Log::Absent, Sums::default(), first)
             }
         };
+        let is_started = (matches!(log, Log::Open { .. }) || !last.damaged.is_empty()).into();
         let table = directory.open(Path::new(TABLE_FILE))?;
         table.as_ref().map_or(Ok(()), |table| table.claim())?;
         let mut state = State::default();
@@ -141,17 +144,7 @@ impl Checksums {
 
     /// Durably removes any checksums, which must happen before their image is changed without them.
     pub(crate) fn forget(directory: &dyn Directory) -> io::Result<()> {
-        let mut has_removed = false;
-        for name in CHECKSUM_FILES.map(Path::new) {
-            if directory.open(name)?.is_some() {
-                directory.remove(name)?;
-                has_removed = true;
-            }
-        }
-        match has_removed {
-            true => directory.sync(),
-            false => Ok(()),
-        }
+        remove_files(directory, &CHECKSUM_FILES)
     }
 
     /// Names the image that reads and writes through this.
@@ -254,5 +247,20 @@ impl Checksums {
 
     fn all_blocks(&self) -> BlockRange {
         BlockRange::covering(0..self.length.load(Ordering::Acquire))
+    }
+}
+
+/// Durably removes those of `names` that exist.
+fn remove_files(directory: &dyn Directory, names: &[&str]) -> io::Result<()> {
+    let mut has_removed = false;
+    for name in names.iter().map(Path::new) {
+        if directory.open(name)?.is_some() {
+            directory.remove(name)?;
+            has_removed = true;
+        }
+    }
+    match has_removed {
+        true => directory.sync(),
+        false => Ok(()),
     }
 }

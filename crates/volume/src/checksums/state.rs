@@ -41,6 +41,8 @@ pub(super) struct State {
     /// What `damaged` held at the last settling that has ended, and at one that is under way.
     pub confirmed: DamagedBlocks,
     pub confirming: DamagedBlocks,
+    /// Whether a retired log may call a block damaged that has been written or repaired since.
+    pub has_outdated_list: bool,
     /// The generation that a merge gives to its pages.
     pub generation: u32,
     cache: HashMap<u64, LoadedPage>,

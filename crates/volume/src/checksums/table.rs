@@ -15,6 +15,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
 use tidewater_device::Buffer;
+use twox_hash::XxHash3_64;
 
 use crate::storage::{File, Operation, is_media_error};
 use crate::units::{BLOCK_BYTES, in_memory};
@@ -30,13 +31,22 @@ pub(super) const UNKNOWN: u32 = u32::MAX;
 /// The checksums of one page.
 pub(super) type Page = Arc<[u32]>;
 
+/// Returns the XOR of the hashes of a whole block's sectors, each of which is seeded with its place.
+///
+/// A CRC would not do. Guests' file systems end blocks with their own CRC, and all such blocks then have the same one.
+fn hash(block: &[u8]) -> u32 {
+    let sectors = (0..).zip(block.chunks(SECTOR));
+    let hashes = sectors.map(|(place, sector)| XxHash3_64::oneshot_with_seed(place, sector));
+    (hashes.fold(0, |all, hash| all ^ hash) >> 32) as u32
+}
+
 /// Returns the checksum of each block in the concatenation of `parts`.
 ///
-/// A short last block is filled with zeroes, so that growth leaves its checksum alone. Zeroes have the checksum 0,
-/// which makes the function linear: the checksum of `a ^ b` is that of `a` XOR that of `b`.
+/// A short last block is filled with zeroes, so that growth leaves its checksum alone. Zeroes have the checksum 0.
+/// What a write does to a checksum depends only on the sectors that it changes.
 pub(super) fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
-    static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| crc(&[0; BLOCK]));
-    let sum = |block: &[u8]| crc(block) ^ *OF_ZEROES;
+    static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK]));
+    let sum = |block: &[u8]| hash(block) ^ *OF_ZEROES;
     let (mut sums, mut begun) = (Vec::new(), Vec::new());
     for mut part in parts {
         if !begun.is_empty() {
@@ -121,6 +131,12 @@ fn bytes_of(pages: Range<u64>) -> Range<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_that_end_with_their_own_crc_have_different_checksums() {
+        let sum = |data: &[u8]| sums_of([data, &crc(data).to_le_bytes()]);
+        assert_ne!(sum(&[1; BLOCK - 4]), sum(&[2; BLOCK - 4]));
+    }
 
     #[test]
     fn checksums_depend_neither_on_how_data_is_cut_nor_on_zeroes_at_its_end() {

@@ -15,7 +15,7 @@ use super::log::{Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
 use super::sums::{SumsChange, blocks_of};
 use super::table::{self, sums_of};
-use super::{Checksums, TABLE_FILE};
+use super::{Checksums, RETIRED_FILE, TABLE_FILE, remove_files};
 use crate::error::VolumeError;
 use crate::storage::{Access, Operation, block_on, expect_room, is_media_error, read_each_block};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, in_memory};
@@ -132,6 +132,10 @@ impl Checksums {
             return Ok(());
         }
         let (changes, damaged) = (std::mem::take(&mut state.unlogged), state.damaged.clone());
+        let is_outdated = state.has_outdated_list
+            || (state.confirmed.iter().chain(&state.confirming))
+                .any(|(block, damage)| damaged.get(block) != Some(damage));
+        state.has_outdated_list = is_outdated;
         state.confirming.extend(&damaged);
         drop((state, was_open));
 
@@ -146,8 +150,14 @@ impl Checksums {
             &*self.directory,
             entries_of(changes).chain([SumsEntry::Settled(settlement)]),
         )?;
+        if is_outdated {
+            // An earlier try may have removed it, and failed to sync.
+            remove_files(&*self.directory, &[RETIRED_FILE])?;
+            self.directory.sync()?;
+        }
 
         let mut state = self.state.lock();
+        state.has_outdated_list = false;
         let is_new = |block: &u64| !state.confirmed.contains_key(block);
         let found = BlockSet::from_iter(
             damaged
@@ -349,6 +359,32 @@ impl Checksums {
         };
         self.judge(blocks, &found, &right);
         Ok(right)
+    }
+
+    /// Ends the damage of a partly overwritten `block` if it now holds `data`, and returns whether it does. No checksum
+    /// can show that a write has replaced the wrong sectors, so `data` must be from a copy that has checked it, and that
+    /// has every write from before the damage was found.
+    pub fn accept_if_equal(&self, block: u64, data: &[u8]) -> io::Result<bool> {
+        let _upkeep = self.lock_upkeep()?;
+        let blocks = BlockRange::single(block);
+        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
+        block_on(range.granted());
+        if !self.is_partly_overwritten(block)
+            || block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?[..] != *data
+        {
+            return Ok(false);
+        }
+        let (mut state, sums) = (self.state.lock(), sums_of([data]));
+        state.change(SumsChange::Written { first: block, sums });
+        state.damaged.remove(&block);
+        drop((state, range));
+        self.settle_damage().map(|()| true)
+    }
+
+    /// Whether `block` is damaged, and some of its sectors have been written since. This never waits for I/O.
+    pub fn is_partly_overwritten(&self, block: u64) -> bool {
+        (self.state.lock().damaged.get(&block)).is_some_and(|damage| damage.overwritten != 0)
     }
 
     /// Puts `data` in the place of a damaged `block`, if it is what the block should hold. Returns whether it was.

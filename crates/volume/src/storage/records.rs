@@ -174,7 +174,8 @@ impl Writer {
         Ok(())
     }
 
-    fn sync_records(&mut self) -> io::Result<()> {
+    /// Makes all records durable, the empty one of the last sync too, and adds no other.
+    pub(crate) fn sync_records(&mut self) -> io::Result<()> {
         self.restore_proof()?;
         self.ends_with_proof = false;
         self.file.sync()?;

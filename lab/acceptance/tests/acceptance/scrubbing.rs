@@ -10,7 +10,7 @@ use tidewater_rig::{Builder, Cluster, Role, StandbyState, TIMEOUT, wait_for};
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
 use crate::kept_copies::{await_alert, await_no_alerts};
-use crate::verifying::HIDDEN_FLIP;
+use crate::verifying::with_hidden_flip;
 
 /// Hosts whose disks are scrubbed without a break, in slices of a second.
 fn scrubbing_at(rate: &str) -> Result<Builder> {
@@ -47,7 +47,7 @@ fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Re
         let offset = 63 * MIB;
         let path = cluster.image("db", "cedar")?;
         let image = File::options().read(true).write(true).open(&path)?;
-        image.write_all_at(&HIDDEN_FLIP.map(|flip| flip ^ 3), offset)?;
+        image.write_all_at(&with_hidden_flip(&[3; 4096]), offset)?;
         await_alert(cluster, "copy_differs", "disk verify db --repair")?;
         let byte_of = |file: &File| {
             let mut byte = [0];

@@ -26,20 +26,39 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
         .map(drop)
 }
 
-/// A change of one bit, followed by its CRC-32C. A block keeps its checksum if this is XORed into it, so only a
-/// comparison finds it, as it must find damage that is older than the checksums.
-pub(crate) const HIDDEN_FLIP: [u8; 5] = [1, 0x03, 0x83, 0x6b, 0xf2];
-
-/// Returns the first bytes of `data`, with [`HIDDEN_FLIP`] XORed into them.
-pub(crate) fn with_hidden_flip(data: &[u8]) -> [u8; 5] {
-    std::array::from_fn(|at| data[at] ^ HIDDEN_FLIP[at])
+/// Returns the first block of `data` with its first bit flipped, and with other changes that give it its old checksum.
+/// Only a comparison finds that, as it must find damage that is older than the checksums.
+pub(crate) fn with_hidden_flip(data: &[u8]) -> Vec<u8> {
+    let hash = |place: usize, sector: &[u8]| {
+        twox_hash::XxHash3_64::oneshot_with_seed(place as u64, sector) >> 32
+    };
+    let changed = |place: usize, number: u32| {
+        let mut sector = data[512 * place..][..512].to_vec();
+        let old = hash(place, &sector);
+        sector[0] ^= 1;
+        sector[1..5].copy_from_slice(&number.to_le_bytes());
+        (old ^ hash(place, &sector), sector)
+    };
+    // The changes of two sectors cancel out after about 2^16 tries of each.
+    let mut firsts = std::collections::HashMap::new();
+    let pair = (0..u32::MAX).find_map(|number| {
+        firsts.insert(changed(0, number).0, number);
+        Some((*firsts.get(&changed(1, number).0)?, number))
+    });
+    let (first, second) = pair.expect("some pair cancels out");
+    [
+        &changed(0, first).1,
+        &changed(1, second).1,
+        &data[1024..4096],
+    ]
+    .concat()
 }
 
 /// Changes some zeroes of the image on `host` that no guest writes, and returns the image.
 pub(crate) fn damage(cluster: &Cluster, host: &str) -> Result<File> {
     let path = cluster.image("db", host)?;
     let image = File::options().read(true).write(true).open(path)?;
-    image.write_all_at(&HIDDEN_FLIP, 1 << 20)?;
+    image.write_all_at(&with_hidden_flip(&[0; 4096]), 1 << 20)?;
     Ok(image)
 }
 
@@ -135,10 +154,7 @@ fn a_difference_ends_only_once_its_repair_has_reached_the_replica() -> Result<()
             TIMEOUT,
             || Ok(read().is_ok_and(|it| it == data)),
         )?;
-        let mut damaged = data.clone();
-        for block in damaged.chunks_mut(4096) {
-            (block.iter_mut().zip(HIDDEN_FLIP)).for_each(|(byte, flip)| *byte ^= flip);
-        }
+        let damaged = Vec::from_iter(data.chunks(4096).flat_map(with_hidden_flip));
         damage(cluster, "birch")?.write_all_at(&damaged, 0)?;
 
         cluster.refusal("disk verify db --repair")?;
@@ -364,7 +380,7 @@ fn a_trim_does_not_spread_to_other_blocks_of_a_standby_that_differs() -> Result<
             .read(true)
             .write(true)
             .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&HIDDEN_FLIP, 2 << 20)?;
+        image.write_all_at(&with_hidden_flip(&[0; 4096]), 2 << 20)?;
         cluster.refusal("disk verify db")?;
         cluster.node("birch").kill();
         let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
@@ -406,7 +422,7 @@ fn a_repair_that_the_owner_forgot_allows_neither_a_failover_nor_a_handoff() -> R
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
         // Whether or not the repair was made in time, the standby is now as if it had not been.
-        image.write_all_at(&HIDDEN_FLIP, 1 << 20)?;
+        image.write_all_at(&with_hidden_flip(&[0; 4096]), 1 << 20)?;
         ensure!(cluster.refusal("standby promote db")?.contains("differs"));
 
         cluster.refusal("disk verify db --repair")?;
