@@ -153,7 +153,7 @@ impl Client {
         Ok(found.remove(peer))
     }
 
-    /// Like [`Client::peers`], for those that have a guest of `disk`, which `host` owns.
+    /// Like [`Client::peers`], for those that have a guest of `disk`, which `host` owns or is about to.
     pub async fn guests_hosts(
         &self,
         host: &HostName,

@@ -1,5 +1,6 @@
 """A guest on ash uses a disk on birch, and cannot reach cedar. The disk must not go there. With `restart` it is being moved there, and birch's
 agent restarts while ash's is paused. With `promote` an operator promotes its sync standby there, which must work once birch is dead.
+With `promote unheard`, birch has just been cut off from the controller, which so cannot call the promotion off.
 In `control` ash can reach cedar, which must then get the disk."""
 
 import os
@@ -26,7 +27,9 @@ if not cluster.IS_CONTROL:
 said = ""
 if "promote" in sys.argv:
     cluster.protect("db", "cedar")
-    said = cluster.run("standby promote db").said
+    if "unheard" in sys.argv:
+        cluster.sh(f"{enter['birch']} ip route add blackhole 10.9.0.100")
+    said = cluster.run("standby promote db", 8 if "unheard" in sys.argv else 90).said
 else:
     cluster.tw("move start db --to cedar")
     time.sleep(3)
@@ -40,7 +43,10 @@ has_gone = cluster.until(lambda: cluster.show("db")["owner"] == "cedar", 8)
 if has_gone != cluster.IS_CONTROL:
     cluster.verdict(True, f"the disk is on {cluster.show('db')['owner']}")
 assert guest.pread(65536, 0) == data
-if "promote" in sys.argv and not cluster.IS_CONTROL:
+if "unheard" in sys.argv:
+    agents["birch"].kill()
+    cluster.await_("the failover", lambda: cluster.run("standby promote db") and cluster.show("db")["owner"] == "cedar")
+elif "promote" in sys.argv and not cluster.IS_CONTROL:
     assert "guest on ash" in said, said
     agents["birch"].kill()
     cluster.tw("standby promote db")

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
 use tidewater_transport::Identity;
 use tokio::time::timeout;
@@ -65,23 +65,58 @@ pub(crate) async fn expect_reachable(
         false => ANSWER_TIMEOUT,
     };
     let has_connected = !has_own_guest || probe_for_own_guest(context, record, job).await?;
+    let ask =
+        async |host: HostName| match reaches(context, record, job, &host, answer_timeout).await {
+            Some(false) => Err(HandoffAbort::Unreached(host)),
+            _ => Ok(()),
+        };
+    let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
+    try_join_all(answers).await.map(|_| has_connected)
+}
+
+/// Whether `host` has nothing against the destination of `job`, or `None` if it does not answer within `limit`.
+async fn reaches(
+    context: &Context,
+    record: &DiskRecord,
+    job: &Move,
+    host: &HostName,
+    limit: Duration,
+) -> Option<bool> {
     let hello = PeerHello {
         disk: record.id,
         copy: job.to.copy,
         request: PeerRequest::Reach(job.to.host.clone()),
     };
-    let ask = async |host: HostName| {
-        let answer = async {
-            let address = find_address(context, &host).await?;
-            dial_at(context, &host, address, &hello).await.ok()
-        };
-        match timeout(answer_timeout, answer).await {
-            Ok(Some((_, PeerResponse::Reach(false), _))) => Err(HandoffAbort::Unreached(host)),
-            _ => Ok(()),
+    let answer = async {
+        let address = find_address(context, host).await?;
+        match dial_at(context, host, address, &hello).await {
+            Ok((_, response, _)) => Some(!matches!(response, PeerResponse::Reach(false))),
+            Err(error) => error.is_refusal().then_some(true),
         }
     };
-    let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
-    try_join_all(answers).await.map(|_| has_connected)
+    timeout(limit, answer).await.ok()?
+}
+
+/// Whether a guest might hang if this standby took the disk from an owner that is alive. Any other host that is up
+/// and has a guest must answer. The owner's host need not, because it may be just what the promotion is to escape.
+pub(crate) async fn may_strand_guest(context: &Context, record: &DiskRecord) -> bool {
+    let Some(job) = &record.moving else {
+        return false;
+    };
+    let Ok(mut hosts) = context
+        .client
+        .guests_hosts(context.name(), &record.name)
+        .await
+    else {
+        return true;
+    };
+    hosts.remove(context.name());
+    let ask = async |host: HostName| {
+        let answer = reaches(context, record, job, &host, ANSWER_TIMEOUT).await;
+        answer.unwrap_or(host == record.owner.host)
+    };
+    let answers = Vec::from_iter(hosts.into_keys().map(ask));
+    join_all(answers).await.contains(&false)
 }
 
 /// The hosts that have told the leader of a guest of the disk. A leader that does not answer holds up no handoff.

@@ -50,7 +50,7 @@ struct PeerQuery {
     /// The only host that is wanted.
     #[param(value_type = Option<String>)]
     name: Option<HostName>,
-    /// Only the hosts that have a guest of this disk are wanted. The caller must own it.
+    /// Only the hosts that have a guest of this disk are wanted. The caller must own it, or be about to.
     #[param(value_type = Option<String>)]
     guests_of: Option<DiskName>,
 }
@@ -69,7 +69,10 @@ async fn peers(
         let wanted = match (&name, &guests_of) {
             (Some(name), _) => vec![name],
             (None, Some(disk)) => {
-                let owns = (cluster.catalog.named(disk)).is_some_and(|it| it.owner.host == caller);
+                let owns = cluster.catalog.named(disk).is_some_and(|it| {
+                    let promotion = it.moving.as_ref().filter(|job| job.may_fail_over);
+                    it.owner.host == caller || promotion.is_some_and(|job| job.to.host == caller)
+                });
                 Vec::from_iter(cluster.fleet.hosts_with_guests(disk).filter(|_| owns))
             }
             (None, None) => hosts.keys().collect(),

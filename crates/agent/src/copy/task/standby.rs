@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::CopyTask;
 use crate::context::CachedRecord;
 use crate::copy::handle::LocalCopy;
+use crate::peer::reach;
 
 /// How often a standby that is to be promoted checks whether its owner is silent. It is a
 /// judgement.
@@ -80,7 +81,13 @@ impl CopyTask {
                 self.failover.start(async move {
                     let watched = loop {
                         let watched = timeout(limit, await_silence(&copy, silence)).await;
-                        if is_still_wanted(&copy, asked).await {
+                        let must_wait = match copy.record_cache.record() {
+                            Some(record) if watched.is_err() => {
+                                reach::may_strand_guest(&copy.context, &record).await
+                            }
+                            _ => false,
+                        };
+                        if !must_wait && is_still_wanted(&copy, asked).await {
                             break watched;
                         }
                         sleep(silence).await;
