@@ -36,5 +36,4 @@ The machine's tests have the rule for slowing a guest, and the story of review 9
 
 - A guest that outruns its link is held to the link's rate for the whole comparison, which then ran at about 20 MB/s. The queued move's `throttled` is 0 meanwhile, and only the agent's metric shows it.
 - An agent of version 9 does none of this.
-- An owner cannot call a comparison off. After a pause, an abort or a change of leader it reads on to the end, and the next comparison waits for that.
-- A comparison covers the standby's replacement too. It fails while that is out of reach, and says so, and `--give-up` does not count that time.
+- An owner could not call a comparison off, and a replacement that was out of reach made it fail. [Both are fixed](comparison-outlasts-its-move.md).

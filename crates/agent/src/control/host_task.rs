@@ -3,6 +3,7 @@
 //! A task arrives in the orders, and runs once. Its result is repeated in every report until the
 //! orders no longer list the task.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,8 +52,10 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
                     ..Verified::default()
                 })
         }
-        HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
-        HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
+        HostTask::Verify(disk) => {
+            verify(&host, disk, VerifyMode::Count, withdrawal(&host, id)).await
+        }
+        HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair, pending()).await,
         HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
         HostTask::IoStats(copy) => io_stats(&host, copy),
@@ -66,10 +69,15 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     }
     host.context.report_due.notify_one();
     if held.is_some() {
-        let mut orders = host.has_orders.subscribe();
-        let withdrawn = orders.wait_for(|_| !host.host_tasks.lock().contains_key(&id));
-        withdrawn.await.expect("the host keeps the sender alive");
+        withdrawal(&host, id).await;
     }
+}
+
+/// Waits until the orders no longer list the task `id`.
+async fn withdrawal(host: &Host, id: u64) {
+    let mut orders = host.has_orders.subscribe();
+    let withdrawn = orders.wait_for(|_| !host.host_tasks.lock().contains_key(&id));
+    withdrawn.await.expect("the host keeps the sender alive");
 }
 
 /// Opens the common point of `standbys`, for the disks that will be made from it.
@@ -87,8 +95,13 @@ async fn hold_common_point(
     Ok(point)
 }
 
-async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified, HostTaskError> {
-    Ok(copy::verify(&*owner(host, disk)?, mode).await?)
+async fn verify(
+    host: &Host,
+    disk: DiskId,
+    mode: VerifyMode,
+    called_off: impl Future<Output = ()>,
+) -> Result<Verified, HostTaskError> {
+    Ok(copy::verify(&*owner(host, disk)?, mode, called_off).await?)
 }
 
 async fn scrub(

@@ -40,13 +40,25 @@ pub(crate) enum VerifyError {
     BeyondRepair(HostName, u64),
     #[error("it has no standby, or it is being moved")]
     NotScrubbable,
+    #[error("it was called off")]
+    CalledOff,
 }
 
 /// Compares each replica with the owner, one after another. A replica that is known to differ is reported as
-/// equal only once it durably has the blocks that were not compared.
-pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
+/// equal only once it durably has the blocks that were not compared. It gives up once `called_off` is ready.
+pub(crate) async fn verify(
+    copy: &LocalCopy,
+    mode: VerifyMode,
+    called_off: impl Future<Output = ()>,
+) -> Result<Verified, VerifyError> {
     copy.verifications.send_modify(|count| *count += 1);
-    let verified = verify_replicas(copy, mode).await;
+    let verified = tokio::select! {
+        verified = verify_replicas(copy, mode) => verified,
+        () = called_off => {
+            store_differences(copy).await;
+            Err(VerifyError::CalledOff)
+        }
+    };
     copy.verifications.send_modify(|count| *count -= 1);
     verified
 }
@@ -64,7 +76,14 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
         let mirror = copy.mirror(replica.copy);
         if (mirror.as_ref()).is_none_or(|mirror| !mirror.stats().is_waiting) {
             let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
-            let comparison = compare(copy, replica, mode).await?;
+            // A promotion waits only for its own standby.
+            let is_bystander = record
+                .queued_promotion()
+                .is_some_and(|it| it.to != *replica);
+            let comparison = match compare(copy, replica, mode).await {
+                Err(VerifyError::Unreachable(_)) if is_bystander => continue,
+                result => result?,
+            };
             bytes_unreadable = bytes_unreadable.max(comparison.bytes_unreadable);
             if comparison.bytes_unreadable > 0 && record.differs(replica.copy) {
                 expect_repairable(copy, replica)?;

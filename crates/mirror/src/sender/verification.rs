@@ -229,6 +229,11 @@ impl Verification {
         })
     }
 
+    /// Ends the verification after the step that is open. Its result then covers only a part of the disk.
+    pub(crate) fn cut_short(&mut self) {
+        self.steps_left = u64::from(self.step.is_some());
+    }
+
     fn has_planned_all(&self) -> bool {
         self.remaining.is_empty() || self.steps_left == 0
     }

@@ -187,6 +187,16 @@ async fn verify(
     if let Some(bytes) = bytes_unreadable.filter(|_| equal) {
         return Err(refuse(&Verified::only_unreadable(bytes)));
     }
+    if let Some(new) = standbys::active_replacement(&before)
+        && equal
+        && before.queued_promotion().is_some()
+        && compared.iter().all(|it| it.copy != new.copy)
+    {
+        let host = &new.host;
+        return Err(refuse(&format!(
+            "the copy on {host} could not be compared; try again later"
+        )));
+    }
     Ok(Verification {
         disk,
         equal,

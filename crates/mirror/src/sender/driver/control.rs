@@ -360,6 +360,8 @@ impl<'a> ControlLoop<'a> {
             let mut modes = self.to_verify.iter().map(|(mode, _)| *mode);
             let next = modes.find(|mode| outbound.may_begin_verification(*mode, now))?;
             (self.verifying).extend(self.to_verify.extract_if(.., |(mode, _)| *mode == next));
+        } else if self.verifying.iter().all(|(_, done)| done.is_closed()) {
+            outbound.abandon_verification();
         }
         Some(self.verifying[0].0)
     }

@@ -78,6 +78,13 @@ impl Outbound {
         })
     }
 
+    /// Has the verification that is under way end early. Nobody may use its result.
+    pub fn abandon_verification(&mut self) {
+        if let Some(verification) = &mut self.verification {
+            verification.cut_short();
+        }
+    }
+
     /// Takes the result of the read that [`Outbound::verify`] last asked for.
     pub fn hashed(&mut self, step: HashedStep) {
         if let Some(verification) = &mut self.verification {
