@@ -20,7 +20,7 @@ A whole copy that was discarded on the strength of its owner is spared while any
 
 ## Cost
 
-A move that goes on after that copies the whole disk, and the stale copy expires as usual.
+A move that goes on after that copies the whole disk [unless the owner is back first](spared-seed-is-never-used-again.md), and the stale copy expires as usual.
 
 ## The model
 

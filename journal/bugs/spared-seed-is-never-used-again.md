@@ -1,6 +1,6 @@
 # A seed that has been spared is not used once its owner is back
 
-Date: 2027-01-09. Found by: an attempt to break a fix. Status: open.
+Date: 2027-01-09. Found by: an attempt to break a fix. Status: fixed.
 
 ## How it showed
 
@@ -12,7 +12,8 @@ The host of a move's seed was down, and the owner was stopped for 8 s. The move 
 
 ## Fix
 
-None has been tried.
+While that host is down and its replica has received nothing, the reconciler discards the stale copy again, under the usual rule that the owner must be shown to be sound.
+If that host returns before the owner does, it begins a new image, and the whole disk is still sent.
 
 ## Test
 

@@ -3,10 +3,10 @@
 use tidewater_api::agent::CopyReport;
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, KeepReason, Position, Retired};
 
-use super::soundness::{Flaw, flaws};
+use super::soundness::{Flaw, flaws, owner_flaw};
 use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::hosts;
+use crate::{hosts, standbys};
 
 /// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
 /// writes that the owner has lost. A standby that is in sync makes the other replicas expendable,
@@ -141,16 +141,36 @@ pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change
     })
 }
 
-/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
-fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
+/// The change that makes a stale copy a seed again, once nothing is known against the owner. Its host must be down, and
+/// the replica there must not be known to have received anything.
+pub(crate) fn reuse_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let is_wanted = |old: &&Retired| {
+        old.owned.is_some()
+            && old.is_expendable()
+            && cluster.is_known_down(&old.location.host)
+            && has_empty_heir(cluster, record, old)
+            && !standbys::may_hold_last_common_point(cluster, record, old)
+    };
+    let copy = record.retired.iter().find(is_wanted)?.location.copy;
+    (cluster.is_serving(record) && owner_flaw(cluster, record).is_none())
+        .then_some(Change::Discard { copy })
+}
+
+/// Whether the host of `old` is to have a replica, of which no data has been reported.
+fn has_empty_heir(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
     let is_empty = |replica: &CopyLocation| {
         (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
     };
+    (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
+}
+
+/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
+fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
     old.owned.is_some()
         && old.kept.is_none()
         && old.successor.is_none()
         && cluster.is_up(&old.location.host)
         && cluster.copy_report(&old.location).is_some()
         && !cluster.is_missing(&old.location)
-        && (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
+        && has_empty_heir(cluster, record, old)
 }

@@ -19,7 +19,7 @@ mod waiting;
 
 pub(crate) use advice::{recovery_advice, start_command, way, why_start_tears};
 pub(crate) use deletion::deletion;
-pub(crate) use dropped::save_seed;
+pub(crate) use dropped::{reuse_seed, save_seed};
 pub(crate) use guests::{has_guest, last_written, resuming};
 pub(crate) use kept::{
     forgotten_standby, has_kept_copy, has_unproven_point, is_unfinished, keep_unreached_copy,

@@ -139,6 +139,7 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     let end_import = disks::has_left_import(cluster, record).then_some(Change::EndImport);
     next.change(cluster, record, end_import);
     next.change(cluster, record, disks::save_seed(cluster, record));
+    next.change(cluster, record, disks::reuse_seed(cluster, record));
     next.change(cluster, record, disks::keep_unreached_copy(cluster, record));
     let pruning = standbys::prune_unit(cluster, record);
     next.updates
