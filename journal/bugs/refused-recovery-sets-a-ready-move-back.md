@@ -1,6 +1,6 @@
 # A recovery that is refused for lack of room sets a ready move back
 
-Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: open.
+Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: fixed.
 
 ## How it showed
 
@@ -12,7 +12,8 @@ The copy must stop being filled before it is read, and only its host then finds 
 
 ## Fix
 
-None has been tried. The room could be checked before the copy is retired.
+The controller checks the room, the name and the host before it retires the copy. It goes by what the image takes, so zeroes that a guest has written count as data.
+Only the host can tell what a thick disk needs. If a recovery still fails after the copy was retired, the error says that the copy is kept now.
 
 ## Test
 

@@ -18,7 +18,7 @@ use crate::disks::{Condition, Remnant};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::{RegistryUpdate, Versioned};
-use crate::{checks, clock, disks, standbys};
+use crate::{capacity, checks, clock, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -49,7 +49,8 @@ async fn recover_disk(
     let is_filling = |cluster: &Cluster| {
         choose_copy(cluster, &disk, from).is_ok_and(|(_, source)| is_being_filled(&source))
     };
-    if controller.read(is_filling) {
+    let was_filling = controller.read(is_filling);
+    if was_filling {
         let stop = |cluster: &Cluster| Ok((stop_filling(cluster, &disk, &request)?, ()));
         controller.decide(&caller.without_request(), stop).await?;
     }
@@ -89,8 +90,15 @@ async fn recover_disk(
             (new.id, from, (old.id, source.clone())),
         ))
     });
-    let (id, mut from, (old, source)) = decision.await?;
-    let disk = await_created(&controller, id, &request.new_name).await?;
+    let tell_change = |mut error: ApiError| {
+        if was_filling {
+            error.0.message += ". The unfinished copy is kept now, and is no longer being filled";
+        }
+        error
+    };
+    let (id, mut from, (old, source)) = decision.await.map_err(tell_change)?;
+    let created = await_created(&controller, id, &request.new_name).await;
+    let disk = created.map_err(tell_change)?;
     // The decision may have gone by a report from before the host was restored. This one is from the
     // agent that has made the new disk.
     from.is_unfinished |= controller.read(|cluster| disks::has_unproven_point(cluster, &source));
@@ -268,6 +276,14 @@ fn stop_filling(
     // A repeated request finds its disk made, and any other use of that name is about to be refused.
     if !is_being_filled(&source) || cluster.catalog.named(&request.new_name).is_some() {
         return Ok(cluster.new_update());
+    }
+    // Retiring the copy cannot be undone, so whatever would refuse the recovery comes first.
+    let (name, at) = (&request.new_name, source.location);
+    let (origin, owner) = (Origin::Recovery { from: at.copy }, new_copy_on(&at.host));
+    disks::new_record(cluster, name.clone(), old.size_bytes, origin, owner, None)?;
+    // What a thick image takes says nothing about its data.
+    if !old.provisioning.is_thick() {
+        capacity::expect_room(cluster, &at.host, name, &[cluster.allocated_bytes(at)])?;
     }
     disks::revise(
         cluster,
