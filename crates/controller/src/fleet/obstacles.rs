@@ -17,6 +17,8 @@ pub(crate) struct Obstacles {
     pub blocked: HashMap<DiskId, (String, Seconds)>,
     /// Why each disk's queued promotion has not been admitted, if the comparison with its standby has failed.
     pub failed_comparisons: HashMap<DiskId, String>,
+    /// The orders that make no progress.
+    pub stalls: crate::intents::stalls::Stalls,
     /// Each disk's replacement, if it is out of service, and since when.
     failing: HashMap<DiskId, (CopyLocation, Seconds)>,
     /// The hosts on which each disk's replacements were given up while they were failing, and when.

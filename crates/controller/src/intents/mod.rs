@@ -13,7 +13,7 @@
 //!
 //! `demand` says what one intent still wants of one group, and [`goal`] weighs all of them by their `claims`.
 //! `progress` sums one intent's demands up, and `view` shows that to operators. `storing` adds, changes and withdraws
-//! intents. Nothing here does I/O, and `crate::reconciler` does the work.
+//! intents. `stalls` alerts on those that stand still. Nothing here does I/O, and `crate::reconciler` does the work.
 
 mod claims;
 mod demand;
@@ -27,6 +27,7 @@ mod pairs;
 mod preparation;
 mod progress;
 mod returns;
+pub(crate) mod stalls;
 mod storing;
 mod tally;
 mod view;

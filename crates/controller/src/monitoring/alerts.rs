@@ -196,6 +196,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         }
     }
     check_blocked_disks(cluster, &mut firing);
+    crate::intents::stalls::check(cluster, &mut firing);
     crate::health::check(cluster, &mut firing);
     check_kept_copies(cluster, &mut firing);
     check_written_off_disks(cluster, &mut firing);

@@ -64,6 +64,7 @@ pub(super) fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> boo
         StandbyLost => {
             knows_standby() && subject.is_none_or(|(it, host)| !awaits_mending(cluster, it, host))
         }
+        MoveStuck if host.is_none() => crate::intents::stalls::are_judged(cluster),
         MoveStuck => {
             cluster.seconds_listening() >= STUCK_SECONDS + ROUND_SECONDS
                 || host.is_none_or(|host| !may_be_stuck(cluster, record, host))

@@ -58,6 +58,7 @@ async fn keep_house(controller: std::sync::Arc<Controller>) {
         crate::events::storing::run(controller),
         crate::hosts::control_plane::run(controller),
         crate::rollout::run(controller),
+        crate::intents::stalls::run(controller),
         crate::exposure::run(controller),
         gc::run(controller)
     );
