@@ -20,7 +20,7 @@ if 'abort' in sys.argv:
     def is_quiet(): before = sent(); time.sleep(2); return sent() - before < 16 << 10
     await_('the end of the comparison', is_quiet); more = (sent() - at_abort) >> 10
     verdict(more > 300, f'{more} KiB of hashes were sent after the abort', f'{more} KiB were sent after the abort')
-agents['cedar'].kill(); tw('standby add db --to cedar --sync')
+tw('disk set db --vm web'); agents['cedar'].kill(); tw('vm protect web --to cedar --sync')
 move = tw('move start db --to birch --give-up 10s')['id']
 until(lambda: tw(f'move show {move}')['state'] in ('completed', 'failed'), 40); shown = tw(f'move show {move}')
 verdict(shown['state'] != 'completed', f'the move is {shown["state"]}: {shown["waiting"]}', 'the move has completed')
