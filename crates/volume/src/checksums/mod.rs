@@ -44,7 +44,9 @@ use self::sums::{Sums, SumsChange};
 use self::upkeep::Upkeep;
 use crate::error::VolumeError;
 use crate::image::Image;
-use crate::storage::{Directory, File, RangeLock, is_corrupt, is_out_of_space, unblock};
+use crate::storage::{
+    Directory, File, HOLE_MAP_FILE, RangeLock, is_corrupt, is_out_of_space, unblock,
+};
 use crate::units::{BLOCK_BYTES, BlockRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
@@ -52,8 +54,14 @@ const LOG_FILE: &str = "sums.log";
 const DRAFT_FILE: &str = "sums.new";
 const RETIRED_FILE: &str = "sums.old";
 const TABLE_FILE: &str = "sums";
-/// The files that hold an image's checksums. They are true only of that very image.
-pub const CHECKSUM_FILES: [&str; 4] = [RETIRED_FILE, LOG_FILE, DRAFT_FILE, TABLE_FILE];
+/// The files that hold an image's checksums and the map of its holes. They are true only of that very image.
+pub const CHECKSUM_FILES: [&str; 5] = [
+    RETIRED_FILE,
+    LOG_FILE,
+    DRAFT_FILE,
+    TABLE_FILE,
+    HOLE_MAP_FILE,
+];
 
 /// A large disk has this many regions, so a guest that writes all over it waits for no more syncs than that.
 const REGIONS_MAX: u64 = 256;
@@ -152,9 +160,16 @@ impl Checksums {
         self.image.get_or_init(|| Arc::downgrade(image));
         // The log may have come with the image from an earlier copy.
         match self.is_started() {
-            true => image.shut_out_older_versions(),
+            true => self.shut_out_older_versions(),
             false => Ok(()),
         }
+    }
+
+    /// Those would keep up neither the checksums nor the map of holes, which can therefore begin now.
+    fn shut_out_older_versions(&self) -> io::Result<()> {
+        self.image()?.shut_out_older_versions()?;
+        self.file.start_hole_map(&self.directory);
+        Ok(())
     }
 
     /// Begins to keep checksums. Soon afterwards no older version can open the copy. This never waits for I/O.

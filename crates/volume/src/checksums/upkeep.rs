@@ -195,7 +195,7 @@ impl Checksums {
         }
         // A settling that has failed since then has closed blocks that are not durable.
         self.image()?.check()?;
-        self.image()?.shut_out_older_versions()?;
+        self.shut_out_older_versions()?;
         let state = self.state.lock();
         let generations = state.sums.generations.clone();
         let bytes_max = 16 * (generations.len() + state.sums.pending.len()) as u64;

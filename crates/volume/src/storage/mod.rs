@@ -44,6 +44,7 @@ pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
+pub(crate) use local::HOLE_MAP_FILE;
 pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
 pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
 pub use memory::{Mapping, Memory, Piece};
@@ -194,6 +195,20 @@ pub trait File: Debug + Send + Sync {
 
     /// Durably puts back what the file had in the place of the listed blocks, as a power cut may.
     fn undo_new_blocks(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Keeps a map in `directory` from now on, with which the listed writes can be undone after a reboot too, if the
+    /// drive has a volatile cache. Nothing that ignores the map may write to the file afterwards. It blocks.
+    fn start_hole_map(&self, _directory: &Arc<dyn Directory>) {}
+
+    /// Syncs the file and removes the map that an earlier process has kept, if there is one. If it `undoes`, that
+    /// process's unsynced writes to new blocks are undone first. It must come before any write.
+    fn end_earlier_hole_map(
+        &self,
+        _directory: &Arc<dyn Directory>,
+        _undoes: bool,
+    ) -> io::Result<()> {
         Ok(())
     }
 

@@ -189,13 +189,11 @@ pub(super) fn open(
         image = image.with_reserve(directory.reserve());
     }
     if has_checksums {
-        image =
-            image.with_checksums(Checksums::open(shared_directory, &identity.name, file)?.into());
+        image = image.with_checksums(
+            Checksums::open(shared_directory, &identity.name, Arc::clone(&file))?.into(),
+        );
     }
     let image = Arc::new(image);
-    if let Some(checksums) = image.checksums() {
-        checksums.attach(&image)?;
-    }
     let witness = state.witness();
     image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
     if witness.is_inherited() && has_drive_failed(image.file()) {
@@ -213,6 +211,16 @@ pub(super) fn open(
         }
         let watcher = Arc::downgrade(&image);
         unsynced.cache().watch(watcher);
+    }
+    let may_lose_writes = match state.get().cache {
+        Cache::Lost => true,
+        Cache::Held(_) => false,
+        Cache::Empty => !is_as_closed && !witness.is_inherited(),
+    };
+    let end_map = || file.end_earlier_hole_map(shared_directory, may_lose_writes);
+    (directory.reserve().spend(0, end_map)).inspect_err(|_| image.store_failure())?;
+    if let Some(checksums) = image.checksums() {
+        checksums.attach(&image)?;
     }
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;

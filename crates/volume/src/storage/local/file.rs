@@ -24,7 +24,7 @@ use crate::storage::queue::{
 };
 use crate::storage::range_lock::Access;
 use crate::storage::{
-    Completion, File, Operation, UnsyncedWrites, Witness, data_in, is_out_of_space,
+    Completion, Directory, File, Operation, UnsyncedWrites, Witness, data_in, is_out_of_space,
 };
 use crate::units::{ByteRange, in_memory, pieces, within};
 use crate::write_op::WriteOp;
@@ -117,8 +117,10 @@ impl LocalFile {
             } else {
                 Box::pin(direct.write_in_part(&self.plain, &bytes, parts, durably, guard)).await?
             };
-            transfer.listed = self.list_write(direct, &blocks).await?;
-            let needs_sync = transfer.listed.as_ref().is_some_and(|it| it.needs_sync);
+            (transfer.listed, transfer.guard) =
+                (self.list_write(direct, &blocks, transfer.guard.take())).await?;
+            let needs_sync = transfer.listed.as_ref().is_some_and(|it| it.needs_sync)
+                || (durably && self.hole_map().is_some());
             let is_synced = transfer.is_synced();
             let cache = self.unsynced.cache();
             let failures = cache.failures();
@@ -228,28 +230,10 @@ impl LocalFile {
         }
     }
 
-    /// Hands the file's dirty pages to the drive, and waits for that. It flushes nothing, so a bad
-    /// sector fails here without alarming other files, and their syncs need not wait for this part.
-    fn write_out(&self) -> io::Result<()> {
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-            | libc::SYNC_FILE_RANGE_WRITE
-            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the call takes no memory, and the descriptor is open.
-        if unsafe { libc::sync_file_range(self.plain.as_raw_fd(), 0, 0, flags) } == 0 {
-            return Ok(());
-        }
-        let error = io::Error::last_os_error();
-        match error.raw_os_error() {
-            // The call itself is refused, as a sandbox may do. The sync that follows does its work.
-            Some(libc::ENOSYS | libc::EPERM | libc::EINVAL | libc::ESPIPE) => Ok(()),
-            _ => Err(error),
-        }
-    }
-
     fn write_out_and_flush(&self, data_only: bool) -> io::Result<()> {
         let mut receipt = Receipt::default();
         let flush = || self.flusher.sync(&self.plain, data_only, &mut receipt);
-        let sync = async { self.unsynced.sync(|| self.write_out(), flush) };
+        let sync = async { self.unsynced.sync(|| write_out(&self.plain), flush) };
         block_on(self.covering_new_blocks(sync))
     }
 
@@ -294,6 +278,24 @@ impl LocalFile {
             }
         }
         Ok(())
+    }
+}
+
+/// Hands the file's dirty pages to the drive, and waits for that. It flushes nothing, so a bad
+/// sector fails here without alarming other files, and their syncs need not wait for this part.
+pub(super) fn write_out(file: &fs::File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no memory, and the descriptor is open.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } == 0 {
+        return Ok(());
+    }
+    let error = io::Error::last_os_error();
+    match error.raw_os_error() {
+        // The call itself is refused, as a sandbox may do. The sync that follows does its work.
+        Some(libc::ENOSYS | libc::EPERM | libc::EINVAL | libc::ESPIPE) => Ok(()),
+        _ => Err(error),
     }
 }
 
@@ -356,10 +358,17 @@ impl File for LocalFile {
         // The blocks may hold writes that only the drive's cache has.
         let _write = self.unsynced.begin_write();
         // SAFETY: both descriptors are open, and the call only reads `range`.
-        match unsafe { libc::ioctl(self.plain.as_raw_fd(), libc::FICLONERANGE, &raw const range) } {
+        let result = match unsafe {
+            libc::ioctl(self.plain.as_raw_fd(), libc::FICLONERANGE, &raw const range)
+        } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
+        };
+        // This is not listed, and so its blocks could be marked as holes until it has ended.
+        if let Some(map) = self.hole_map() {
+            map.note_write(&bytes);
         }
+        result
     }
 
     fn takes_space(&self, bytes: &ByteRange) -> bool {
@@ -384,6 +393,16 @@ impl File for LocalFile {
 
     fn undo_new_blocks(&self) -> io::Result<()> {
         self.undo()
+    }
+
+    fn start_hole_map(&self, directory: &Arc<dyn Directory>) {
+        if let Err(error) = self.create_hole_map(directory) {
+            tracing::warn!(%error, "cannot make a map of the image's holes");
+        }
+    }
+
+    fn end_earlier_hole_map(&self, directory: &Arc<dyn Directory>, undoes: bool) -> io::Result<()> {
+        self.replay_hole_map(directory, undoes)
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -6,7 +6,8 @@
 //!
 //! So each such write is listed before it is made, together with what the file had in its place. A good sync takes it
 //! off the list. After a failed one, nothing is read from the file until the listed writes have been undone. A copy's
-//! [`Witness`] has its image's list too, in case the agent is killed before that.
+//! [`Witness`] has its image's list too, in case the agent is killed before that. For a reboot there is
+//! [`super::hole_map`].
 //!
 //! ```text
 //! table: for each slot, offset: u64 | length: u32 | crc of those and of the saved data: u32
@@ -20,10 +21,11 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc;
 use parking_lot::Mutex;
+use tidewater_bitmap::RangeSet;
 
 use crate::storage::witness::BODY_BYTES;
 use crate::storage::{DriveCache, Witness, Word};
-use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces, within};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, pieces, within};
 
 /// A file is synced once it has listed this many writes, or has saved [`SAVED_SLOTS`] blocks. Both are judgements.
 const SLOTS: u64 = 16_384;
@@ -226,6 +228,24 @@ impl NewBlocks {
             witness.set(Word::HasLostBlocks, 1);
         }
         list.is_lost
+    }
+
+    /// Makes [`NewBlocks::is_lost`] true.
+    pub(super) fn note_loss(&self) {
+        self.list.lock().is_lost = true;
+    }
+
+    /// Returns the numbers of all listed blocks, and of those whose writes are not among the `covered` ones.
+    pub(super) fn blocks(&self, covered: u64) -> (RangeSet, RangeSet) {
+        let (mut all, mut uncovered) = (RangeSet::new(), RangeSet::new());
+        for ((start, _), entry) in &self.list.lock().entries {
+            let blocks = BlockRange::covering(*start..entry.end);
+            all.insert(blocks.numbers());
+            if entry.ended.is_none_or(|ended| ended > covered) {
+                uncovered.insert(blocks.numbers());
+            }
+        }
+        (all, uncovered)
     }
 
     /// Whether any of `bytes` is in a new block.

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::FallocateFlags;
 
@@ -11,10 +12,12 @@ use super::LocalFile;
 use crate::error::VolumeError;
 use crate::storage::local::direct::Direct;
 use crate::storage::local::extent_map::{self, Lack};
+use crate::storage::local::hole_map::{HOLE_MAP_FILE, HoleMap};
 use crate::storage::local::new_blocks::{Former, ListedWrite, NewBlocks};
 use crate::storage::local::unsynced_blocks::UnsyncedBlocks;
 use crate::storage::queue::{self, block_on, write_all};
-use crate::storage::{Access, File, Witness, is_media_error};
+use crate::storage::range_lock::RangeGuard;
+use crate::storage::{Access, Directory, File, Witness, is_media_error};
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
 
 /// No file system has larger blocks. One that names a larger size means the best size for a request.
@@ -27,6 +30,7 @@ const UNSHARED_BYTES_MAX: u64 = 1 << 20;
 pub(super) struct Watch {
     pub list: Arc<NewBlocks>,
     unsynced: UnsyncedBlocks,
+    hole_map: OnceLock<Arc<HoleMap>>,
     /// The size of the file system's blocks, unless it has no map of them. It then keeps them in memory or on a
     /// server, or has checksums for them.
     block_bytes: Option<u64>,
@@ -38,11 +42,46 @@ impl LocalFile {
         let watch = Watch {
             list: NewBlocks::open(Arc::clone(self.unsynced.cache()), witness)?.into(),
             unsynced: UnsyncedBlocks::default(),
+            hole_map: OnceLock::new(),
             block_bytes: extent_map::exists(&self.plain)?
                 .then(|| block_bytes.clamp(BLOCK_BYTES, SYSTEM_BLOCK_BYTES_MAX)),
         };
         assert!(self.watch.set(watch).is_ok(), "a file is watched once");
         Ok(())
+    }
+
+    pub(super) fn hole_map(&self) -> Option<&Arc<HoleMap>> {
+        self.watch.get()?.hole_map.get()
+    }
+
+    /// See [`File::start_hole_map`].
+    pub(super) fn create_hole_map(&self, directory: &Arc<dyn Directory>) -> io::Result<()> {
+        let is_due = |watch: &&Watch| watch.block_bytes.is_some() && watch.hole_map.get().is_none();
+        if let Some(watch) = self.watch.get().filter(is_due)
+            && self.has_drive_cache
+            && let Some(map) = HoleMap::create(directory, &self.plain)?
+        {
+            watch.hole_map.get_or_init(|| map.into());
+        }
+        Ok(())
+    }
+
+    /// See [`File::end_earlier_hole_map`].
+    pub(super) fn replay_hole_map(
+        &self,
+        directory: &Arc<dyn Directory>,
+        undoes: bool,
+    ) -> io::Result<()> {
+        let name = Path::new(HOLE_MAP_FILE);
+        let Some(file) = directory.open(name)? else {
+            return Ok(());
+        };
+        if undoes && let Some(map) = HoleMap::of(directory, &self.plain, &*file)? {
+            self.put_back(map.to_undo()?)?;
+        }
+        block_on(self.sync_new_blocks())?;
+        directory.remove(name)?;
+        directory.sync()
     }
 
     /// Returns the range that a write to `bytes` must lock. Writes to one block take turns, so that only the first
@@ -52,14 +91,16 @@ impl LocalFile {
         bytes.start - bytes.start % unit..bytes.end.next_multiple_of(unit)
     }
 
-    /// Lists a write to the locked `blocks`, if it will give any of them a new place on the drive.
+    /// Lists a write to `blocks`, if it will give any of them a new place on the drive. Their `guard` is held for as
+    /// long as that takes, even if this future is dropped, and is then given back.
     pub(super) async fn list_write(
         &self,
         direct: &Direct,
         blocks: &ByteRange,
-    ) -> io::Result<Option<ListedWrite>> {
+        guard: Option<RangeGuard>,
+    ) -> io::Result<(Option<ListedWrite>, Option<RangeGuard>)> {
         let Some(watch) = self.watch.get().filter(|it| it.block_bytes.is_some()) else {
-            return Ok(None);
+            return Ok((None, guard));
         };
         let (mut parts, mut is_incomplete) = (Vec::new(), false);
         for (bytes, lack) in extent_map::without_own_data(&self.plain, blocks)? {
@@ -79,12 +120,47 @@ impl LocalFile {
             };
             parts.push((bytes, former));
         }
-        if parts.is_empty() && !is_incomplete {
-            return Ok(None);
+        // The map has room for one former state of each block.
+        if self.hole_map().is_some() && parts.iter().any(|(bytes, _)| watch.list.overlaps(bytes)) {
+            Box::pin(self.sync_new_blocks()).await?;
         }
-        let mut listed = watch.list.begin_write(parts);
-        listed.needs_sync |= is_incomplete;
-        Ok(Some(listed))
+        let listed = (is_incomplete || !parts.is_empty()).then(|| {
+            let mut listed = watch.list.begin_write(parts.clone());
+            listed.needs_sync |= is_incomplete;
+            listed
+        });
+        let Some(map) = self.hole_map().cloned() else {
+            return Ok((listed, guard));
+        };
+        if map.note_write(blocks) {
+            Box::pin(self.clear_marks(0)).await?;
+        }
+        let Some(mut listed) = listed else {
+            return Ok((None, guard));
+        };
+        let protect = move || {
+            let is_protected = map.protect(&parts);
+            listed.needs_sync |= !matches!(is_protected, Ok(true));
+            let held = (Some(listed), guard);
+            is_protected.map(|_| held)
+        };
+        Box::pin(direct.helpers.run(protect)).await
+    }
+
+    /// See [`HoleMap::clear`].
+    async fn clear_marks(&self, covered: u64) -> io::Result<()> {
+        let Some((watch, map)) = self.watch.get().zip(self.hole_map().cloned()) else {
+            return Ok(());
+        };
+        let (list, failures) = (Arc::clone(&watch.list), self.unsynced.cache().failures());
+        let clear = move || map.clear(&list, covered);
+        let cleared = self.direct()?.helpers.run(clear).await;
+        let confirmed = match cleared {
+            Ok(()) => self.unsynced.cache().confirm(failures).await,
+            failed => failed,
+        };
+        // The drive may still have marks that the page cache lacks, so no later sync can keep its promise.
+        confirmed.inspect_err(|_| watch.list.note_loss())
     }
 
     /// Copies the shared blocks in `bytes` to new ones, which the drive can drop like those of any write.
@@ -95,7 +171,7 @@ impl LocalFile {
             let blocks = self.blocks_around(&piece);
             let guard = direct.lock(&blocks, Access::Write);
             block_on(guard.granted());
-            let listed = block_on(self.list_write(direct, &blocks))?;
+            let (listed, guard) = block_on(self.list_write(direct, &blocks, Some(guard)))?;
             let write = self.unsynced.begin_write();
             let result = rustix::io::retry_on_intr(|| {
                 rustix::fs::fallocate(&self.plain, flags, piece.start, piece.end - piece.start)
@@ -117,8 +193,11 @@ impl LocalFile {
     ) -> io::Result<()> {
         let begun = (self.watch.get())
             .map(|watch| (watch, watch.list.begin_sync(), watch.unsynced.begin_sync()));
-        let result = sync.await;
+        let mut result = sync.await;
         if let Some((watch, covered, number)) = begun {
+            if result.is_ok() && !watch.list.is_lost() {
+                result = Box::pin(self.clear_marks(covered)).await;
+            }
             watch.list.end_sync(covered, &result);
             if result.is_ok() {
                 watch.unsynced.end_sync(number);
@@ -176,11 +255,21 @@ impl LocalFile {
         };
         let guard = (self.direct()?.range_lock).enqueue(0..u64::MAX, Access::Write);
         block_on(guard.granted());
-        let (parts, length) = (list.to_undo(), self.plain.metadata()?.len());
+        let parts = list.to_undo();
         if parts.is_empty() {
             return Ok(());
         }
         let failures = self.unsynced.cache().failures();
+        self.put_back(parts)?;
+        block_on(self.flush())?;
+        block_on(self.unsynced.cache().confirm(failures))?;
+        list.forget_all();
+        Ok(())
+    }
+
+    /// Gives `parts` their former contents. No other write may be under way.
+    fn put_back(&self, parts: Vec<(ByteRange, Former)>) -> io::Result<()> {
+        let length = self.plain.metadata()?.len();
         for (bytes, former) in parts {
             match former {
                 Former::Hole => self.zero_locked(bytes, FallocateFlags::PUNCH_HOLE)?,
@@ -192,9 +281,6 @@ impl LocalFile {
                 }
             }
         }
-        block_on(self.flush())?;
-        block_on(self.unsynced.cache().confirm(failures))?;
-        list.forget_all();
         Ok(())
     }
 }
