@@ -17,7 +17,7 @@ A block that a clone shares is worse off. Its write moves it, so its old and flu
 | Quarantine the copy | One failed flush would stop every busy disk on the drive that has no standby, and `disk force-start` would serve the foreign bytes. |
 | Zero the blocks that the log lists | A disk with no replica has no log, and the log does not say which blocks were holes. Zeroing the others loses flushed data. |
 | Write zeroes and sync before a hole is filled | Each such write would wait for a flush, and the zeroes can be dropped in the same way. |
-| Keep a durable map of the blocks that hold data | Each flush that has filled a hole would take two syncs, and a map that is too old would erase flushed data. |
+| Keep a durable map of the blocks that hold data | A map that is too old would erase flushed data. [One of the holes](#after-a-reboot) is kept beside the list. |
 | **List the new blocks in shared memory, and undo them** | Chosen, in `volume/storage/local/new_blocks.rs`. It adds no sync, and it changes an image only after a flush has failed. |
 
 The list is kept by the file and not by the image, because only there is a write's range locked. The first design looked for holes before that lock was taken. Two writes to one block could then both be listed,
@@ -33,10 +33,34 @@ and undoing the second would have erased a first that had been flushed. Writes t
 - A read of an unsynced block waits for the flushes that are under way on its drive, if that has a volatile cache. At first only new blocks did. One run of six under load then read old data from a block that had been overwritten,
   in the moment between the drive's loss and its report.
 
+## After a reboot
+
+The list does not survive a reboot, and the file system's journal may commit the new extents before one. Nobody may ever hear of the failed flush. So every loss of unsynced writes must be taken for one, and something durable must tell
+a flushed write to a hole from a dropped one.
+
+| option | verdict |
+| --- | --- |
+| Undo durably before the error is reported | A killed agent does neither. |
+| Write through to new blocks | The kernel uses no FUA for an unwritten extent, so another file's flush can still fail between the write and its own. |
+| Zero the open blocks whose logged checksum is that of zeroes | A guest's flush does not log checksums, so flushed data would go. If it did, other data has that checksum too, and shared blocks would stay unprotected. |
+| List the blocks in an attribute of the image, which the journal orders before the extents | It has room for few writes, and its changes look like a restore. |
+| A log of holes and of their fillings | A damaged last record would erase flushed data. |
+| **A bitmap of holes, whose sectors each vouch for themselves** | Chosen, in `volume/storage/local/hole_map.rs`. Damage and copying make it undo less, never more. |
+
+Only the last was built. Its bits are cleared for every write and not only for listed ones, because ext4 may turn an unwritten extent into zeroes by itself. It begins with the checksums, since 805ffc35 would not clear it.
+
+It exists only on drives with a volatile cache. There each write to a hole and each sync also takes a turn on a helper thread, and these wait for one more sync:
+
+- a flush that covers a write to a new block;
+- the first write to a hole in each 8 GiB, after each opening of the copy;
+- a write to a hole that is newer than its neighbours' marks;
+- each write to a shared block, which is also saved in 8 KiB.
+
+The rates were not measured.
+
 ## What remains
 
-- The list does not survive a reboot. So the foreign bytes stay if the file system's journal commits after the failed flush, and the host goes down before an agent has undone the writes. A running agent does that at once.
-- A flush that fails for another program is never heard of.
+- There is no map before `upgrade finish`, nor for an image that is in place, nor in the moment between a copy's creation and its first checksums.
+- While the map has no room or has met a bad sector, each write to a new block is synced at once instead. That leaves the time of this sync.
+- A flush that fails for another program is never heard of. The checksums then turn the block into an error, unless a crash comes first.
 - XFS may move a block that is no longer shared, if it lies within 128 KiB of one that was. Such a write is not listed.
-
-Only checksums of the image's blocks would close these.

@@ -54,6 +54,11 @@ for attempt in range(4):
         backup = nbd.NBD()
         backup.connect_uri(re.search(r'nbd://[^"]+', json.dumps(tw(f'backup begin b --name n{attempt}'))).group(0))
     time.sleep(1.5)
+    # The first write to a region syncs other files, which would empty the cache.
+    flushed = (attempt * 4 + 3) * MIB
+    guest.pwrite(NEW * 8, flushed)
+    guest.flush()
+    assert drive.write(neighbour, 2, 0)
     sh(f'sync -f {ash.dir}')
     ash.drive['keep_percent'] = 0
     guest.pwrite(NEW * 4096, attempt * 4 * MIB)
@@ -73,7 +78,7 @@ for attempt in range(4):
             say('the backup fails:', error)
     time.sleep(1)
     if 'reboot' in sys.argv:
-        sh(f'sync -f {ash.dir}')
+        sh(f'sync -f {ash.dir} || true')  # The flush that failed may have been the journal's own.
     if 'reboot' in sys.argv or sp.run(['touch', f'{ash.dir}/probe'], capture_output=True, check=False).returncode:
         say('the host reboots')
         ash.power_off(100)
@@ -83,6 +88,6 @@ for attempt in range(4):
     data = read_disk(ash, 'follow/b')
     assert data, f'the disk is not served: {alerts()}'
     run(f'backup end b --name n{attempt} --abandon')
-    wrong += count_others(data, [OLD, NEW])
+    wrong += count_others(data, [OLD, NEW]) + count_others(data[flushed:flushed + 4096], [NEW])
     say(f'a flush {"succeeded" if is_flushed else "failed"}, and {wrong} sectors are wrong')
 verdict(wrong, f'{wrong} sectors hold what the guest never wrote there', 'each sector holds what the guest wrote there')

@@ -1,0 +1,115 @@
+//! After a reboot an image has every synced write, and no unsynced one that took a new block.
+
+mod common;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use tidewater_ownership::{DurableEpochs, Epoch};
+use tidewater_volume::storage::{Directory, LocalDirectory};
+use tidewater_volume::{Volume, WriteOp};
+
+/// The blocks that are used. Some share a sector of the map, and the last lies in another of its groups.
+const BLOCKS: [u64; 8] = [0, 1, 2, 4063, 4064, 32_512, 40_000, 3 << 20];
+
+/// Opens the copy as the owner in a new epoch, with checksums.
+fn open(directory: &Arc<LocalDirectory>) -> Arc<Volume> {
+    let volume = Arc::new(Volume::open(directory.clone()).unwrap().unwrap());
+    let epoch = Epoch(volume.epochs().won.0 + 1);
+    let epochs = DurableEpochs {
+        won: epoch,
+        asked: epoch,
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+    let sums = volume.image().checksums().unwrap();
+    sums.start();
+    sums.keep_up().unwrap();
+    volume
+}
+
+/// Plays a random history in `folder`. With `shares`, another file often takes a share of the image's blocks.
+fn play(folder: &Path, shares: bool) {
+    let seed = fastrand::u64(..);
+    println!("seed {seed}");
+    let mut random = fastrand::Rng::with_seed(seed);
+    let directory = Arc::new(LocalDirectory(folder.to_owned()));
+    drop(Volume::create(directory.clone(), &common::identity(), 16 << 30).unwrap());
+    let mut volume = open(&directory);
+    if !folder.join("holes").exists() {
+        return eprintln!("skipped: the drive has no volatile cache");
+    }
+    // What each block holds, and what a reboot would leave of it if that differs.
+    let (mut values, mut undone) = ([0; BLOCKS.len()], [None; BLOCKS.len()]);
+    let mut is_shared = [false; BLOCKS.len()];
+    for value in 1..=200 {
+        let index = random.usize(..BLOCKS.len());
+        let offset = BLOCKS[index] * 4096;
+        match random.u8(..10) {
+            0..5 => {
+                let data = vec![value; 4096].into();
+                (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+                if std::mem::take(&mut is_shared[index]) || values[index] == 0 {
+                    undone[index] = Some(values[index]);
+                }
+                values[index] = value;
+                continue;
+            }
+            5..7 => {
+                (volume.write_blocking(&WriteOp::zero(offset..offset + 4096))).unwrap();
+                values[index] = 0;
+                volume.flush().unwrap();
+                if shares {
+                    run(folder, "cp --reflink=always image other");
+                    is_shared.fill(true);
+                }
+            }
+            end => {
+                drop(volume);
+                if end > 7 {
+                    directory.create(Path::new("lost-writes")).unwrap();
+                    values = std::array::from_fn(|at| undone[at].unwrap_or(values[at]));
+                }
+                volume = open(&directory);
+            }
+        }
+        undone.fill(None);
+        let read = |block| volume.image().read(block * 4096..(block + 1) * 4096);
+        assert_eq!(BLOCKS.map(|block| read(block).unwrap()[4095]), values);
+    }
+    Volume::erase_identity(&*directory).unwrap();
+}
+
+fn run(folder: &Path, line: &str) {
+    let mut shell = Command::new("sh");
+    let status = shell.args(["-c", line]).current_dir(folder).status();
+    assert!(status.unwrap().success(), "{line}");
+}
+
+#[test]
+fn a_reboot_undoes_just_the_unsynced_writes_to_holes_and_a_kill_undoes_none() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    play(folder.path(), false);
+}
+
+#[test]
+fn a_reboot_gives_a_shared_block_its_data_back() {
+    struct Mount<'a>(&'a Path);
+    impl Drop for Mount<'_> {
+        fn drop(&mut self) {
+            run(self.0, "umount -l mounted");
+        }
+    }
+    let folder = tempfile::tempdir().unwrap();
+    if folder.path().metadata().unwrap().uid() != 0 {
+        return eprintln!("skipped: only root can mount a file system");
+    }
+    run(
+        folder.path(),
+        "mkdir mounted && truncate -s 320M device && mkfs.xfs -q device && mount -o loop device mounted",
+    );
+    let _mount = Mount(folder.path());
+    play(&folder.path().join("mounted"), true);
+}
