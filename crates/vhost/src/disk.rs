@@ -62,9 +62,12 @@ pub trait Disk: Send + Sync + 'static {
     /// by a later server.
     fn current_write_session(&self, has_arrived: bool) -> impl Future<Output = WriteSessionId>;
 
-    /// Whether a guest that has just been bound to `write_session` may make its first request. A guest that sleeps resets
-    /// its device too, and may still rely on an earlier session. `is_boot` says that the request reads the first sector,
-    /// as every boot does.
+    /// Whether the guest may rely on a write session from before its device was reset. A guest that sleeps resets it too.
+    fn has_reliance(&self) -> bool {
+        false
+    }
+
+    /// Whether a guest that is bound to `write_session` relies on no earlier one. `is_boot` says that it has ceased to.
     fn may_begin(&self, _write_session: WriteSessionId, _is_boot: bool) -> bool {
         true
     }
@@ -77,7 +80,7 @@ pub trait Disk: Send + Sync + 'static {
         false
     }
 
-    /// Tells the disk that the guest has had an error for the loss of its writes.
+    /// Tells the disk that the guest has had an error for the loss of its writes, or has given way to another.
     fn note_no_reliance(&self) {}
 
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be

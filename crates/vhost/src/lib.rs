@@ -50,6 +50,7 @@ mod requests;
 mod ring;
 mod session;
 mod setup;
+mod unflushed;
 
 pub use disk::{Disk, GuestState, WriteSessionId};
 pub use session::serve;

@@ -12,6 +12,8 @@ const STOPPED_CODES: u16 = 8191;
 const STRIDE: u64 = 90;
 /// The codes from this one on are those of guests that run. Their number is a prime too.
 const FIRST_RUNNING: u32 = STOPPED_CODES as u32 + 2;
+/// How many brief marks there are. It is the largest prime that fits beside the flags' lowest bit.
+const BRIEF_CODES: u32 = 32_749;
 
 /// The *mark* of a ring that is in use. A server on a migration's destination learns from it whether the
 /// guest's writes may have been lost, and whether it is the guest that was expected.
@@ -23,6 +25,8 @@ pub(crate) enum Mark {
     Stopped(u16),
     /// The guest relies on the write session with this code.
     Running(u32),
+    /// What the flags of a full ring can hold of [`Mark::Running`]. It is even, so it does not say "do not kick".
+    Brief(u16),
 }
 
 impl Mark {
@@ -46,9 +50,20 @@ impl Mark {
         Self::Stopped(1 + u16::try_from(rest).expect("it is below the modulus"))
     }
 
+    /// The flags of a full ring that runs with this mark.
+    pub(crate) fn brief(self) -> u16 {
+        match self {
+            Self::Running(code) => {
+                2 * (1 + u16::try_from(code % BRIEF_CODES).expect("it is below the modulus"))
+            }
+            Self::Brief(flags) => flags,
+            Self::Unusable | Self::Stopped(_) => 0,
+        }
+    }
+
     pub(crate) fn encode(self) -> u32 {
         TAG | match self {
-            Self::Unusable => 0,
+            Self::Unusable | Self::Brief(_) => 0,
             Self::Stopped(code) => 1 + u32::from(code),
             Self::Running(code) => code,
         }
@@ -64,7 +79,7 @@ impl Mark {
 }
 
 /// Whether a guest may continue, given what each of its used rings arrived with, and the ids under which it is
-/// `expected` to have run. A ring that had no room for a mark needs another ring to name the session.
+/// `expected` to have run. A full ring that version 10 has left unmarked needs another ring to name the session.
 pub(crate) fn may_continue(
     marks: &[Option<Mark>],
     expected: &[WriteSessionId],
@@ -74,6 +89,7 @@ pub(crate) fn may_continue(
     let is_valid = |mark: &Option<Mark>| {
         expected.iter().any(|id| match mark {
             None => marks.contains(&Some(running(id))),
+            Some(Mark::Brief(flags)) => *flags == running(id).brief(),
             Some(Mark::Stopped(_)) if is_trusted => true,
             Some(mark) => [running(id), Mark::stopped(*id), Mark::OLD_STOPPED].contains(mark),
         })

@@ -14,8 +14,8 @@
 //!   shows that the first is still outstanding, so [`END`] goes there before the last request is completed.
 //!
 //! A ring is *full* if every entry may be a completion that the driver has yet to read, which takes indirect
-//! descriptors. It has no room for [`END`], and so has no mark while it is idle. The two states that it must
-//! still show are in its flags, and both tell the driver not to kick.
+//! descriptors. It has no room for [`END`], so its mark is in its flags while it is idle. Their lowest bit,
+//! which tells the driver not to kick, is clear if it runs.
 //!
 //! After every single store, a successor must be able to recover the whole list. The guest can
 //! damage the list, but that harms only the guest itself.
@@ -56,10 +56,12 @@ pub(crate) struct Outstanding {
     next_used: u16,
     /// The heads of the outstanding requests, by position. There are at most `ring_size`.
     heads: VecDeque<u16>,
-    /// The mark that was last found or given. A full ring may not show it.
+    /// The mark that was last found or given. A full ring shows only a part of it.
     mark: Option<Mark>,
     /// Whether a request has ever been taken from the ring.
     is_used: bool,
+    /// Whether the ring is full and idle.
+    is_filled: bool,
 }
 
 impl Outstanding {
@@ -97,6 +99,10 @@ impl Outstanding {
                 FULL_AND_ANSWERING => (1, None),
                 flags if is_full && flags % (1 << STATE_BITS) == FULL_AND_STOPPED => {
                     (0, Some(Mark::Stopped(flags >> STATE_BITS)))
+                }
+                flags @ 2.. if is_full && flags % 2 == 0 => {
+                    self.is_filled = true;
+                    (0, Some(Mark::Brief(flags)))
                 }
                 // This version marks every used ring that has room.
                 _ if is_old || (self.is_used && !is_full) => self.read_old(count, last, memory)?,
@@ -197,14 +203,22 @@ impl Outstanding {
         }
         let flags = match mark {
             Mark::Stopped(code) => code << STATE_BITS | FULL_AND_STOPPED,
-            _ => 0,
+            _ => mark.brief(),
         };
         match self.heads.len().checked_sub(1) {
-            _ if before == Some(mark) && flags == 0 => Ok(()),
+            _ if before == Some(mark) && !matches!(mark, Mark::Stopped(_)) => Ok(()),
             Some(last) => self.store_mark(last, memory),
             None if !self.is_full(memory)? => self.list(0, END, memory),
-            None => memory.store_index(self.address, flags),
+            None => {
+                self.is_filled = true;
+                memory.store_index(self.address, flags)
+            }
         }
+    }
+
+    /// The flags that ask the driver for kicks.
+    pub(crate) fn open_flags(&self) -> u16 {
+        (self.mark.filter(|_| self.is_filled)).map_or(0, Mark::brief)
     }
 
     fn store_mark(&self, position: usize, memory: &MappedMemory) -> Result<(), GuestError> {
@@ -258,6 +272,7 @@ impl Outstanding {
         }
         self.list(self.heads.len(), LISTED | u32::from(head), memory)?;
         self.heads.push_back(head);
+        self.is_filled = false;
         Ok(())
     }
 
@@ -290,7 +305,9 @@ impl Outstanding {
         let next_used = self.next_used.wrapping_add(1);
         if fills {
             // The flags and the index are one word, and must change at once.
-            memory.store_word(self.address, u32::from(next_used) << 16)?;
+            self.is_filled = true;
+            let word = u32::from(next_used) << 16 | u32::from(self.open_flags());
+            memory.store_word(self.address, word)?;
         } else {
             memory.store_index(self.address.wrapping_add(INDEX), next_used)?;
         }

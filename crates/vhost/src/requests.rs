@@ -21,6 +21,7 @@ use crate::inflight::SessionState;
 use crate::load::Load;
 use crate::ring::Buffers;
 use crate::setup::Setup;
+use crate::unflushed::{Effect, Unflushed};
 
 /// No request is taken while this many are running. With [`HELD_BYTES_MAX`], this bounds the memory
 /// that a guest can make the server use. Both values are judgements, and were not measured.
@@ -52,6 +53,9 @@ pub(crate) struct Requests<D: Disk> {
     pub load: Load,
     /// Whether the guest has been bound to a write session, and has made no request of the disk since.
     pub is_beginning: bool,
+    /// Whether the guest is known to rely on no write session but the one that it is bound to.
+    is_cleared: bool,
+    unflushed: Arc<Unflushed>,
     /// How many threads share the limits on running requests.
     threads: usize,
 }
@@ -80,6 +84,7 @@ pub(crate) struct Job {
     ring: usize,
     head: u16,
     writable: Buffers,
+    effect: Effect,
     /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
@@ -99,7 +104,42 @@ impl<D: Disk> Requests<D> {
             polling: Polling::default(),
             load: Load::new(Instant::now()),
             is_beginning: false,
+            is_cleared: false,
+            unflushed: Unflushed::unknown().into(),
             threads: 1,
+        }
+    }
+
+    /// Notes that the guest is being bound to a write session. One that `has_arrived` may have written elsewhere.
+    pub(crate) fn begin(&mut self, has_arrived: bool) {
+        (self.is_beginning, self.is_cleared) = (true, false);
+        if has_arrived {
+            self.unflushed.apply(Effect::Writes);
+        } else if !self.disk.has_reliance() {
+            self.unflushed.clear();
+        }
+    }
+
+    /// Gives the guest errors from `request` on, if that could hide a loss from before its device was reset.
+    ///
+    /// Every boot begins by reading the first sector, but a guest that wakes may do so too. So if writes were
+    /// unflushed, such a guest may only read.
+    pub(crate) fn check_reliance(&mut self, setup: &Setup, request: &Request) {
+        if self.is_cleared {
+            return;
+        }
+        let SessionState::Bound(id) = setup.session_state() else {
+            return;
+        };
+        let may_be_boot = match request {
+            Request::Read { offset, .. } if self.is_beginning => *offset == 0,
+            Request::Read { .. } => return,
+            _ => false,
+        };
+        self.is_cleared = (self.disk).may_begin(id, may_be_boot && self.unflushed.is_empty());
+        if !self.is_cleared && !may_be_boot {
+            let why = "it has reset its device with no sign of a boot, and may rely on lost writes";
+            mark_writes_lost(setup, &WritesLost(why.to_owned()));
         }
     }
 
@@ -107,6 +147,7 @@ impl<D: Disk> Requests<D> {
     pub(crate) fn share(&mut self, rings: &[usize], threads: usize) -> Self {
         let mut other = Self {
             device: self.device.clone(),
+            unflushed: Arc::clone(&self.unflushed),
             threads,
             ..Self::new(&self.disk)
         };
@@ -210,20 +251,19 @@ impl<D: Disk> Requests<D> {
                 _ => 0,
             };
         self.held_bytes += held_bytes;
+        let mut effect = Effect::None;
+        if let Ok(Command::Disk(request) | Command::ZeroInPlace(request)) = &command {
+            self.check_reliance(setup, request);
+            self.is_beginning = false;
+            effect = self.unflushed.effect_of(request);
+        }
         let job = Job {
             ring,
             head,
             writable: chain.writable,
+            effect,
             held_bytes,
         };
-        if let Ok(Command::Disk(request) | Command::ZeroInPlace(request)) = &command
-            && std::mem::take(&mut self.is_beginning)
-            && let SessionState::Bound(id) = setup.session_state()
-            && !(self.disk).may_begin(id, matches!(request, Request::Read { offset: 0, .. }))
-        {
-            let why = "it has reset its device without a boot, and may rely on lost writes";
-            mark_writes_lost(setup, &WritesLost(why.to_owned()));
-        }
         let outcome = match (command, self.device(setup.session_state())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 let outcome = async move { execute(&*device, request).await }.boxed();
@@ -270,6 +310,9 @@ impl<D: Disk> Requests<D> {
                 self.disk.note_no_reliance();
                 mark_writes_lost(setup, &lost)
             });
+            if matches!(outcome, Outcome::Done(_)) {
+                self.unflushed.apply(job.effect);
+            }
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let mark = setup.mark();

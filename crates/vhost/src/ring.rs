@@ -151,9 +151,9 @@ impl Ring {
         Ok(())
     }
 
-    /// Stores `mark` in the ring, if that is started and has been used.
+    /// Stores `mark` in the ring, if that is started. An unused ring needs none, unless its guest must get errors.
     pub(crate) fn mark(&mut self, mark: Mark, memory: &MappedMemory) -> Result<(), GuestError> {
-        if self.is_started() && self.outstanding.is_used() {
+        if self.is_started() && (self.outstanding.is_used() || mark == Mark::Unusable) {
             self.outstanding.mark(mark, memory)?;
         }
         Ok(())
@@ -221,13 +221,18 @@ impl Ring {
             return false;
         }
         self.kicks = Kicks::Wanted;
-        if let Err(error) = memory.store_index(self.layout.used, 0) {
+        if let Err(error) = memory.store_index(self.layout.used, self.outstanding.open_flags()) {
             tracing::debug!(%error, "cannot ask a guest to kick");
         }
         // The guest offers a request and then reads the flags. The fence makes at least one side
         // see the other's store.
         fence(Ordering::SeqCst);
         self.has_requests(memory)
+    }
+
+    /// Whether the flags hold a mark. A driver that looks at more than their lowest bit would then not kick.
+    pub(crate) fn may_miss_kicks(&self) -> bool {
+        self.is_started() && self.outstanding.open_flags() != 0
     }
 
     /// Whether the ring is running and the guest has offered a request that was not yet taken. A

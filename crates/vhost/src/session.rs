@@ -8,12 +8,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use tidewater_device::{BlockDevice, Request};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
@@ -25,6 +25,9 @@ use crate::loans::Loans;
 use crate::message::{next_message, peek_descriptor, until_closed};
 use crate::requests::{Requests, execute, mark_writes_lost};
 use crate::setup::{Setup, watch};
+
+/// How often a ring is looked at if its driver may not kick. No such driver is known, so it is a judgement.
+const UNKICKED_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to end. Those that
 /// have not reached the disk are cancelled.
@@ -42,6 +45,7 @@ pub async fn serve(socket: UnixStream, disk: &Arc<impl Disk>) -> io::Result<()> 
         guest_state: GuestState::Stopped,
         size_notifier: SizeNotifier::default(),
         is_making_device: true,
+        driver_features: None,
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.recall_rings();
@@ -69,6 +73,8 @@ struct Session<'a, D: Disk> {
     size_notifier: SizeNotifier,
     /// Whether no ring has started since the hypervisor took the connection, so that it has been told of no change.
     is_making_device: bool,
+    /// The features of the driver that has last started a ring.
+    driver_features: Option<u64>,
 }
 
 impl<'a, D: Disk> Session<'a, D> {
@@ -92,6 +98,8 @@ impl<'a, D: Disk> Session<'a, D> {
                 .notify_if_due(self.guest_state, || lock(setup).has_past());
             self.lend_busy_rings();
             let unmap_at = lock(setup).memory.unmap_at;
+            let may_miss_kicks =
+                !stays_awake && lock(setup).rings.iter().any(|it| it.may_miss_kicks());
             let kicked = async {
                 if stays_awake {
                     // This lets the runtime run the device's tasks and poll its descriptors.
@@ -132,7 +140,7 @@ impl<'a, D: Disk> Session<'a, D> {
                             }
                         }
                         Some(FrontendReq::SET_OWNER) => self.is_making_device = true,
-                        Some(FrontendReq::SET_VRING_KICK) => self.is_making_device = false,
+                        Some(FrontendReq::SET_VRING_KICK) => { self.is_making_device = false; self.note_driver(); }
                         Some(FrontendReq::SET_BACKEND_REQ_FD) => {
                             self.size_notifier.set_channel(peek_descriptor(watched.get_ref())?);
                         }
@@ -164,6 +172,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 }
                 Some(()) = OptionFuture::from(self.loans.due_at.map(sleep_until)) => self.recall_rings(),
                 () = kicked, if !needs_write_session => {}
+                () = async { sleep(UNKICKED_INTERVAL).await }, if may_miss_kicks => {}
             }
         }
     }
@@ -201,7 +210,17 @@ impl<'a, D: Disk> Session<'a, D> {
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
         }
-        self.requests.is_beginning = true;
+        self.requests.begin(setup.has_arrived());
+    }
+
+    /// Call this as a ring starts. A guest that wakes has the driver with which it fell asleep, and that accepts the
+    /// same features. So other features show a boot, in which firmware and kernel take turns.
+    fn note_driver(&mut self) {
+        let features = self.setup().driver_features();
+        let is_other = (self.driver_features.replace(features)).is_some_and(|it| it != features);
+        if is_other && self.setup().session_state() == SessionState::New {
+            self.disk.note_no_reliance();
+        }
     }
 
     /// Lets the guest use a disk that has grown. The device grows before the hypervisor can hear of it.
@@ -233,12 +252,15 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     /// Whether the guest must be bound to a write session now. One that has just booted relies on
-    /// nothing until its first request. One that has migrated relies on the disk from the start. Its rings
-    /// are checked together, and a hypervisor has started them all before it enables one.
+    /// nothing until its first request. One that has migrated relies on the disk from the start, and so may one that
+    /// has slept. Its rings are checked together, and a hypervisor has started them all before it enables one.
     fn needs_write_session(&self) -> bool {
         let setup = &*self.setup();
-        let has_arrived = || setup.has_arrived() && setup.rings.iter().any(|ring| ring.is_enabled);
-        setup.session_state() == SessionState::New && (setup.has_requests() || has_arrived())
+        let relies = || {
+            (setup.rings.iter()).any(|ring| ring.is_started() && ring.is_enabled)
+                && (setup.has_arrived() || self.disk.has_reliance())
+        };
+        setup.session_state() == SessionState::New && (setup.has_requests() || relies())
     }
 
     /// Prepares the rings to be stopped, by completing every request that this server or an earlier
@@ -251,6 +273,12 @@ impl<'a, D: Disk> Session<'a, D> {
             return Some(false);
         }
         let mut closed = pin!(until_closed(socket));
+        if self.needs_write_session() && self.disk.has_reliance() {
+            tokio::select! {
+                write_session = self.disk.current_write_session(false) => self.bind(write_session),
+                () = &mut closed => return None,
+            }
+        }
         loop {
             let ended = tokio::select! {
                 biased;
@@ -270,6 +298,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 None => break,
             }
         }
+        (self.requests).check_reliance(&lock(self.setup), &Request::Flush);
         let session_state = self.setup().session_state();
         let Some(device) = self.requests.device(session_state) else {
             return Some(session_state == SessionState::New);
@@ -289,7 +318,7 @@ impl<'a, D: Disk> Session<'a, D> {
         let started = (self.setup().rings.iter())
             .filter(|it| it.is_started())
             .count();
-        if is_durable && started <= 1 && !self.requests.is_beginning {
+        if is_durable && started <= 1 {
             self.disk.note_stop(self.setup().position());
         }
         Some(is_durable)

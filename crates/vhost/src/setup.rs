@@ -82,6 +82,11 @@ impl Setup {
             .map_or(SessionState::New, InflightRegion::session_state)
     }
 
+    /// The features that the guest's driver has accepted, without the one that its hypervisor adds in a migration.
+    pub(crate) fn driver_features(&self) -> u64 {
+        self.features & !VhostUserVirtioFeatures::LOG_ALL.bits()
+    }
+
     pub(crate) fn guest_state(&self) -> GuestState {
         match self.session_state() {
             SessionState::WritesLost => GuestState::Failing,

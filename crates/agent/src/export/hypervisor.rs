@@ -244,6 +244,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         encode(stated.write_session, self.run())
     }
 
+    fn has_reliance(&self) -> bool {
+        (self.presence.lock().as_ref()).is_some_and(|it| it.relies_since().is_some())
+    }
+
     fn may_begin(&self, [since, _]: WriteSessionId, is_boot: bool) -> bool {
         let presence = self.presence.lock();
         let Some(presence) = &*presence else {

@@ -115,6 +115,10 @@ impl Disk for Ram {
         self.state.lock().new_devices += 1;
     }
 
+    fn has_reliance(&self) -> bool {
+        self.state.lock().relies_on.is_some()
+    }
+
     fn may_begin(&self, write_session: WriteSessionId, is_boot: bool) -> bool {
         let relies_on = &mut self.state.lock().relies_on;
         relies_on.take_if(|_| is_boot);

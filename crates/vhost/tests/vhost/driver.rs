@@ -115,6 +115,21 @@ impl Driver {
         let protocol = frontend.get_protocol_features().unwrap();
         frontend.set_protocol_features(protocol).unwrap();
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
+        self.start_rings(frontend, server);
+    }
+
+    /// Resets a device that has stopped, and starts it again with the present `features`.
+    pub(crate) fn reset(&mut self) {
+        let (frontend, server) = self.connection.take().unwrap();
+        let blank = vec![0; start_of(RINGS).try_into().unwrap()];
+        self.memory.write_all_at(&blank, 0).unwrap();
+        self.discard_inflight_region();
+        (frontend.set_features(frontend.get_features().unwrap() & self.features)).unwrap();
+        self.start_rings(frontend, server);
+        (0..RINGS).for_each(|ring| self.frontend().set_vring_enable(ring.into(), true).unwrap());
+    }
+
+    fn start_rings(&mut self, mut frontend: Frontend, server: JoinHandle<std::io::Result<()>>) {
         let asked = VhostUserInflight::new(0, 0, RINGS, RING_SIZE);
         if self.keeps_inflight_region {
             let inflight = self

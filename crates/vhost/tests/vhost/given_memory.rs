@@ -97,10 +97,11 @@ fn a_full_ring_keeps_its_completions_through_a_restart_and_a_migration() {
 }
 
 #[test]
-fn a_full_ring_that_has_left_a_dead_server_goes_on_only_if_another_ring_names_the_session() {
+fn a_full_ring_that_has_left_a_dead_server_goes_on_unless_writes_were_lost() {
     for (has_witness, loses, expected) in [
         (true, false, OK),
         (true, true, FAILED),
+        (false, false, OK),
         (false, true, FAILED),
     ] {
         let disk = Ram::new();
