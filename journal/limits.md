@@ -96,7 +96,11 @@ The harmless twin is a boot. NBD carries requests and nothing else, and a guest 
 
 ## Review 964
 
-The harmless twin is a save at the end of the run. Tidewater takes no part in a save, so it knows only the run, and both memories have the same. A name that changed with every write would have to be read at the very instant of the save, by the script that has made the mistake.
+This is a limit only on NBD. Take one history: a script reads the run's name, the VM is paused and resumed, its guest writes, the VM is paused again, its hypervisor ends, and memory is restored under that name.
+In the harmless twin the memory was saved at the second pause, just as the manual says, so it must be restored. In the faulty history it was saved at the first.
+
+A save sends nothing to an NBD server beyond the flush of each pause, and a restore shows it nothing of the memory. So Tidewater gets the same commands and requests in both, up to and including the restored guest's first write.
+A name that counted writes would not help. The manual has it read while the guest runs, so it would be just as old in the twin. On vhost-user the agent sees the memory's rings, and [tells the two apart](bugs/copied-memory-of-a-guest-that-ran-on.md).
 
 ## Review 965
 

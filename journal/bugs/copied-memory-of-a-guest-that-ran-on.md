@@ -1,6 +1,6 @@
 # A copy of the memory of a guest that ran on was restored, and wrote
 
-Date: 2027-01-09. Found by a review of the known issues. Status: partly fixed.
+Date: 2027-01-09. Found by a review of the known issues. Status: fixed on vhost-user.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Both memories are of the same run.
 
 ## Fix
 
-On vhost-user an agent notes where the rings stood at each of a guest's last 32 stops, once the guest has run on. Memory that arrives on that host with its rings stopped at such a place gets only errors, unless the run has ended there too.
+On vhost-user an agent notes where the rings stood at each of a guest's last 32 stops, once the guest has run on. It puts them into the disk's record as the run ends, which comes before any `--resume`. Memory that arrives on any host with its rings stopped at such a place gets only errors, unless the run has ended there too.
 It keeps the outdated stops, and not the valid one, so that a file which a power cut has set back cannot spoil sound memory.
 
 ## Cost and remainder
 
-A restore on another host is not checked, because the registry has no such list. On NBD the agent sees no stop, which stays [a limit](../limits.md#review-964).
+A record holds up to 32 more numbers, and only after `upgrade finish`. Stops that the host has forgotten in a power cut are not checked. On NBD the agent sees no stop, which stays [a limit](../limits.md#review-964).
 
 ## Tests
 

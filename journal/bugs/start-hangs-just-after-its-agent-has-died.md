@@ -1,6 +1,6 @@
 # `virsh start` hangs if its agent has just died
 
-Date: 2027-01-09. Found by: independent testing of libvirt. Status: open.
+Date: 2027-01-09. Found by: independent testing of libvirt. Status: fixed.
 
 ## How it showed
 
@@ -12,7 +12,11 @@ The controller still had the host's report of that socket.
 
 ## Fix
 
-None has been tried. The admission could wait for a later report.
+The controller asks the host's agent for a report, and admits the domain only once it has one from after the request. Otherwise the hook fails within its ten seconds.
+
+## Cost and remainder
+
+Each admission waits for one report. An agent that dies after that report and before QEMU connects still makes the start wait until it is back.
 
 ## Test
 

@@ -261,6 +261,9 @@ pub enum Change {
         host: HostName,
         /// The run that has ended.
         run: RunId,
+        /// Where its guest's rings stood at the stops after which it has run on.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        outdated_stops: Vec<u64>,
     },
 
     // The changes of a disk's provisioning.

@@ -110,6 +110,11 @@ impl GuestFence {
         is_new
     }
 
+    /// Forgets all that `list` lacks. Only a [`crate::DiskRecord::overruled_standby`] may do that, before it serves.
+    pub fn replace(&mut self, list: &Attachments) {
+        self.known.clone_from(list);
+    }
+
     /// Whether [`GuestFence::admit`] would refuse such a request now.
     pub fn refuses(&self, requester: Requester, is_write: bool) -> bool {
         match requester {

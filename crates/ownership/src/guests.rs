@@ -17,7 +17,7 @@ use crate::refusal::Refusal;
 use crate::runs::{Process, RunId};
 
 /// How many of a guest's past stops are remembered. It is a judgement.
-const STOPS_MAX: usize = 32;
+pub(crate) const STOPS_MAX: usize = 32;
 
 /// One process's use of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -271,15 +271,9 @@ impl Guests {
         }
     }
 
-    /// The positions after which the holder's guest has run on, if its run has ended.
-    pub fn outdated_stops(&self, record: &DiskRecord) -> Vec<u64> {
-        let ended = record
-            .attachments
-            .holder()
-            .filter(|it| it.process().is_none());
-        let own = (self.0.iter()).filter(|it| {
-            it.disk == record.id && ended.is_some_and(|holder| holder.run() == it.run)
-        });
+    /// The positions after which the guest of `run` has run on.
+    pub fn outdated_stops(&self, record: &DiskRecord, run: RunId) -> Vec<u64> {
+        let own = (self.0.iter()).filter(|it| it.disk == record.id && it.run == run);
         own.flat_map(|it| &it.past_stops).copied().collect()
     }
 

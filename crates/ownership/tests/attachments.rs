@@ -41,7 +41,11 @@ fn bind(name: &str, run: RunId, pid: u32) -> Change {
 
 fn end(name: &str, run: RunId) -> Change {
     let host = host(name);
-    Change::EndRun { host, run }
+    Change::EndRun {
+        host,
+        run,
+        outdated_stops: Vec::new(),
+    }
 }
 
 fn hand_over(from: RunId, to: u32) -> Change {

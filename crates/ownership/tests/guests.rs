@@ -234,9 +234,14 @@ fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_pla
         host.guests.begin(&host.record, run, QEMU, Epoch(1));
         host.guests.stop(&host.record, run, QEMU, position);
     }
-    assert!(host.guests.outdated_stops(&host.record).is_empty());
-    host.apply(&Change::EndRun { host: ash(), run });
-    assert_eq!(host.guests.outdated_stops(&host.record), [1]);
+    assert!(host.record.outdated_stops_of_holder().is_empty());
+    let outdated_stops = host.guests.outdated_stops(&host.record, run);
+    host.apply(&Change::EndRun {
+        host: ash(),
+        run,
+        outdated_stops,
+    });
+    assert_eq!(host.record.outdated_stops_of_holder(), [1]);
 }
 
 #[test]

@@ -107,6 +107,7 @@ fn hold<T>(
         high_water_mark: Position::default(),
         is_move_forgotten: false,
         is_being_created: false,
+        may_overrule_standby: true,
         deletion: None,
         new_copy_id: &|| CopyId(LAST_ID.replace(LAST_ID.get() + 1)),
         now: 0,
@@ -460,6 +461,26 @@ fn a_restored_record_adopts_an_attachment_that_only_its_standby_has_stored() {
     answers[1].attachments = later.clone();
     let settled = settle(&record, COLD, &answers, Answered).record;
     assert_eq!(settled.unwrap().attachments, later);
+}
+
+#[test]
+fn a_silent_standby_is_overruled_only_by_an_owner_that_has_answered_and_is_in_no_doubt() {
+    let record = record_after(&[add_standby(CEDAR, Mode::Sync)]);
+    let (sure, standby) = (owner(ASH, at(1, 5)), replica(CEDAR, at(1, 5)));
+    let overruled = |record: &DiskRecord, answers: &[Answer]| {
+        let settled = settle(record, COLD, answers, Waived).record.unwrap();
+        settled.overruled_standby
+    };
+    assert_eq!(overruled(&record, &[owner(ASH, at(1, 5))]), Some(CEDAR));
+
+    // The registry has gone back again, so the standby may be the last witness of a later fence.
+    let record = DiskRecord {
+        overruled_standby: Some(CEDAR),
+        ..record
+    };
+    assert_eq!(overruled(&record, &[sure.clone(), standby.clone()]), None);
+    assert_eq!(overruled(&record, &[rebooted(sure)]), None);
+    assert_eq!(overruled(&record, &[standby]), None);
 }
 
 #[test]

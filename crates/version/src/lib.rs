@@ -111,6 +111,9 @@ impl Version {
     /// The first version whose agents keep a list of their guests.
     pub const GUEST_LISTS: Self = Self(11);
 
+    /// The first version in which a disk's record names a standby whose own fences do not count.
+    pub const OVERRULED_STANDBYS: Self = Self(11);
+
     /// The first version in which an owner says whether a plain export has had a newcomer.
     pub const STAMPS: Self = Self(11);
 

@@ -110,6 +110,14 @@ impl Gate {
         }
     }
 
+    /// Forgets all that `list` lacks, as [`GuestFence::replace`] does, and waits until that is durable.
+    pub async fn replace_attachments(&self, list: &Attachments) {
+        self.state.lock().fence.replace(list);
+        self.changed.notify_waiters();
+        self.until(|state| state.fence.unenforced().is_none().then_some(()))
+            .await;
+    }
+
     /// Waits until the gate knows of attachments that it does not enforce yet, and returns them.
     /// The caller stores them, and then calls [`Gate::enforce_attachments`].
     pub async fn unenforced_attachments(&self) -> Attachments {

@@ -1,6 +1,8 @@
 """The steps of docs/guests.md are not followed, in a way that looks just like a sound use. A guest then writes from an
 outdated cache. Each case's function tells its story, and journal/limits.md names its harmless twin."""
 
+from functools import partial
+
 from hypervisors import (
     SOCKETS,
     boot,
@@ -37,15 +39,15 @@ def no_resume() -> None:
     expect_barred(restored, "outdated memory that was loaded with no `--resume`")
 
 
-def copied_memory() -> None:
-    """A guest's memory is copied, and the guest runs on, writes and is shut down. The copy is then restored."""
+def copied_memory(host: str) -> None:
+    """A guest's memory is copied, and the guest runs on, writes and is shut down. The copy is then restored on `host`."""
     create()
     vm = boot("ash", 1)
     vm.pause()
     memory = vm.memory()
     assert vm.writes(2), "the guest cannot go on"
     vm.shut_down()
-    expect_barred(restore(memory, "ash"), "a copy of the memory of a guest that ran on")
+    expect_barred(restore(memory, host), "a copy of the memory of a guest that ran on")
 
 
 def shared_export() -> None:
@@ -59,7 +61,8 @@ play(
     {
         "false-handover": (false_handover, SOCKETS),
         "no-resume": (no_resume, ("nbd",)),
-        "copied-memory": (copied_memory, SOCKETS),
+        "copied-memory": (partial(copied_memory, "ash"), SOCKETS),
+        "copied-elsewhere": (partial(copied_memory, "birch"), SOCKETS),
         "shared-export": (shared_export, ("tcp",)),
     }
 )

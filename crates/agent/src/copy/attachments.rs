@@ -38,6 +38,15 @@ async fn learn_from_records(copy: &LocalCopy) {
     }
 }
 
+/// Drops the fences that only this standby has, if the record shows that nobody was ever told of them. Call this
+/// before a failover, after which they would be enforced against the running guest.
+pub(super) async fn drop_unconfirmed_fences(copy: &LocalCopy) {
+    let record = copy.record_cache.record();
+    if let Some(record) = record.filter(|it| it.overruled_standby == Some(copy.id())) {
+        (copy.volume.gate().replace_attachments(&record.attachments)).await;
+    }
+}
+
 /// Stores what the gate has learned, puts it in force, and tells the controller.
 async fn store_and_enforce(copy: &LocalCopy) {
     const WORK: &str = "store the disk's attachments";

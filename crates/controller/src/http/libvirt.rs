@@ -184,6 +184,8 @@ async fn admit_domain(
         ))
     });
     let (checked_version, others) = checked.await?;
+    let asked_at = controller.read(|cluster| cluster.now);
+    controller.ask_for_reports(&[host.clone()].into());
     try_join_all(
         others
             .iter()
@@ -212,6 +214,12 @@ async fn admit_domain(
     });
     decision.await?;
     let ready = |cluster: &Cluster| {
+        // QEMU would wait without a limit for the socket of an agent that has died since its last report.
+        if !cluster.has_reported_since(&host, asked_at) {
+            return Err(ApiError::unavailable(format!(
+                "the agent on {host} does not answer"
+            )));
+        }
         let each = request
             .disks
             .iter()

@@ -130,7 +130,19 @@ async fn a_handover_is_not_confirmed_before_the_owner_enforces_it(cluster: Clust
 
 async fn end_run(cluster: &Cluster, host: &str, attachment: u32) {
     let (run, named) = (first_run(attachment), name(host));
-    assert!(swap(cluster, host, "db", Change::EndRun { host: named, run }).await);
+    assert!(
+        swap(
+            cluster,
+            host,
+            "db",
+            Change::EndRun {
+                host: named,
+                run,
+                outdated_stops: Vec::new()
+            }
+        )
+        .await
+    );
 }
 
 async fn a_detach_neither_hands_over_nor_fences_a_process_without_force(cluster: Cluster) {

@@ -19,6 +19,7 @@ use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
 use crate::provisioning::Provisioning;
 use crate::roll_call::RecordMark;
+use crate::runs::RunId;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
 /// expire. No safety promise depends on it.
@@ -126,6 +127,14 @@ pub struct DiskRecord {
     /// they have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub abandoned: Vec<HostName>,
+    /// The latest run that has ended, if its guest has run on after any stop, and where its rings stood at those
+    /// stops. Memory that was copied at one of them is outdated, on whichever host it is restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_stops: Option<(RunId, Vec<u64>)>,
+    /// The standby that has missed the roll call of this generation, if the owner has answered it and was in no
+    /// doubt. Any fence that only this standby has was then never confirmed, and it drops that before a failover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overruled_standby: Option<CopyId>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -312,6 +321,8 @@ impl DiskRecord {
             lineage: Ignored,
             created_in: None,
             abandoned: Vec::new(),
+            outdated_stops: None,
+            overruled_standby: None,
         }
     }
 

@@ -164,10 +164,19 @@ impl DiskRecord {
             for replica in self.replicas().filter_map(|at| call.answer(at)) {
                 next.adopt_attachments(&replica.attachments);
             }
+            // A fence is confirmed only once the owner has stored it.
+            let knows_every_fence = owner.doubt.is_none() && owner.is_live() && !is_new_owner;
+            next.overruled_standby = (self.standby.as_ref().map(|it| &it.location))
+                .filter(|at| knows_every_fence && !call.has_answered(&at.host))
+                .filter(|_| call.may_overrule_standby)
+                .map(|at| at.copy);
         }
         // A replica that missed the roll call after a rollback may hold a fence that the record has
-        // forgotten. It enforces that fence once it owns the disk, so the record must show it.
-        next.adopt_attachments(&owner.attachments);
+        // forgotten. It enforces that fence once it owns the disk, so the record must show it. One that was
+        // overruled has dropped it, although its latest report may be from before that.
+        if is_new_owner || self.overruled_standby != Some(owner.location.copy) {
+            next.adopt_attachments(&owner.attachments);
+        }
         let is_outdated =
             self.is_outdated(call) || (self.is_in_doubt(call) && call.is_move_forgotten);
         // A destination that was not heard may have seen its move complete.
@@ -321,6 +330,7 @@ impl DiskRecord {
     /// Makes `next` the record of a registry in doubt, whose roll call has confirmed no owner.
     fn make_provisional(&self, next: &mut Self, call: &RollCall) {
         next.provisional = Some(self.mark());
+        next.overruled_standby = None;
         next.generation = call.generation;
         next.learn_from_replicas(call);
         // The owner may answer only after the copies from later epochs have been kept.

@@ -3,9 +3,11 @@
 //! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
 use crate::attachments::{ATTACHED_MAX, AttachMode, Attachments};
+use crate::guests::STOPS_MAX;
 use crate::ids::HostName;
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
+use crate::runs::RunId;
 use crate::runs::RunName;
 
 impl DiskRecord {
@@ -37,6 +39,23 @@ impl DiskRecord {
             self.provisional.is_none() || self.attachments == before,
             Refusal::AttachmentsUnknown,
         )
+    }
+
+    pub(super) fn end_run(&mut self, host: &HostName, run: RunId, outdated_stops: &[u64]) {
+        self.attachments.end_run(host, run);
+        if (self.attachments.holder()).is_some_and(|it| it.run() == run && it.host == *host) {
+            let stops = Vec::from_iter(outdated_stops.iter().copied().take(STOPS_MAX));
+            self.outdated_stops = (!stops.is_empty()).then_some((run, stops));
+        }
+    }
+
+    /// The positions after which the holder's guest has run on, if its run has ended.
+    pub fn outdated_stops_of_holder(&self) -> &[u64] {
+        let latest = self.attachments.holder().map(|it| it.run());
+        match &self.outdated_stops {
+            Some((run, stops)) if latest == Some(*run) => stops,
+            _ => &[],
+        }
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {

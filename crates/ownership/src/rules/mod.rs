@@ -182,7 +182,11 @@ impl DiskRecord {
             Change::Bind { host, run, process } => {
                 self.change_attachments(|list| list.bind(host, *run, *process))?;
             }
-            Change::EndRun { host, run } => self.attachments.end_run(host, *run),
+            Change::EndRun {
+                host,
+                run,
+                outdated_stops,
+            } => self.end_run(host, *run, outdated_stops),
             Change::Detach(host) => self.detach(host),
             Change::SetAbandoned(hosts) => self.abandoned.clone_from(hosts),
             Change::Fence(host) => self.attachments.detach(host),

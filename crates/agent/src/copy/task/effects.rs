@@ -10,6 +10,7 @@ use tidewater_volume::{Volume, crash, unblock};
 
 use super::CopyTask;
 use crate::context::Backoff;
+use crate::copy::attachments::drop_unconfirmed_fences;
 use crate::copy::handle::LocalRole;
 
 /// The longest pause between two tries of a write that the copy cannot do without. It is a
@@ -126,6 +127,9 @@ impl CopyTask {
         let copy = Arc::clone(&self.copy);
         let cutover_reply = self.cutover_reply.take();
         self.cas.start(async move {
+            if matches!(change, Change::Failover { .. }) {
+                drop_unconfirmed_fences(&copy).await;
+            }
             let position = copy.volume.durable_position();
             let disk = copy.volume.identity().disk;
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });

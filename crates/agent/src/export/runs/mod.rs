@@ -270,7 +270,7 @@ impl Runs {
                 process,
                 run,
                 oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
-                outdated_stops: host.guest_list.borrow().outdated_stops(record),
+                outdated_stops: record.outdated_stops_of_holder().to_vec(),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
                 has_said_goodbye: false.into(),

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tidewater_ownership::{Attachment, Change, DiskRecord};
+use tidewater_version::Version;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,8 +75,16 @@ impl Runs {
         let (here, list) = (host.context.name(), &record.attachments);
         let mut unconnected = self.unconnected(host, record);
         if let Some(ended) = unconnected.find(|it| it.process().is_some_and(has_exited)) {
-            let (host, run) = (here.clone(), ended.run());
-            return Some(Change::EndRun { host, run });
+            let run = ended.run();
+            let mut outdated_stops = host.guest_list.borrow().outdated_stops(record, run);
+            if *host.context.cluster_version.borrow() < Some(Version::GUEST_LISTS) {
+                outdated_stops.clear();
+            }
+            return Some(Change::EndRun {
+                host: here.clone(),
+                run,
+                outdated_stops,
+            });
         }
         let mut users = self.users.lock();
         users.retain(|it| it.is_connected() || !list.is_fenced(it.run.attachment));

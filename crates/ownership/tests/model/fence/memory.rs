@@ -202,6 +202,7 @@ fn after_roll_call(backup: &Attachments, reported: &Attachments) -> Attachments 
         high_water_mark: Position::default(),
         is_move_forgotten: false,
         is_being_created: false,
+        may_overrule_standby: true,
         deletion: None,
         new_copy_id: &|| unreachable!("no copy is lost"),
         now: 0,
@@ -480,7 +481,11 @@ impl World {
             }
             Step::EndRun(run) => {
                 let host = self.host(run.attachment)?;
-                self.apply(&Change::EndRun { host, run })?;
+                self.apply(&Change::EndRun {
+                    host,
+                    run,
+                    outdated_stops: Vec::new(),
+                })?;
             }
             Step::HandOver(from, to) => {
                 let from = Some(from);
