@@ -40,3 +40,6 @@ The orders, the task `Settle` and a VM's entry have new fields, which are used o
 
 A plain `virsh migrate` can still run the VM twice, and Tidewater cannot prevent it. Its caller chooses whether the guest arrives paused. The hook can change the domain's XML or refuse the migration, but is not
 shown that option and cannot set it. To refuse every plain migration would drop a documented feature, and holding the guest's disk requests does not stop its processors. Only one of the two guests can write.
+[The limits](../limits.md#review-411) have the attempt that failed.
+
+The scenarios aim their faults by stopping the destination's libvirtd. Once memory was tunnelled through that daemon, the ordered migrations no longer reached their last step. They now run with `--unencrypted-migration`, and check what they did before.

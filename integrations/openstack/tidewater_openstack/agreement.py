@@ -29,6 +29,7 @@ from .client import (
 
 LOG = log.getLogger(__name__)
 # The key in a volume's metadata for administrators which says that its disk may not have its type's settings.
+# Its value is the id of a type once the disk has been given all of that type's.
 UNSETTLED = "tidewater:unsettled"
 # Cinder stores an operation's result just after the driver's call, so a difference must last this long.
 GRACE_SECONDS = 4
@@ -55,6 +56,11 @@ def settings_of(type_id: str) -> volume_type.Settings:
         return volume_type.parse(volume_types.get_volume_type_extra_specs(type_id), qos.get("specs", {}))
     except ValueError as error:
         raise exception.InvalidVolumeType(reason=str(error)) from error
+
+
+def is_marked(volume: objects.Volume) -> bool:
+    """Whether an operation may have left the disk with other settings than those of its volume's type."""
+    return volume.admin_metadata.get(UNSETTLED, volume.volume_type_id) != volume.volume_type_id
 
 
 def configuring(disk: Json, settings: volume_type.Settings) -> list[Request]:
@@ -104,6 +110,10 @@ class Agreement:
         """Must come before a disk can come to have other settings than those of its volume's present type."""
         db.volume_admin_metadata_update(connections.admin_context(), volume.id, {UNSETTLED: "True"}, False)
 
+    def settle(self, volume: objects.Volume, type_id: str) -> None:
+        """Says that the disk has this type's settings. If Cinder stores that type, any later change is an operator's."""
+        db.volume_admin_metadata_update(connections.admin_context(), volume.id, {UNSETTLED: type_id}, False)
+
     def send(self, volume: objects.Volume, requests: list[Request], patience: float = PATIENCE_SECONDS) -> None:
         for method, path, body in requests:
             self._client.call(method, f"disks/{volume.id}/{path}", body, patience=patience)
@@ -136,7 +146,7 @@ class Agreement:
         if volume.status in BUSY:
             return False
         disk, records = self._client.call("GET", f"disks/{volume.id}", patience=0), connections.records_of(volume)
-        is_unsettled = UNSETTLED in volume.admin_metadata
+        is_unsettled = is_marked(volume)
         strays, settings = detaching(disk, records), settings_of(volume.volume_type_id)
         # Otherwise a standby or a limit that the type does not ask for is an operator's, and stays.
         is_short = settings.standby == "sync" or not disk.get("standby")
@@ -152,6 +162,8 @@ class Agreement:
         if time.monotonic() - since < (ATTACHING_GRACE_SECONDS if is_attaching else GRACE_SECONDS):
             return False
         LOG.warning("Mending the volume %s with %s", volume.id, seen)
+        if is_unsettled:
+            self.unsettle(volume)
         try:
             self.send(volume, strays, patience=0)
         finally:

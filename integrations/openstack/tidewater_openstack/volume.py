@@ -17,7 +17,7 @@ from oslo_config import cfg
 from oslo_utils import units
 
 from . import PROTOCOL, connections
-from .agreement import Agreement, configuring, detaching, settings_of
+from .agreement import Agreement, configuring, detaching, is_marked, settings_of
 from .client import (
     Client,
     ConflictError,
@@ -94,12 +94,14 @@ class Driver(driver.VolumeDriver):
         # The answer comes only once the template has been copied, and Cinder sets no limit on that.
         disk = self._client.call("POST", "disks", request, patience=math.inf)
         self._agreement.send(volume, configuring(disk, settings))
+        self._agreement.settle(volume, volume.volume_type_id)
 
     def retype(self, context: Context, volume: objects.Volume, new_type: Json, diff: Json, host: Json) -> bool:
         with self._agreement.changing(volume):
             requests = configuring(self._client.disk(volume.id), settings_of(new_type["id"]))
             self._agreement.unsettle(volume)
             self._agreement.send(volume, requests)
+            self._agreement.settle(volume, new_type["id"])
         return True
 
     def delete_volume(self, volume: objects.Volume) -> None:
@@ -131,11 +133,14 @@ class Driver(driver.VolumeDriver):
             limits, path = settings_of(volume.volume_type_id).limits, f"disks/{volume.id}/limits"
             if is_limited := any(limits.values()):
                 with self._agreement.changing(volume):
+                    was_marked = is_marked(objects.Volume.get_by_id(connections.admin_context(), volume.id))
                     self._agreement.unsettle(volume)
                     self._client.call("POST", path, dict.fromkeys(limits, 0))
             processutils.execute("nbdcopy", "--flush", raw, self._nbd_uri(disk))
             if is_limited:
                 self._client.call("POST", path, limits)
+                if not was_marked:
+                    self._agreement.settle(volume, volume.volume_type_id)
 
     def copy_volume_to_image(
         self, context: Context, volume: objects.Volume, image_service: Any, image_meta: Json
