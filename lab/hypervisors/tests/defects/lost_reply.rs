@@ -15,16 +15,6 @@ fn migrate_by_hand(site: &Site) -> Result<()> {
     site.host("ash").shell(migrate).map(drop)
 }
 
-/// Begins a migration from ash to birch whose guest arrives paused. The scenarios aim their faults by stopping
-/// birch's libvirtd while the memory is sent, so the memory must not pass through that daemon.
-fn order_migration(site: &Site) -> Result<()> {
-    site.host("ash").shell(
-        "echo LIBVIRT_OPTIONS=--unencrypted-migration >>/etc/tidewater/agent.conf
-         systemctl restart tidewater-libvirt",
-    )?;
-    operate(site, "vm move web --to birch").map(drop)
-}
-
 /// Waits until the migration has ended on birch, where the guest runs unless it was made to arrive paused.
 fn await_arrival(site: &Site) -> Result<()> {
     let has_arrived = |state: String| state.starts_with("running") || state == "paused (user)";

@@ -120,7 +120,7 @@ fn a_guest_that_a_failed_migration_left_paused_runs_again() -> Result<()> {
         let (ash, birch) = (site.host("ash"), site.host("birch"));
         let web = site.start_vm("web", "ash", &["web"])?;
         limit_links(site, 30)?;
-        operate(site, "vm move web --to birch")?;
+        order_migration(site)?;
         await_migrating(site, "ash")?;
         birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
         limit_links(site, 100_000)?;

@@ -179,3 +179,13 @@ pub(crate) fn newest_version(host: &Container, format: &str, image: &str) -> Res
     ensure!(!text.trim().is_empty(), "{image} has no files");
     Ok(text.trim().parse()?)
 }
+
+/// Begins a migration from ash to birch whose guest arrives paused. The scenarios aim their faults by stopping
+/// birch's libvirtd while the memory is sent, so the memory must not pass through that daemon.
+pub(crate) fn order_migration(site: &Site) -> Result<()> {
+    site.host("ash").shell(
+        "echo LIBVIRT_OPTIONS=--unencrypted-migration >>/etc/tidewater/agent.conf
+         systemctl restart tidewater-libvirt",
+    )?;
+    operate(site, "vm move web --to birch").map(drop)
+}
