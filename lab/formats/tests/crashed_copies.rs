@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_formats::{ADVICE, bless, golden_path};
-use tidewater_simulation::{Disk, Fault, Peer, World};
+use tidewater_ownership::CopyId;
+use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, with_checksums};
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{Volume, WriteOp};
@@ -62,18 +63,22 @@ fn crash_copies(seed: u64) -> [Files; 2] {
         let disk = world.disk(host);
         disk.crash([Fault::Kill, Fault::PowerCut][fastrand::usize(..2)]);
         disk.restart();
-        let read = |(name, length): (PathBuf, u64)| {
-            let mut contents = vec![0; length.try_into().unwrap()];
-            let file = disk.open(&name).unwrap().unwrap();
-            file.read_at(&mut contents, 0).unwrap();
-            (name, contents)
-        };
-        let files = disk.list().into_iter();
-        (files
-            .filter(|(name, _)| name != Path::new(RESERVE_FILE))
-            .map(read))
-        .collect()
+        files_of(disk)
     })
+}
+
+fn files_of(disk: &Disk) -> Files {
+    let read = |(name, length): (PathBuf, u64)| {
+        let mut contents = vec![0; length.try_into().unwrap()];
+        let file = disk.open(&name).unwrap().unwrap();
+        file.read_at(&mut contents, 0).unwrap();
+        (name, contents)
+    };
+    let files = disk.list().into_iter();
+    (files
+        .filter(|(name, _)| name != Path::new(RESERVE_FILE))
+        .map(read))
+    .collect()
 }
 
 /// Gives a standby a catch-up that keeps rewriting one block, and so moves to the spill.
@@ -89,13 +94,17 @@ fn begin_spilling(standby: &Volume) -> io::Result<()> {
     replica.save(checkpoint)
 }
 
-/// Opens a copy, and describes its data and what its replicas lack.
-fn recover(files: &Files) -> io::Result<String> {
+fn open(files: &Files) -> io::Result<Volume> {
     let disk = Disk::default();
     for (name, contents) in files {
         disk.create(name)?.write_at(&[contents], 0)?;
     }
-    let volume = Volume::open(Arc::new(disk))?.expect("it has an identity");
+    Ok(Volume::open(Arc::new(disk))?.expect("it has an identity"))
+}
+
+/// Opens a copy, and describes its data and what its replicas lack.
+fn recover(files: &Files) -> io::Result<String> {
+    let volume = open(files)?;
     let whole = 0..volume.size_bytes();
     let data = match volume.replica().open_snapshot(1 << 20)? {
         Some(point) => point.read(whole).map_err(io::Error::other)?,
@@ -156,5 +165,68 @@ fn the_crashed_copies_of_every_format_that_is_still_read_are_recovered() {
             let is_covered = copies.iter().any(|(_, files)| depends_on(files, log));
             assert!(is_covered, "no copy of format {format} depends on {log}");
         }
+    }
+}
+
+/// Returns a copy of four blocks after a kill. The first has its checksum in the table, the second has it in the log, and
+/// the third is open. The last is known to be damaged.
+fn make_checked_copy() -> io::Result<Files> {
+    let disk = Disk::new(Limits {
+        open_region_bytes: 4096,
+        pending_sums: 1,
+        log_step_bytes: 4 << 10,
+        ..Limits::default()
+    });
+    let identity = new_identity(CopyId(1));
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, 4 * 4096)?);
+    let sums = volume.image().checksums().expect("they are kept");
+    let write = |block: u64| {
+        let data = std::iter::repeat_with(|| fastrand::u8(..))
+            .take(4096)
+            .collect();
+        volume.write_blocking(&WriteOp::Data {
+            offset: block * 4096,
+            data,
+        })?;
+        volume.flush()
+    };
+    sums.start();
+    (0..4).try_for_each(write)?;
+    (0..20).try_for_each(|_| sums.keep_up())?;
+    write(1)?;
+    volume.close()?;
+    disk.crash(Fault::Kill);
+    disk.restart();
+    let volume = Arc::new(Volume::open(Arc::new(disk.clone()))?.expect("it has an identity"));
+    disk.damage(Path::new("image"), 3 * 4096);
+    assert!(volume.image().read(3 * 4096..4 * 4096).is_err());
+    volume.write_blocking(&WriteOp::zero(8192..8704))?;
+    volume.flush()?;
+    disk.crash(Fault::Kill);
+    disk.restart();
+    Ok(files_of(&disk))
+}
+
+#[test]
+fn the_checksums_of_every_format_tell_sound_blocks_from_damaged_ones() {
+    let path = |format| golden_path("files", format, "checked-copy.lz4");
+    bless(&path(FILE_FORMAT), || {
+        fastrand::seed(0);
+        let files = with_checksums(make_checked_copy).unwrap();
+        lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&files).unwrap())
+    });
+    let readable = |files: &Files| {
+        let volume = with_checksums(|| open(files)).unwrap();
+        assert_eq!(volume.image().checksums().unwrap().damaged_blocks(), [3]);
+        [0, 4096, 8192, 12288].map(|at| volume.image().read(at..at + 4096).is_ok())
+    };
+    for format in 6..=FILE_FORMAT {
+        let golden = lz4_flex::block::decompress_size_prepended(&fs::read(path(format)).unwrap());
+        let mut files: Files = postcard::from_bytes(&golden.unwrap()).unwrap();
+        assert_eq!(readable(&files), [true, true, true, false], "{ADVICE}");
+        let image = files.get_mut(Path::new("image")).unwrap();
+        image[0] ^= 1;
+        image[4096] ^= 1;
+        assert_eq!(readable(&files), [false, false, true, false], "{ADVICE}");
     }
 }

@@ -21,6 +21,9 @@ use crate::storage::{
 };
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
 
+/// Reads list no more damaged blocks than this, and fail at the others all the same. The value is a judgement.
+const DAMAGED_BLOCKS_MAX: usize = 4096;
+
 /// A block of which a write changes only a part.
 struct Edge {
     block: u64,
@@ -116,10 +119,10 @@ impl Checksums {
     pub(super) fn judge(&self, blocks: BlockRange, found: &[u32], right: &[u32]) {
         let mut state = self.state.lock();
         for (block, (found, right)) in blocks.numbers().zip(found.iter().zip(right)) {
-            if found != right {
-                state.note_damage(block, *right);
-            } else {
+            if found == right {
                 state.damaged.remove(&block);
+            } else if state.damaged.len() < DAMAGED_BLOCKS_MAX {
+                state.note_damage(block, *right);
             }
         }
     }
@@ -296,6 +299,10 @@ impl Checksums {
             let (old, found) = match self.read_with_sums(BlockRange::single(block)).await {
                 Ok((old, found, right)) => {
                     self.judge(BlockRange::single(block), &found, &right);
+                    if found != right {
+                        // However long the list is, since the write would otherwise give the damage a checksum.
+                        self.state.lock().note_damage(block, right[0]);
+                    }
                     (old, Some(found[0]))
                 }
                 Err(error) if is_media_error(&error) => (zeroes(in_memory(BLOCK_BYTES)), None),

@@ -15,8 +15,6 @@ use crate::units::{BlockRange, Runs, in_memory, within};
 
 /// How many pages of the table stay in memory. They take 16 MiB, and describe 16 GiB.
 const CACHED_PAGES_MAX: u64 = 4096;
-/// No more damaged blocks are listed. Reads of the others fail all the same. The value is a judgement.
-const DAMAGED_BLOCKS_MAX: usize = 4096;
 /// One change gathers this many single blocks, and is then no larger than that of a write of 1 MiB.
 const SCATTERED_MAX: usize = 128;
 
@@ -96,7 +94,7 @@ impl State {
 
     /// Notes that `block` lacks the contents that have the checksum `right`.
     pub(super) fn note_damage(&mut self, block: u64, right: u32) {
-        if self.damaged.len() < DAMAGED_BLOCKS_MAX && right != UNKNOWN {
+        if right != UNKNOWN {
             let overwritten = 0;
             (self.damaged.entry(block)).or_insert(BlockDamage { right, overwritten });
         }

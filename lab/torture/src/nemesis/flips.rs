@@ -1,8 +1,9 @@
 //! Flips bits in images, and holds every report of damage against those flips.
 //!
-//! Each flip strikes a disk of its own, whose contents are known. So it excuses nothing on the other disks.
+//! Each flip strikes a disk of its own, whose contents are known. So it excuses nothing on the other disks. A guest
+//! keeps reading all of that disk meanwhile, and writing to its other blocks.
 
-use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+use std::{fs::File, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
@@ -10,14 +11,14 @@ use tidewater_rig::{MoveState, Role, StandbyState, wait_for, wait_until};
 
 use super::Nemesis;
 use crate::{
-    harness::{Aftermath, may_fail},
+    harness::{Aftermath, may_fail, sleep_ms},
     history::{FaultKind, RECOVERY},
     nbd::{Client, Header, Verb, tls_config},
 };
 
 /// The cluster's first version with checksums.
 const FIRST_VERSION: u64 = 11;
-const DISK_BYTES: u32 = 1 << 20;
+const DISK_BYTES: usize = 1 << 20;
 /// What an agent logs when it finds a block that fails its checksum, and when it gives a block up.
 const MISMATCH: &str = "the image fails its checksums";
 const GIVEN_UP: &str = "passed on as lost";
@@ -63,7 +64,7 @@ impl Nemesis<'_> {
                 "no daemon has been upgraded"
             );
             // The agents learn of it with their next reports.
-            crate::harness::sleep_ms(5000);
+            sleep_ms(5000);
         }
         Ok(())
     }
@@ -73,10 +74,10 @@ impl Nemesis<'_> {
         let mut hosts = Vec::from_iter(self.harness.hosts.keys().map(String::as_str));
         random.shuffle(&mut hosts);
         let (owner, other) = (hosts[0], hosts[1]);
-        cli.disk_create(disk, DISK_BYTES.into(), owner)?;
-        let mut data = vec![0; DISK_BYTES as usize];
+        cli.disk_create(disk, DISK_BYTES as u64, owner)?;
+        let mut data = vec![0; DISK_BYTES];
         random.fill(&mut data);
-        self.request(disk, owner, Verb::Write, &data)?;
+        self.request(disk, owner, 0..DISK_BYTES, &data)?;
         let mut held = None;
         if victim == Victim::Destination {
             let id = cli.move_start(disk, &["--to", other, "--hold"])?.id;
@@ -97,27 +98,58 @@ impl Nemesis<'_> {
             image.read_exact_at(&mut byte, at as u64)?;
             Ok(byte == [data[at]])
         })?;
-        let start = self.harness.now();
-        (self.flipped.lock()).push((disk.to_owned(), at as u64 / 4096 * 4096));
-        image.write_all_at(&[data[at] ^ (1 << random.u8(..8))], at as u64)?;
-        image.sync_data()?;
         let what = format!("byte {at} of {disk} in {victim:?}");
-        self.record(
-            FaultKind::FlippedBit,
-            self.cluster.node(host),
-            start,
-            None,
-            what.clone(),
-        );
+        let (wrong, delay_ms) = (data[at] ^ (1 << random.u8(..8)), random.u64(..500));
+        let flip = || {
+            sleep_ms(delay_ms);
+            let start = self.harness.now();
+            (self.flipped.lock()).push((disk.to_owned(), at as u64 / 4096 * 4096));
+            image.write_all_at(&[wrong], at as u64)?;
+            image.sync_data()?;
+            self.record(
+                FaultKind::FlippedBit,
+                self.cluster.node(host),
+                start,
+                None,
+                what.clone(),
+            );
 
-        // Either command may refuse a copy in which it has found damage.
-        if let Some(id) = held {
-            may_fail(cli.move_complete(&id, &["--wait"]).map_err(Into::into));
-            may_fail(cli.move_abort(&id).map_err(Into::into));
-        } else if victim == Victim::Standby {
-            may_fail(cli.standby_promote(disk).map_err(Into::into));
-        }
-        let read = || self.request(disk, owner, Verb::Read, &[]);
+            // Either command may refuse a copy in which it has found damage.
+            if let Some(id) = held {
+                may_fail(cli.move_complete(&id, &["--wait"]).map_err(Into::into));
+                may_fail(cli.move_abort(&id).map_err(Into::into));
+            } else if victim == Victim::Standby {
+                may_fail(cli.standby_promote(disk).map_err(Into::into));
+            }
+            sleep_ms(200);
+            anyhow::Ok(())
+        };
+        thread::scope(|scope| {
+            let flipping = scope.spawn(flip);
+            while !flipping.is_finished() {
+                let start = 512 * random.usize(..DISK_BYTES / 512);
+                let bytes = start..DISK_BYTES.min(start + 512 * random.usize(1..64));
+                if random.bool() && !(start / 4096..bytes.end.div_ceil(4096)).contains(&(at / 4096))
+                {
+                    random.fill(&mut data[bytes.clone()]);
+                    wait_for("a write", RECOVERY, || {
+                        self.request(disk, owner, bytes.clone(), &data[bytes.clone()])
+                    })
+                    .inspect_err(|error| {
+                        self.harness
+                            .surprise(format!("beside the flip of {what}: {error:#}"))
+                    })?;
+                } else if (self.request(disk, owner, bytes.clone(), &[]))
+                    .is_ok_and(|found| found != data[bytes])
+                {
+                    self.harness.surprise(format!(
+                        "a guest has read wrong data at {start}, with the flip of {what}"
+                    ));
+                }
+            }
+            flipping.join().expect("faults don't panic")
+        })?;
+        let read = || self.request(disk, owner, 0..DISK_BYTES, &[]);
         let has_sound_copy = victim != Victim::LoneOwner;
         match if has_sound_copy {
             wait_for("a read", RECOVERY, read)
@@ -135,24 +167,28 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// Writes or reads all of `disk` through `host`, and returns what was read.
-    fn request(&self, disk: &str, host: &str, verb: Verb, data: &[u8]) -> Result<Vec<u8>> {
+    /// Writes `data` to the `bytes` of `disk` through `host`. Without data it reads those, and returns them.
+    fn request(&self, disk: &str, host: &str, bytes: Range<usize>, data: &[u8]) -> Result<Vec<u8>> {
         let tls = (self.harness.issuer)(disk)?
             .map(|it| tls_config(&it))
             .transpose()?;
         let (address, export) = (self.harness.hosts[host], format!("follow/{disk}"));
         let mut client = Client::connect(address, &export, tls.as_ref(), Duration::from_secs(20))?;
         let header = Header {
-            verb,
+            verb: if data.is_empty() {
+                Verb::Read
+            } else {
+                Verb::Write
+            },
             fua: !data.is_empty(),
             cookie: 0,
-            offset: 0,
-            length: DISK_BYTES,
+            offset: bytes.start as u64,
+            length: bytes.len().try_into()?,
         };
         client.send(&header, data)?;
         let (_, error) = client.receive()?;
         ensure!(error == 0, "the guest gets error {error}");
-        let mut found = vec![0; DISK_BYTES as usize - data.len()];
+        let mut found = vec![0; bytes.len() - data.len()];
         client.receive_data(&mut found)?;
         Ok(found)
     }
