@@ -13,7 +13,7 @@
 //!
 //! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So
 //! damage goes unnoticed if nothing has read it before a crash that finds its block open. Damage that has been found
-//! is logged before it is reported, and outlasts any crash. `journal/checksums.md` has the other designs.
+//! is logged before it is reported, if the drive takes that. `journal/checksums.md` has the other designs.
 //!
 //! Nothing is computed or stored before [`Checksums::start`], unless the image has had checksums already.
 //!
