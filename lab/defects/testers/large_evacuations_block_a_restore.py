@@ -13,7 +13,7 @@ def create(number):
     c.request('POST', '/v1/disks', json.dumps(dict(name=f'd{number}', size_bytes=4096, host=ASH)), {'content-type': 'application/json'})
     return c.getresponse().status
 def create_all(numbers):
-    with ThreadPoolExecutor(32) as pool: assert set(pool.map(create, numbers)) <= {200, 503}
+    with ThreadPoolExecutor(32) as pool: assert (statuses := set(pool.map(create, numbers))) <= {200, 503}, statuses
 def evacuate(): tw('evacuation cancel ' + tw(f'evacuate --host {ASH} --hold')['id']); tw(f'host uncordon {ASH}')
 create_all(range(2600)); evacuate(); evacuate(); evacuate()
 create_all(range(2600, 2800 if CONTROL else 3400))

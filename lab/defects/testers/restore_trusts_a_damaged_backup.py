@@ -5,8 +5,8 @@ def take(name, since=''):
     export = tw(f'backup begin db --name {name}' + (since and f' --since {since}'))['disks'][0]; h = nbd.NBD(); h.connect_uri(export['uri']); data = read_all(h); h.shutdown()
     tw(f'backup end db --name {name}'); return export, data
 begin('ash', 'birch'); tw('disk create db --size 4M --host ash'); put('db', b'1' * (4 << 20)); protect('db', 'birch'); time.sleep(3)
-with open(image('birch'), 'r+b') as file: file.write(b'X' * 4096)
-_, monday = take('monday'); assert monday[:1] == b'X'; backup = back_up()
+damage_unnoticed(image('birch'), 0)
+_, monday = take('monday'); assert monday[:1] != b'1'; backup = back_up()
 assert run('disk verify db --repair').returncode == 1; tw('disk verify db')
 stop_controller() if CONTROL else restore(backup)
 start_controller(); hosts_up('ash', 'birch'); current('db')

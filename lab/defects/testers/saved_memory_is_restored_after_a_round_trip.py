@@ -3,7 +3,7 @@ docs/libvirt.md says that the old memory is refused, because the disk has since 
 The memory is libvirt's managed save, which `virsh migrate --offline` leaves behind, so a plain `virsh start` restores it.
 The guest is paused for its migration, and stands for one that does not write until that has ended.
 
-    file      the memory goes to a file with `virsh save`, the VM leaves by `vm move`, and the last step is `virsh restore`
+    file      the memory goes to a file with `virsh save`, and the last step is `virsh restore`
     refusal   the restore must be refused, and it is not enough that its guest gets only errors
     control   the VM is stopped on birch, and comes back while it is shut off"""
 from machines_rig import *
@@ -12,8 +12,7 @@ def is_settled(host): return (it := must(f'vm show {NAME}'))['disk_hosts'] == [h
 formatted_disk(NAME, 'ash', NAME)
 vm = boot(NAME, 'ash', re.search(r'<disk .*</disk>', TEMPLATE, flags=re.S)[0].replace('web.sock', f'{NAME}.sock'))
 shell('ash', f'virsh save {NAME} /tmp/{NAME}.memory' if IS_FILE else f'virsh managedsave {NAME}'); saved = last_synced(vm); time.sleep(3)
-if IS_FILE: must(f'vm move {NAME} --to birch --wait')
-else: shell('ash', f'virsh migrate --offline --persistent --undefinesource {NAME} qemu+ssh://birch/system')
+shell('ash', f'virsh migrate --offline --persistent --undefinesource {NAME} qemu+ssh://birch/system')
 await_('the move', lambda: must(f'vm show {NAME}')['host'] == 'birch'); shell('birch', f'virsh start {NAME}')
 await_('writes on birch', lambda: last_synced(vm) > saved + 40); await_('the disk', lambda: is_settled('birch'))
 if IS_CONTROL: shell('birch', f'virsh destroy {NAME}'); time.sleep(3)

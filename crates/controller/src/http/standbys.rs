@@ -242,14 +242,24 @@ fn promotion(
 
 /// The error of a promotion that has begun and failed. An owner that still serves needs no recovery.
 fn failure(cluster: &Cluster, disk: &DiskName, why: &str) -> ApiError {
-    match (cluster.catalog.named(disk)).filter(|record| cluster.is_serving(record)) {
-        Some(record) => ApiError::conflict(format!(
-            "cannot promote {disk}: {why}. {} still serves it. Try again when `tidewater disk show \
+    let Some(record) = (cluster.catalog.named(disk)).filter(|record| cluster.is_serving(record))
+    else {
+        return refusal(cluster, disk, why);
+    };
+    let mut standbys = record.standby_locations();
+    ApiError::conflict(
+        match standbys
+            .next()
+            .map(|at| record.expect_equal_after_handoff(at))
+        {
+            Some(Err(difference)) => format!("cannot promote {disk}: {difference}"),
+            _ => format!(
+                "cannot promote {disk}: {why}. {} still serves it. Try again when `tidewater disk show \
              {disk}` lists its standby as current",
-            record.owner.host
-        )),
-        None => refusal(cluster, disk, why),
-    }
+                record.owner.host
+            ),
+        },
+    )
 }
 
 /// The refusal of a promotion, with advice on what else the operator can do.

@@ -101,7 +101,8 @@ fn a_promotion_beside_a_sound_owner_finds_the_standbys_damage() -> Result<()> {
         let guest = cluster.small_disk("db", "ash")?;
         add_sync_standby(cluster)?;
         damage(cluster, "birch")?;
-        ensure!(cluster.refusal("standby promote db")?.contains("differs"));
+        let refusal = cluster.refusal("standby promote db")?;
+        ensure!(refusal.contains("differs"), "{refusal}");
         cluster.ensure_owner("db", "ash", &guest)
     })
 }
