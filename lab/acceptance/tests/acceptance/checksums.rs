@@ -96,8 +96,7 @@ fn a_standby_that_finds_a_damaged_block_gets_it_from_its_owner() -> Result<()> {
         let _guest = filled_disk(cluster)?;
         protect(cluster)?;
         damage(cluster, "cedar")?;
-        // The repair may come before the comparison has ended, so either outcome is right.
-        cluster.cli().disk_verify("db").ok();
+        cluster.cli().disk_verify("db")?;
         wait_until("the block to be repaired", TIMEOUT, || {
             is_sound(cluster, "cedar")
         })

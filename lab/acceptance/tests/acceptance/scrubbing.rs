@@ -35,6 +35,34 @@ fn await_pass(cluster: &Cluster, earlier: &Value) -> Result<Value> {
 }
 
 #[test]
+fn a_scrub_has_a_block_repaired_that_fails_its_checksum_on_either_host() -> Result<()> {
+    run_scenario(scrubbing_at("16MB")?, |cluster| {
+        let uri = cluster.cli().disk_create("db", 4 * MIB, "ash")?.attach_uri;
+        Connection::open(&uri)?.write(0, &[3; 1 << 20])?;
+        protect(cluster, "")?;
+        await_pass(cluster, &Value::Null)?;
+        for (host, offset) in [("cedar", 4096), ("ash", 8192)] {
+            let path = cluster.image("db", host)?;
+            File::options()
+                .write(true)
+                .open(&path)?
+                .write_all_at(&[2], offset)?;
+            wait_for("the block to be repaired", TIMEOUT, || {
+                ensure!(
+                    std::fs::read(&path)?.starts_with(&[3; 1 << 20]),
+                    "on {host}"
+                );
+                Ok(())
+            })?;
+        }
+        wait_for("the copies to be equal", TIMEOUT, || {
+            cluster.operate("disk verify db")
+        })
+        .map(drop)
+    })
+}
+
+#[test]
 fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Result<()> {
     run_scenario(scrubbing_at("16MB")?, |cluster| {
         let uri = cluster.cli().disk_create("db", 64 * MIB, "ash")?.attach_uri;
