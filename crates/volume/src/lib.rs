@@ -17,6 +17,7 @@
 mod attachments;
 mod checksums;
 pub mod crash;
+mod data_hash;
 mod differences;
 mod doubt;
 mod drive_queue;

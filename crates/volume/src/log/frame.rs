@@ -128,7 +128,7 @@ impl Head {
         let has_data = fields.get_u8() != 0;
         let head = bytes.get(..FIXED_BYTES + fields.get_u32_le() as usize)?;
         (crc(&head[4..]) == checksum && link.offset <= offset).then_some(())?;
-        let header: RecordHeader = postcard::from_bytes(&head[FIXED_BYTES..]).ok()?;
+        let header = RecordHeader::decode(&head[FIXED_BYTES..])?;
         let data_bytes = u32::try_from(header.data_bytes()? * u64::from(has_data)).ok()?;
         let head_bytes = head.len().next_multiple_of(BLOCK) as u64;
         let start = link.offset + head_bytes;

@@ -29,7 +29,7 @@ use tidewater_ownership::Sequence;
 use self::frame::{Link, frame_bytes};
 pub(crate) use self::reader::read_whole;
 pub use self::reader::{Found, read};
-pub(crate) use self::record::checksums;
+pub(crate) use self::record::{DataSum, checksums};
 pub use self::record::{Record, RecordHeader};
 use crate::storage::{
     Directory, File, Operation, block_on, is_media_error, reuse_or_create, set_log_aside_if_bad,

@@ -5,6 +5,7 @@ use crc_fast::crc32_iscsi as crc;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::Sequence;
 
+use crate::data_hash::data_hash;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory};
 use crate::write_op::WriteOp;
 
@@ -16,8 +17,31 @@ pub struct RecordHeader {
     /// Whatever else must become durable together with the writes.
     pub note: Vec<u8>,
     writes: Vec<WriteHeader>,
-    /// The [`checksums`] of all the writes, in order.
-    checksums: Vec<u32>,
+    /// The two halves of the [`checksums`] of all the writes, in order.
+    crcs: Vec<u32>,
+    /// It comes last, where protocol version 10 ignores it. That version's own records end without it.
+    hashes: Vec<u32>,
+}
+
+/// The checksum of the data that a write puts into one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DataSum {
+    /// It shows damage, but [not every other version](data_hash) of the data.
+    pub crc: u32,
+    hash: Option<u32>,
+}
+
+impl DataSum {
+    fn of(data: &[u8]) -> Self {
+        Self {
+            crc: crc(data),
+            hash: Some(data_hash(data)),
+        }
+    }
+
+    pub(crate) fn matches(self, data: &[u8]) -> bool {
+        self.crc == crc(data) && self.hash.is_none_or(|hash| hash == data_hash(data))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,19 +69,33 @@ fn blocks_of(offset: u64, data: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// Returns a checksum of the data that `write` puts into each block.
-pub(crate) fn checksums(write: &WriteOp) -> Vec<u32> {
-    Vec::from_iter(blocks_of(write.bytes().start, write.payload()).map(crc))
+pub(crate) fn checksums(write: &WriteOp) -> Vec<DataSum> {
+    Vec::from_iter(blocks_of(write.bytes().start, write.payload()).map(DataSum::of))
 }
 
 impl RecordHeader {
+    /// Decodes a header of this version or of the last.
+    pub(super) fn decode(encoded: &[u8]) -> Option<Self> {
+        // The extra byte is an empty list of hashes, if there is no other.
+        postcard::from_bytes(&[encoded, &[0]].concat()).ok()
+    }
+
+    fn checksums(&self) -> impl Iterator<Item = DataSum> {
+        let mut hashes = self.hashes.iter().copied();
+        self.crcs.iter().map(move |&crc| DataSum {
+            crc,
+            hash: hashes.next(),
+        })
+    }
+
     /// Returns the bytes that each write changes.
     pub fn ranges(&self) -> impl Iterator<Item = ByteRange> {
         (self.writes.iter()).map(|write| write.offset..write.offset.saturating_add(write.length))
     }
 
     /// Returns each trim, and the part of each other write in each block together with its checksum, in order.
-    pub(crate) fn parts(&self) -> Vec<(ByteRange, Option<u32>)> {
-        let (mut parts, mut checksums) = (Vec::new(), self.checksums.iter());
+    pub(crate) fn parts(&self) -> Vec<(ByteRange, Option<DataSum>)> {
+        let (mut parts, mut checksums) = (Vec::new(), self.checksums());
         for (write, bytes) in self.writes.iter().zip(self.ranges()) {
             if write.is_trim {
                 parts.push((bytes, None));
@@ -68,7 +106,7 @@ impl RecordHeader {
                 let start = block * BLOCK_BYTES;
                 (
                     bytes.start.max(start)..bytes.end.min(start + BLOCK_BYTES),
-                    Some(*checksum),
+                    Some(checksum),
                 )
             }));
         }
@@ -90,11 +128,11 @@ impl RecordHeader {
 
     /// Returns the first part of `payload` that fails its checksum. It must have [`Self::data_bytes`].
     pub(super) fn first_damage_in(&self, payload: &[u8]) -> Option<std::ops::Range<usize>> {
-        let mut checksums = self.checksums.iter();
+        let mut checksums = self.checksums();
         let mut at = 0;
         for write in self.writes.iter().filter(|write| !write.is_trim) {
             for block in blocks_of(write.offset, &payload[at..][..in_memory(write.length)]) {
-                if checksums.next() != Some(&crc(block)) {
+                if !checksums.next().is_some_and(|it| it.matches(block)) {
                     return Some(at..at + block.len());
                 }
                 at += block.len();
@@ -110,7 +148,7 @@ impl Record {
         Self::with_checksums(
             sequence,
             writes,
-            writes.iter().flat_map(checksums).collect(),
+            &Vec::from_iter(writes.iter().flat_map(checksums)),
         )
     }
 
@@ -118,7 +156,7 @@ impl Record {
     pub(crate) fn with_checksums(
         sequence: Sequence,
         writes: &[WriteOp],
-        checksums: Vec<u32>,
+        checksums: &[DataSum],
     ) -> Self {
         let header_of = |write: &WriteOp| WriteHeader {
             offset: write.bytes().start,
@@ -129,7 +167,8 @@ impl Record {
             sequence,
             note: Vec::new(),
             writes: writes.iter().map(header_of).collect(),
-            checksums,
+            crcs: checksums.iter().map(|it| it.crc).collect(),
+            hashes: checksums.iter().map_while(|it| it.hash).collect(),
         };
         let data = Some(writes.iter().filter_map(WriteOp::data).cloned().collect());
         Self { header, data }
@@ -174,6 +213,35 @@ impl Record {
 mod tests {
     use super::*;
 
+    /// Returns a block that ends with its own CRC, and the record of its write.
+    fn self_checking(version: u8) -> (Bytes, Record) {
+        let body = [version; 4092];
+        let data = Bytes::from([&body[..], &crc(&body).to_le_bytes()].concat());
+        let write = WriteOp::Data {
+            offset: 0,
+            data: data.clone(),
+        };
+        (data, Record::new(Sequence(1), &[write]))
+    }
+
+    #[test]
+    fn an_old_version_of_a_block_with_the_same_crc_is_refused() {
+        let [(old, _), (new, record)] = [1, 2].map(self_checking);
+        assert_eq!(crc(&old), crc(&new));
+        assert_eq!(Record::from_parts(record.header, old), None);
+    }
+
+    #[test]
+    fn this_version_and_the_last_read_each_others_headers() {
+        let (data, record) = self_checking(1);
+        let encoded = postcard::to_stdvec(&record.header).unwrap();
+        assert_eq!(RecordHeader::decode(&encoded), Some(record.header));
+        let old: (Sequence, Vec<u8>, Vec<WriteHeader>, Vec<u32>) =
+            postcard::from_bytes(&encoded).unwrap();
+        let header = RecordHeader::decode(&postcard::to_stdvec(&old).unwrap()).unwrap();
+        assert!(Record::from_parts(header, data).is_some());
+    }
+
     #[test]
     fn a_record_has_a_checksum_for_each_block_of_the_disk_and_refuses_other_data() {
         let data = Bytes::from_iter((0..8192_u32).map(|at| at.to_le_bytes()[1]));
@@ -186,7 +254,7 @@ mod tests {
         ];
         let record = Record::new(Sequence(1), &writes);
         let blocks = [&data[..512], &data[512..4608], &data[4608..]];
-        assert_eq!(record.header.checksums, blocks.map(crc));
+        assert_eq!(record.header.crcs, blocks.map(crc));
 
         let joined = |payload: Vec<u8>| Record::from_parts(record.header.clone(), payload.into());
         assert_eq!(joined(data.to_vec()).unwrap().writes().unwrap(), writes);

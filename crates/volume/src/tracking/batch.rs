@@ -6,7 +6,7 @@ use std::time::Instant;
 use tidewater_ownership::Sequence;
 
 use super::write_buffer::Cursor;
-use crate::log::Record;
+use crate::log::{DataSum, Record};
 use crate::storage::Reservation;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, overlap};
 use crate::write_op::WriteOp;
@@ -54,7 +54,7 @@ pub(crate) enum Patience {
 pub(super) struct Batch {
     pub sequence: Sequence,
     pub writes: Vec<WriteOp>,
-    checksums: Vec<u32>,
+    checksums: Vec<DataSum>,
     /// Has the [`filter_bits`] of every write. Most reads then hold the pipeline's lock for no search of `writes`.
     filter: [u64; FILTER_WORDS],
     /// Since when there has been a reason to apply the batch. That is its first write, or the need
@@ -124,13 +124,13 @@ impl Batch {
 
     /// Returns the batch's record, with its data.
     pub(super) fn record(&self) -> Record {
-        Record::with_checksums(self.sequence, &self.writes, self.checksums.clone())
+        Record::with_checksums(self.sequence, &self.writes, &self.checksums)
     }
 
     pub(super) fn push(
         &mut self,
         write: WriteOp,
-        checksums: &[u32],
+        checksums: &[DataSum],
         reservation: Option<Reservation>,
     ) {
         self.since.get_or_insert_with(Instant::now);

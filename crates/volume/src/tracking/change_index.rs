@@ -460,7 +460,8 @@ fn prepare(writer: &mut Writer, directory: &dyn Directory, step_bytes: u64) -> i
 }
 
 fn append(writer: &mut Writer, entries: &[Entry]) -> io::Result<()> {
-    entries
-        .iter()
-        .try_for_each(|entry| writer.append(entry, &[]))
+    entries.iter().try_for_each(|entry| match entry {
+        Entry::Samples(samples) => writer.append(entry, &Sample::payload_of(samples)),
+        _ => writer.append(entry, &[]),
+    })
 }

@@ -12,6 +12,7 @@ use tidewater_ownership::Sequence;
 
 use super::change_index::{Entry, file_name};
 use super::recovery::{is_log_damaged, read_log};
+use crate::data_hash::data_hash;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
@@ -29,6 +30,9 @@ const SAMPLES_MAX: usize = 4;
 pub(crate) struct Sample {
     bytes: ByteRange,
     checksum: u32,
+    /// It is stored in the entry's payload, which protocol version 10 neither writes nor reads.
+    #[serde(skip)]
+    hash: Option<u32>,
 }
 
 impl Sample {
@@ -39,7 +43,22 @@ impl Sample {
         Some(Self {
             bytes: offset..offset + data.len() as u64,
             checksum: crc(data),
+            hash: Some(data_hash(data)),
         })
+    }
+
+    /// Returns the payload of the entry that lists `samples`.
+    pub(super) fn payload_of(samples: &[Self]) -> Vec<u8> {
+        Vec::from_iter(
+            samples
+                .iter()
+                .map_while(|it| it.hash)
+                .flat_map(u32::to_le_bytes),
+        )
+    }
+
+    fn matches(&self, data: &[u8]) -> bool {
+        self.checksum == crc(data) && self.hash.is_none_or(|hash| hash == data_hash(data))
     }
 
     fn touches(&self, runs: &Runs) -> bool {
@@ -94,7 +113,7 @@ pub(crate) fn lacks_durable_write(
     samples.retain(|sample| {
         let ByteRange { start, end } = sample.bytes;
         let is_possible = start < end && end <= image.size_bytes() && end - start <= BLOCK_BYTES;
-        is_possible && (image.read(start..end)).is_ok_and(|data| crc(&data) != sample.checksum)
+        is_possible && (image.read(start..end)).is_ok_and(|data| !sample.matches(&data))
     });
     if !samples.is_empty() {
         // Reading the log syncs it, and a failed sync must not be passed over.
@@ -118,10 +137,15 @@ fn read(directory: &dyn Directory, state: &State) -> io::Result<(Vec<Sample>, Se
         && let Some(file) = directory.open(&file_name(salt))?
     {
         let mut reader = Reader::new(file, salt);
-        while let Some((entry, _)) = reader.read::<Entry>()? {
+        while let Some((entry, payload)) = reader.read::<Entry>()? {
             indexed = entry.last_batch().unwrap_or(indexed);
             match entry {
-                Entry::Samples(latest) => samples = latest,
+                Entry::Samples(latest) => {
+                    samples = latest;
+                    for (sample, hash) in samples.iter_mut().zip(payload.as_chunks().0) {
+                        sample.hash = Some(u32::from_le_bytes(*hash));
+                    }
+                }
                 entry => (entry.into_batches())
                     .for_each(|(_, runs)| samples.retain(|it| !it.touches(&runs))),
             }

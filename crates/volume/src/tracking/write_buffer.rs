@@ -22,7 +22,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use super::batch::{HELD_BYTES, PIECE_BYTES_MAX};
-use crate::log::checksums;
+use crate::log::{DataSum, checksums};
 use crate::state::IDENTITY_FILE;
 use crate::storage::{Directory, Mapping, Piece, checked_word};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
@@ -89,8 +89,10 @@ fn word_offset(sequence: Sequence) -> u64 {
     8 * (sequence.0 % SLOTS)
 }
 
-fn combined(checksums: &[u32]) -> u32 {
-    (checksums.iter()).fold(0, |all: u32, one| all.wrapping_mul(31).wrapping_add(*one))
+fn combined(checksums: &[DataSum]) -> u32 {
+    (checksums.iter()).fold(0, |all: u32, one| {
+        all.wrapping_mul(31).wrapping_add(one.crc)
+    })
 }
 
 impl WriteBuffer {
@@ -173,7 +175,7 @@ impl WriteBuffer {
         claim: &Claim,
         cursor: &mut Cursor,
         write: &WriteOp,
-        checksums: &[u32],
+        checksums: &[DataSum],
     ) {
         let entry = self.slot(claim.sequence).0 + claim.bytes.start;
         let mut header = [0; HEADER_BYTES];

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Validity};
 
 use super::Volume;
+use crate::data_hash::data_hash;
 use crate::image::Image;
 use crate::storage::{Directory, LazySlot, Slot, block_on, is_corrupt};
 use crate::units::{BLOCK_BYTES, ByteRange};
@@ -28,6 +29,9 @@ struct SampledBlock {
     checksum: u32,
 }
 
+/// A sample and its [`data_hash`], which protocol version 10 neither writes nor reads.
+type HashedBlock = (SampledBlock, Option<u32>);
+
 /// The file with the sample.
 #[derive(Debug)]
 pub(crate) struct LastWrite {
@@ -36,7 +40,7 @@ pub(crate) struct LastWrite {
     /// The bytes that the file may describe. The lock is never held over I/O.
     sampled: Mutex<Vec<ByteRange>>,
     /// Held while a sample is taken or withdrawn.
-    slot: Mutex<LazySlot<Option<SampledBlock>>>,
+    slot: Mutex<LazySlot<Option<HashedBlock>>>,
 }
 
 impl Default for LastWrite {
@@ -94,10 +98,12 @@ impl Volume {
         drop(no_writes);
         block_on(image.drained())?;
         image.sync()?;
+        let data = image.read(bytes.clone())?;
         let sample = SampledBlock {
-            checksum: crc(&image.read(bytes.clone())?),
+            checksum: crc(&data),
             bytes: bytes.clone(),
         };
+        let sample = (sample, Some(data_hash(&data)));
         slot.store(&*self.directory, Path::new(LAST_WRITE_FILE), &Some(sample))?;
         *own.sampled.lock() = vec![bytes];
         Ok(())
@@ -121,19 +127,30 @@ impl Volume {
 
 /// Whether `image` lacks the sampled write. What the image cannot read proves nothing.
 pub(super) fn is_lacking(directory: &dyn Directory, image: &Image) -> io::Result<bool> {
-    let stored = match Slot::<Option<SampledBlock>>::open(directory, Path::new(LAST_WRITE_FILE)) {
-        Err(error) if is_corrupt(&error) => None,
+    let name = Path::new(LAST_WRITE_FILE);
+    let stored = match Slot::<Option<HashedBlock>>::open(directory, name) {
+        Err(error) if is_corrupt(&error) => {
+            match Slot::<Option<SampledBlock>>::open(directory, name) {
+                Err(error) if is_corrupt(&error) => None,
+                found => found?.and_then(|(_, stored)| Some((stored?, None))),
+            }
+        }
         found => found?.and_then(|(_, stored)| stored),
     };
-    Ok(stored.is_some_and(|SampledBlock { bytes, checksum }| {
-        let is_possible = !bytes.is_empty()
-            && bytes.start.is_multiple_of(BLOCK_BYTES)
-            && bytes.end
-                == image
-                    .size_bytes()
-                    .min(bytes.start.saturating_add(BLOCK_BYTES));
-        is_possible && (image.read(bytes)).is_ok_and(|data| crc(&data) != checksum)
-    }))
+    Ok(
+        stored.is_some_and(|(SampledBlock { bytes, checksum }, hash)| {
+            let differs = |data: Vec<u8>| {
+                crc(&data) != checksum || hash.is_some_and(|it| it != data_hash(&data))
+            };
+            let is_possible = !bytes.is_empty()
+                && bytes.start.is_multiple_of(BLOCK_BYTES)
+                && bytes.end
+                    == image
+                        .size_bytes()
+                        .min(bytes.start.saturating_add(BLOCK_BYTES));
+            is_possible && (image.read(bytes)).is_ok_and(differs)
+        }),
+    )
 }
 
 /// Durably removes the sample of an earlier process, which must happen before the image is written.

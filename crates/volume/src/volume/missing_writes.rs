@@ -6,17 +6,17 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use crc_fast::crc32_iscsi as crc;
 use tidewater_bitmap::RangeSet;
 
 use super::Volume;
+use crate::log::DataSum;
 use crate::storage::is_media_error;
 use crate::tracking::{PIECE_BYTES_MAX, bare_writes};
 use crate::units::{ByteRange, within};
 
 /// The end and the checksum of each missing part of a write, by its start.
 #[derive(Debug, Default)]
-pub struct MissingWrites(BTreeMap<u64, (u64, u32)>);
+pub struct MissingWrites(BTreeMap<u64, (u64, DataSum)>);
 
 impl MissingWrites {
     /// Returns their bytes, in pieces that each fit a request and divide no part.
@@ -36,8 +36,9 @@ impl MissingWrites {
     /// Returns the parts that `data`, which was read at `offset`, has.
     fn found_in(&self, offset: u64, data: &[u8]) -> Vec<ByteRange> {
         let parts = self.0.range(offset..offset + data.len() as u64);
-        let is_found = |(start, (end, checksum)): &(&u64, &(u64, u32))| {
-            data.get(within(&(**start..*end), offset)).map(crc) == Some(*checksum)
+        let is_found = |(start, (end, checksum)): &(&u64, &(u64, DataSum))| {
+            data.get(within(&(**start..*end), offset))
+                .is_some_and(|it| checksum.matches(it))
         };
         Vec::from_iter(parts.filter(is_found).map(|(start, (end, _))| *start..*end))
     }

@@ -35,6 +35,7 @@ use super::extent_map::{self, Lack};
 use super::file::write_out;
 use super::new_blocks::{Former, NewBlocks};
 use super::{Receipt, drives};
+use crate::data_hash::data_hash;
 use crate::error::VolumeError;
 use crate::storage::queue::read_all;
 use crate::storage::{Directory, File, is_media_error, is_out_of_space, set_log_aside_if_bad};
@@ -301,7 +302,7 @@ impl HoleMap {
 
     /// It is never 0, so that a hole in the file is never intact.
     fn seal(&self, number: u64, data: &[u8]) -> [u8; 4] {
-        let words = [self.salt.into(), number, crc(data).into()].map(u64::to_le_bytes);
+        let words = [self.salt.into(), number, data_hash(data).into()].map(u64::to_le_bytes);
         crc(words.as_flattened()).max(1).to_le_bytes()
     }
 

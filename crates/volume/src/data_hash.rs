@@ -1,0 +1,14 @@
+//! The hash that tells one version of a guest's data from another.
+
+use twox_hash::XxHash3_64;
+
+/// Returns the hash of `data`.
+///
+/// A CRC would not do. Guests' file systems end blocks with their own CRC, and all such blocks then have the same one.
+#[expect(
+    clippy::cast_possible_truncation,
+    reason = "any half of the hash will do"
+)]
+pub(crate) fn data_hash(data: &[u8]) -> u32 {
+    XxHash3_64::oneshot(data) as u32
+}
