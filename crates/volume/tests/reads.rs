@@ -64,3 +64,27 @@ async fn no_read_sees_half_a_sector() {
 async fn no_read_sees_half_a_sector_while_writes_are_tracked() {
     race(true).await;
 }
+
+#[test]
+fn a_read_that_is_not_polled_holds_up_no_write() {
+    use futures_util::FutureExt;
+    use tidewater_volume::storage::block_on;
+
+    let folder = tempfile::tempdir().unwrap();
+    let directory = Arc::new(LocalDirectory(folder.path().into()));
+    let volume = Arc::new(Volume::create(directory, &common::identity(), BYTES.into()).unwrap());
+    let checksums = volume.image().checksums().unwrap();
+    checksums.start();
+    checksums.keep_up().unwrap();
+    let mut neglected = volume.image().submit_read(0..4096);
+    block_on(async { (&mut neglected).now_or_never() });
+
+    let (done, has_ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let data = vec![1; 4096].into();
+        (volume.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+        done.send(volume.image().read(0..4096).unwrap())
+    });
+    let read = has_ended.recv_timeout(std::time::Duration::from_secs(60));
+    assert_eq!(read.expect("the write has ended"), [1; 4096]);
+}

@@ -17,7 +17,7 @@ use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
 use crate::storage::{
     Access, Completion, File, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
-    is_media_error, unblock,
+    is_media_error, on_blocking_thread, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
 
@@ -43,7 +43,7 @@ pub fn is_mismatch(error: &io::Error) -> bool {
 }
 
 impl Checksums {
-    /// Returns the checksums that `blocks` should have. The caller holds their range.
+    /// Returns the checksums that `blocks` should have. They stay true only while the caller holds their range.
     pub(super) async fn look_up(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
         let (pages, mut loaded) = (pages_of(blocks), Vec::new());
         loop {
@@ -63,7 +63,7 @@ impl Checksums {
     }
 
     /// Returns the data of `blocks`, the checksums that it has, and those that it should have. An unproven block
-    /// is taken as it is. The caller holds their range.
+    /// is taken as it is. A mismatch proves damage only if the caller holds their range.
     pub(super) async fn read_with_sums(
         &self,
         blocks: BlockRange,
@@ -147,28 +147,54 @@ impl Checksums {
         result
     }
 
-    fn queue_read(self: Arc<Self>, bytes: ByteRange) -> Completion {
+    async fn read_any_sectors(
+        &self,
+        bytes: &ByteRange,
+    ) -> io::Result<(Buffer, Vec<u32>, Vec<u32>)> {
+        let blocks = BlockRange::covering(bytes.clone());
+        match self.read_with_sums(blocks).await {
+            Err(error) if is_media_error(&error) && *bytes != blocks.to_bytes(u64::MAX) => {
+                Box::pin(self.read_beside_bad_sectors(bytes)).await
+            }
+            read => read,
+        }
+    }
+
+    /// Reads the blocks of `bytes` while no write can change them, and fails if any is damaged.
+    async fn read_and_judge(self: Arc<Self>, bytes: ByteRange) -> io::Result<Buffer> {
         let blocks = BlockRange::covering(bytes.clone());
         let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        range.granted().await;
+        let (data, found, right) = self.read_any_sectors(&bytes).await?;
+        if found == right {
+            return Ok(data);
+        }
+        self.judge(blocks, &found, &right);
+        drop(range);
+        self.has_ever_failed.store(true, Ordering::SeqCst);
+        // These fail if the drive has dropped its cache, and old data is then no damage.
+        self.image()?.check_readable()?;
+        self.settle_damage()?;
+        Err(mismatch())
+    }
+
+    /// A read holds no range while its caller may stop polling it, for example to block on another read. A write
+    /// between the two would then wait for ever. So a mismatch may only be a race, and is judged on a thread of its own.
+    fn queue_read(self: Arc<Self>, bytes: ByteRange) -> Completion {
+        if !self.is_started() {
+            return Arc::clone(&self.file).submit(Operation::Read(bytes));
+        }
         Box::pin(async move {
-            range.granted().await;
-            if !self.is_started() {
-                return Arc::clone(&self.file).submit(Operation::Read(bytes)).await;
-            }
-            let (data, found, right) = match self.read_with_sums(blocks).await {
-                Err(error) if is_media_error(&error) && bytes != blocks.to_bytes(u64::MAX) => {
-                    Box::pin(self.read_beside_bad_sectors(&bytes)).await?
-                }
-                read => read?,
-            };
+            let blocks = BlockRange::covering(bytes.clone());
+            let (mut data, found, right) = self.read_any_sectors(&bytes).await?;
             if found != right {
-                self.judge(blocks, &found, &right);
-                drop(range);
-                self.has_ever_failed.store(true, Ordering::SeqCst);
-                // These fail if the drive has dropped its cache, and old data is then no damage.
-                self.image()?.check_readable()?;
-                unblock(move || self.settle_damage()).await?;
-                return Err(mismatch());
+                let judged = Box::pin(self.read_and_judge(bytes.clone()));
+                data = match is_blocking() {
+                    true => block_on(judged)?,
+                    // The simulation has no other thread, and polls every request itself.
+                    false if tokio::runtime::Handle::try_current().is_err() => judged.await?,
+                    false => on_blocking_thread(judged).await?,
+                };
             }
             let wanted = within(&bytes, blocks.start * BLOCK_BYTES);
             if wanted.len() == data.len() {

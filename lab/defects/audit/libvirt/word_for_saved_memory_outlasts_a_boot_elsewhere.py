@@ -17,7 +17,8 @@ def story(site, is_control):
     site.sh("ash", "sleep 2; virsh save web /srv/images/web.memory")
     if not is_control:
         site.sh("ash", "mkdir -p /var/lib/tidewater-libvirt/trusted && touch /var/lib/tidewater-libvirt/trusted/web")
-    site.tw("vm move web --to birch --wait", quiet=True)
+    site.sh("ash", "virsh migrate --offline --persistent --undefinesource web qemu+ssh://birch/system")
+    expect(until(lambda: site.json("vm show web")["host"] == "birch", 60), "web to be on birch")
     site.sh("birch", "virsh start web")
     expect(site.writes("web", seconds=90), "web to write on birch")
     site.sh("birch", "sleep 25; virsh destroy web")
