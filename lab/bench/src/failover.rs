@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, Node, StandbyState, Store, TIMEOUT, wait_for};
+use tidewater_rig::{Cluster, Node, StandbyState, Store, TIMEOUT, wait_until};
 
 use crate::{
     content::Content,
@@ -56,9 +56,9 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
         let disk = Imported::with_flags(cluster, &name, FAILING, &content, &flags)?;
         let to = STANDBYS[usize::from(vm % 2 == 1)];
         cli.standby_add(&disk.name, &["--to", to, "--sync"])?;
-        cli.wait_for_standby(&disk.name, StandbyState::Current)?;
         Ok(disk)
     })?;
+    let epochs = await_standbys(cluster)?;
     let job = Job::flush_heavy().with("rate", options.guest_mb_s * 1_000_000);
     let guests = in_parallel(&disks, |disk| {
         Guest::recorded(cluster.sandbox(), &disk.attached()?, &job, &disk.content)
@@ -67,7 +67,7 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
 
     // A paused host closes no connection, so nobody learns of its failure early.
     let failing = cluster.node(FAILING);
-    pause_while_protected(cluster, failing)?;
+    pause_while_protected(cluster, failing, epochs)?;
     sleep(options.delay_seconds);
     let ordered_at = Instant::now();
     let result: Value = cli.json(&["failover", "--host", FAILING, "--wait"])?;
@@ -89,20 +89,30 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
     Ok(figures)
 }
 
-/// Pauses `owner` at a moment when all its standbys are in sync. On a busy machine it may just have given a late one
-/// up, and that one's promotion would rightly be refused.
-fn pause_while_protected(cluster: &Cluster, owner: &Node) -> Result<()> {
-    let ensure_protected = || {
-        for disk in cluster.cli().disks()? {
-            let can_promote = (disk.standby.iter()).all(|it| it.other["can_promote"] == true);
-            ensure!(can_promote, "{disk:?}");
-        }
-        Ok(())
-    };
-    wait_for("the standbys to be in sync", TIMEOUT, || {
-        owner.resume()?;
-        ensure_protected()?;
+/// Waits until every standby is in sync, and returns the epoch in which each was.
+fn await_standbys(cluster: &Cluster) -> Result<Vec<u64>> {
+    let cli = cluster.cli();
+    (cli.disks()?.iter())
+        .map(|disk| {
+            Ok(cli
+                .wait_for_standby(&disk.name, StandbyState::Current)?
+                .epoch)
+        })
+        .collect()
+}
+
+/// Pauses `owner`, whose standbys were in sync in `epochs`. On a busy machine it may have given a late one up
+/// since, and that one's promotion would rightly be refused. So a new epoch, and nothing else, earns another try.
+fn pause_while_protected(cluster: &Cluster, owner: &Node, mut epochs: Vec<u64>) -> Result<()> {
+    wait_until("the owner to keep its standbys", TIMEOUT, || {
         owner.pause()?;
-        ensure_protected()
+        let disks = cluster.cli().disks()?;
+        let has_kept_them = disks.iter().map(|disk| &disk.epoch).eq(&epochs);
+        if !has_kept_them {
+            eprintln!("a standby was given up, so the owner is paused again later");
+            owner.resume()?;
+            epochs = await_standbys(cluster)?;
+        }
+        Ok(has_kept_them)
     })
 }

@@ -104,15 +104,12 @@ impl Ledger {
         path: &Path,
         twin: Option<&Path>,
     ) -> Result<()> {
-        // An owner with a log answers a flush before it has written the image. A lost write would never turn up.
-        tidewater_rig::wait_for(
-            "the image to have every write",
-            tidewater_rig::TIMEOUT,
-            || {
-                self.compare(content, path, twin)
-                    .inspect_err(|error| eprintln!("looking again: {error:#}"))
-            },
-        )
+        // An owner with a log answers a flush before it has written the image.
+        self.compare(content, path, twin).or_else(|error| {
+            eprintln!("looking again in a second: {error:#}");
+            allow_a_second(path)?;
+            self.compare(content, path, twin)
+        })
     }
 
     fn compare(&self, content: &Content, path: &Path, twin: Option<&Path>) -> Result<()> {
@@ -198,6 +195,17 @@ fn write_number(offset: u64, block: &[u8]) -> Option<u16> {
     let checksum = |bytes| u64::from(!crc_fast::crc32_iscsi(bytes));
     let whole = field(36, 4) == checksum(&block[..36]) && field(40, 4) == checksum(&block[44..]);
     (whole && field(16, 8) == offset).then(|| u16::from_le_bytes([block[34], block[35]]))
+}
+
+/// Lets a second pass in which this machine runs, and the drive under `image` takes writes.
+fn allow_a_second(image: &Path) -> Result<()> {
+    let probe = tempfile::tempfile_in(image.with_file_name(""))?;
+    for _ in 0..20 {
+        probe.write_all_at(&[1], 0)?;
+        probe.sync_data()?;
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, finish, hosts_in_memory, run_scenario};
+use crate::in_sync::{InSync, run_with_sync_standbys};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 use crate::rollbacks::{NEW, OLD, add_standby};
 use crate::verifying::{damage, damaged_byte};
@@ -14,10 +15,14 @@ use crate::verifying::{damage, damaged_byte};
 /// Runs `scenario` with a disk `db` on ash, which holds [`OLD`].
 fn with_disk(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     run_scenario(hosts_in_memory()?, |cluster| {
-        cluster.operate("disk create db --size 4M --host ash --vm web")?;
-        write_mark(cluster, "db", "ash", OLD)?;
+        create_disk(cluster)?;
         scenario(cluster)
     })
+}
+
+fn create_disk(cluster: &Cluster) -> Result<()> {
+    cluster.operate("disk create db --size 4M --host ash --vm web")?;
+    write_mark(cluster, "db", "ash", OLD)
 }
 
 /// The commands in `text`, in their order.
@@ -80,11 +85,14 @@ fn lose_source_of_a_move(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn host_down_leads_to_a_sync_standby() -> Result<()> {
-    with_disk(|cluster| {
+    run_with_sync_standbys(hosts_in_memory, |cluster| {
+        create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
-        cluster.keeping_sync("db", || write_mark(cluster, "db", "ash", NEW))?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        write_mark(cluster, "db", "ash", NEW)?;
         cluster.node("ash").kill();
-        follow(cluster, &advice(cluster, "host_down", "db")?[0])?;
+        let failover = advice(cluster, "host_down", "db")?.remove(0);
+        in_sync.unless_given_up(follow(cluster, &failover))??;
         wait_until("birch to own the disk", TIMEOUT, || {
             Ok(cluster.cli().disk("db")?.owner == "birch")
         })?;

@@ -14,6 +14,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
+use crate::in_sync::{InSync, with_sync_standbys};
 use crate::registries::back_up;
 
 pub(crate) const OLD: [u8; 512] = [1; 512];
@@ -216,16 +217,15 @@ fn a_promotion_alone_fences_no_guest() -> Result<()> {
 
 #[test]
 fn a_fence_by_a_handover_survives_the_death_of_the_owner() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
-        let _new = cluster.keeping_sync("db", || {
-            let new = Connection::open(&attach(cluster, "--host birch --successor")?)?;
-            cluster.operate("disk handover db --to birch")?;
-            new.write(0, &NEW).map(|()| new)
-        })?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        let new = Connection::open(&attach(cluster, "--host birch --successor")?)?;
+        cluster.operate("disk handover db --to birch")?;
+        new.write(0, &NEW)?;
         cluster.node("ash").kill();
-        cluster.cli().standby_promote("db")?;
+        in_sync.promote()?;
         ensure!(
             old.write(0, &LATE).is_err(),
             "the old guest wrote to the promoted standby"

@@ -14,6 +14,7 @@ use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::hypervisor::{Attached, Vm, ensure_held, first_vm, holders_run};
+use crate::in_sync::{InSync, with_sync_standbys};
 use crate::relay::relay;
 
 /// What a hypervisor is told if the disk awaits a handover.
@@ -251,20 +252,18 @@ fn a_hypervisor_that_connects_and_sets_nothing_up_raises_an_alert() -> Result<()
 
 /// Makes `interrupt` happen while a successor's requests wait, and again after the handover, on a new
 /// cluster each time. The disk is on ash, and its guests are on birch and cedar.
-fn only_a_handover_counts_across(interrupt: fn(&Cluster) -> Result<()>) -> Result<()> {
+fn only_a_handover_counts_across(interrupt: fn(&Cluster, &InSync) -> Result<()>) -> Result<()> {
     for is_handed_over in [false, true] {
-        with_cluster(|cluster| {
+        with_sync_standbys(|cluster| {
             let (_, old) = first_vm(cluster, "birch")?;
             add_sync_standby(cluster, "cedar")?;
-            let new = cluster.keeping_sync("db", || {
-                let new = successor(cluster, "cedar")?.start(cluster)?;
-                ensure_keeps_disk(cluster, &old, &new)?;
-                if is_handed_over {
-                    hand_over(cluster, "cedar")?;
-                }
-                Ok(new)
-            })?;
-            interrupt(cluster)?;
+            let in_sync = InSync::reach(cluster, &["db"])?;
+            let new = successor(cluster, "cedar")?.start(cluster)?;
+            ensure_keeps_disk(cluster, &old, &new)?;
+            if is_handed_over {
+                hand_over(cluster, "cedar")?;
+            }
+            interrupt(cluster, &in_sync)?;
             if !is_handed_over {
                 ensure_keeps_disk(cluster, &old, &new)?;
                 hand_over(cluster, "cedar")?;
@@ -281,21 +280,20 @@ fn only_a_handover_counts_across(interrupt: fn(&Cluster) -> Result<()>) -> Resul
 
 #[test]
 fn only_a_handover_counts_across_a_handoff() -> Result<()> {
-    only_a_handover_counts_across(|cluster| cluster.move_to("db", "birch").map(drop))
+    only_a_handover_counts_across(|cluster, _| cluster.move_to("db", "birch").map(drop))
 }
 
 #[test]
 fn only_a_handover_counts_across_a_failover() -> Result<()> {
-    only_a_handover_counts_across(|cluster| {
+    only_a_handover_counts_across(|cluster, in_sync| {
         cluster.node("ash").kill();
-        cluster.cli().standby_promote("db")?;
-        Ok(())
+        in_sync.promote()
     })
 }
 
 #[test]
 fn only_a_handover_counts_across_a_restart_of_the_owner() -> Result<()> {
-    only_a_handover_counts_across(|cluster| cluster.node("ash").restart())
+    only_a_handover_counts_across(|cluster, _| cluster.node("ash").restart())
 }
 
 #[test]

@@ -6,9 +6,7 @@ use std::process::{Child, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Guest, Layout};
-use tidewater_rig::{
-    Builder, Cluster, Move, MoveState, StandbyState, TIMEOUT, built_binary, wait_for,
-};
+use tidewater_rig::{Builder, Cluster, Move, MoveState, TIMEOUT, built_binary, wait_for};
 
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const GIB: u64 = 1 << 30;
@@ -70,9 +68,6 @@ pub(crate) trait ClusterExt {
     fn alert_kinds(&self) -> Result<Vec<String>>;
     /// Starts a held move, and waits until it is `ready`.
     fn hold(&self, disk: &str, host: &str) -> Result<Move>;
-    /// Makes the last requests of a guest before its disk's owner fails. A sync standby that stalls meanwhile is rightly
-    /// given up, in a new epoch, and could not be promoted. Only then does this wait for it.
-    fn keeping_sync<T>(&self, disk: &str, requests: impl FnOnce() -> Result<T>) -> Result<T>;
     /// Returns the path of the disk's image on `host`.
     fn image(&self, disk: &str, host: &str) -> Result<PathBuf>;
     /// Checks that the registry and every running host agree that only `host` may write, and that
@@ -134,16 +129,6 @@ impl ClusterExt for Cluster {
     fn hold(&self, disk: &str, host: &str) -> Result<Move> {
         let job = self.cli().move_start(disk, &["--to", host, "--hold"])?;
         self.cli().wait_for_move(&job.id, MoveState::Ready)
-    }
-
-    fn keeping_sync<T>(&self, disk: &str, requests: impl FnOnce() -> Result<T>) -> Result<T> {
-        let await_standby = || self.cli().wait_for_standby(disk, StandbyState::Current);
-        let epoch = await_standby()?.epoch;
-        let result = requests()?;
-        if self.cli().disk(disk)?.epoch != epoch {
-            await_standby()?;
-        }
-        Ok(result)
     }
 
     fn image(&self, disk: &str, host: &str) -> Result<PathBuf> {

@@ -8,6 +8,7 @@ use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{Builder, Cluster, Role, StandbyState, Store, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
+use crate::in_sync::{InSync, with_sync_standbys};
 use crate::kept_copies::await_alert;
 
 /// A disk that is attached to `ash`, and its guest.
@@ -86,17 +87,18 @@ fn assert_refused(result: &Value, disk: &str, saying: &str) {
 
 #[test]
 fn a_vm_fails_over_whole_or_not_at_all_and_each_refusal_names_the_next_step() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         let web = protected_vm(cluster)?;
         let mail = attached_disk(cluster, "mail", "post", "--to birch --sync")?;
         attached_disk(cluster, "spool", "post", "--to birch")?;
         cluster.small_disk("scratch", "ash")?;
-        for (disk, Attached { guest, uri }) in ["root", "data"].into_iter().zip(&web) {
-            cluster.keeping_sync(disk, || guest.start(uri, Pattern::FlushHeavy)?.stop())?;
+        let in_sync = InSync::reach(cluster, &["root", "data"])?;
+        for Attached { guest, uri } in &web {
+            guest.start(uri, Pattern::FlushHeavy)?.stop()?;
         }
         cluster.node("ash").kill();
 
-        let (code, result) = fail_over_ash(cluster)?;
+        let (code, result) = in_sync.unless_given_up(fail_over_ash(cluster)?)?;
         assert_eq!((code, promoted(&result)), (Some(1), vec!["data", "root"]));
         assert_refused(&result, "mail", "spool, which belongs to the same VM");
         assert_refused(&result, "spool", "`tidewater disk recover spool --as NEW`");
@@ -174,15 +176,15 @@ fn a_vm_that_is_protected_as_a_unit_fails_over_and_back() -> Result<()> {
 
 #[test]
 fn a_guest_on_another_host_carries_on_through_the_failover() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         let db = attached_disk(cluster, "db", "web", "--to birch --sync")?;
         let attachment = cluster.operate("disk attach db --host cedar --force")?;
         let uri = attachment["nbd_uri"].as_str().context("no URI")?;
-        let mut writing =
-            cluster.keeping_sync("db", || db.guest.start(uri, Pattern::FlushHeavy))?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        let mut writing = db.guest.start(uri, Pattern::FlushHeavy)?;
         cluster.node("ash").kill();
 
-        let (code, result) = fail_over_ash(cluster)?;
+        let (code, result) = in_sync.unless_given_up(fail_over_ash(cluster)?)?;
         assert_eq!((code, promoted(&result)), (Some(0), vec!["db"]));
         writing.wait_for_more()?;
         writing.stop()?;

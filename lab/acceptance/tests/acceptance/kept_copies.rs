@@ -8,6 +8,7 @@ use tidewater_device::Request;
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, with_cluster};
+use crate::in_sync::{InSync, with_sync_standbys};
 
 /// Fills the disk's first sector with `mark`, durably, once the copy on `host` serves.
 pub(crate) fn write_mark(cluster: &Cluster, disk: &str, host: &str, mark: u8) -> Result<()> {
@@ -271,12 +272,13 @@ fn a_stale_copy_is_not_given_up_as_a_seed_for_an_owner_that_has_just_died() -> R
 
 #[test]
 fn an_owner_that_was_failed_over_is_kept_if_its_successor_has_lost_its_copy() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         cluster.operate("disk create db --size 16M --host ash")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.keeping_sync("db", || write_mark(cluster, "db", "ash", 1))?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        write_mark(cluster, "db", "ash", 1)?;
         cluster.node("ash").kill();
-        cluster.cli().standby_promote("db")?;
+        in_sync.promote()?;
         let shown = cluster.operate("disk show db")?;
         let image = std::path::Path::new(shown["copies"][0]["path"].as_str().unwrap_or_default());
         cluster.node("birch").kill();

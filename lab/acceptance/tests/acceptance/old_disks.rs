@@ -7,6 +7,7 @@ use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, finish, with_cluster};
+use crate::pasts::{Past, with_each_past};
 use crate::waits::Wait;
 
 fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
@@ -33,14 +34,14 @@ fn write_in_sync(cluster: &Cluster, guest: &Guest) -> Result<()> {
 
 #[test]
 fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<()> {
-    with_cluster(|cluster| {
+    with_each_past(|cluster| {
         let guest = synchronized(cluster)?;
         let ash = cluster.node("ash");
         ash.kill();
-        let old = ash.snapshot()?;
+        let old = Past::of(ash)?;
         ash.start()?;
         write_in_sync(cluster, &guest)?;
-        let losses: [&dyn Fn() -> Result<()>; 2] = [&|| ash.roll_back(&old), &|| ash.wipe()];
+        let losses: [&dyn Fn() -> Result<()>; 2] = [&|| old.restore(ash), &|| ash.wipe()];
         for lose in losses {
             lose()?;
             ash.start()?;
@@ -111,17 +112,17 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
 
 #[test]
 fn with_no_better_copy_an_old_one_serves_nothing_until_an_operator_chooses_it() -> Result<()> {
-    with_cluster(|cluster| {
+    with_each_past(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let ash = cluster.node("ash");
         ash.kill();
-        let old = ash.snapshot()?;
+        let old = Past::of(ash)?;
         ash.start()?;
         let uri = ash.copy_uri("db");
         wait_for("the owner to serve", TIMEOUT, || {
             Connection::open(&uri)?.write(0, &[7; 512])
         })?;
-        ash.roll_back(&old)?;
+        old.restore(ash)?;
         ash.start()?;
 
         let wait = Wait::for_choice(&["ash"]).await_shown(cluster)?;

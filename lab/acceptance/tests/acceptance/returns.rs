@@ -20,6 +20,7 @@ use tidewater_rig::{
 use crate::harness::{
     ClusterExt, MIB, active_move, finish, run_scenario, three_hosts, with_cluster,
 };
+use crate::in_sync::{InSync, with_sync_standbys};
 
 const SIZE_BYTES: u64 = 64 * MIB;
 /// What a move of an idle disk may send besides hashes and data.
@@ -703,14 +704,15 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
 
 #[test]
 fn a_standby_that_takes_over_from_a_dead_owner_has_no_record() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         let guest = cluster.disk_with("db", "ash", layout())?;
         let id = evacuate(cluster, &guest)?;
         let away = cluster.node(&owner(cluster)?);
         cluster.cli().standby_add("db", &["--sync"])?;
-        cluster.keeping_sync("db", || change(cluster, &guest))?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        change(cluster, &guest)?;
         away.kill();
-        cluster.operate("standby promote db")?;
+        in_sync.promote()?;
         change(cluster, &guest)?;
         cluster
             .cli()

@@ -7,10 +7,11 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, Run, Snapshot, StandbyState, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, MIB, with_cluster};
 use crate::kept_copies::await_alert;
+use crate::pasts::{Past, with_each_past};
 use crate::waits::{Wait, ensure_kept, ensure_served};
 
 const BLOCK_BYTES: u32 = 4096;
@@ -61,10 +62,10 @@ pub(crate) fn add_standby(cluster: &Cluster, flags: &str) -> Result<()> {
 }
 
 /// Copies the owner's directory without a restart, so that the copy is of the present epoch.
-fn copy_owners_directory(cluster: &Cluster) -> Result<Snapshot> {
+fn copy_owners_directory(cluster: &Cluster) -> Result<Past> {
     let ash = cluster.node("ash");
     ash.pause()?;
-    let snapshot = ash.snapshot();
+    let snapshot = Past::of(ash);
     ash.resume()?;
     snapshot
 }
@@ -104,12 +105,12 @@ fn ensure_standby_is_offered(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() -> Result<()> {
-    with_cluster(|cluster| {
+    with_each_past(|cluster| {
         create_disk(cluster)?;
         let old = copy_owners_directory(cluster)?;
         add_standby(cluster, "--sync")?;
         write_unwitnessed_and_stop(cluster)?;
-        cluster.node("ash").roll_back(&old)?;
+        old.restore(cluster.node("ash"))?;
         start_all_but_birch(cluster)?;
         ensure_owner_waits_for_birch(cluster)?;
 
@@ -168,7 +169,7 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
 
 #[test]
 fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -> Result<()> {
-    with_cluster(|cluster| {
+    with_each_past(|cluster| {
         create_disk(cluster)?;
         ensure!(
             cluster
@@ -178,7 +179,7 @@ fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -
         let old = copy_owners_directory(cluster)?;
         add_standby(cluster, "--sync")?;
         write_unwitnessed_and_stop(cluster)?;
-        cluster.node("ash").roll_back(&old)?;
+        old.restore(cluster.node("ash"))?;
         start_all_but_birch(cluster)?;
         ensure_owner_waits_for_birch(cluster)?;
 
@@ -259,7 +260,7 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
         let directory = cluster.image("db", "ash")?.with_file_name("");
         let old = copy_owners_directory(cluster)?;
         write_unwitnessed_and_stop(cluster)?;
-        ash.roll_back(&old)?;
+        old.restore(ash)?;
         Command::new("sh")
             .args(["-c", "rm intents.*"])
             .current_dir(directory)
@@ -273,7 +274,7 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
 #[test]
 fn a_standby_is_kept_if_an_operator_starts_an_owner_that_went_back_with_the_registry() -> Result<()>
 {
-    with_cluster(|cluster| {
+    with_each_past(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
         create_disk(cluster)?;
@@ -288,7 +289,7 @@ fn a_standby_is_kept_if_an_operator_starts_an_owner_that_went_back_with_the_regi
         }
         write_unwitnessed_and_stop(cluster)?;
         controller.roll_back(&old_registry)?;
-        ash.roll_back(&old_owner)?;
+        old_owner.restore(ash)?;
         start_all_but_birch(cluster)?;
         ensure_owner_waits_for_birch(cluster)?;
         cluster.operate("disk force-start db")?;

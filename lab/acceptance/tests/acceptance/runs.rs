@@ -19,6 +19,7 @@ use crate::attachments::{NEW, OLD, ensure_cannot_write, ensure_holds};
 use crate::handovers::migrate;
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::hypervisor::{Attached, Hypervisor, Vm, first_vm, holders_run, shut_down};
+use crate::in_sync::{InSync, with_sync_standbys};
 use crate::registries::back_up;
 use crate::relay::relay;
 
@@ -326,20 +327,21 @@ fn memory_does_not_suit_a_later_disk_of_the_same_name() -> Result<()> {
 #[test]
 fn a_restored_registry_does_not_forget_a_boot() -> Result<()> {
     for fails_over in [false, true] {
-        with_cluster(|cluster| {
+        with_sync_standbys(|cluster| {
             let (attached, vm) = first_vm(cluster, "birch")?;
             cluster.operate("standby add db --to cedar --sync")?;
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             let saved = shut_down(cluster, vm)?;
             let restore_registry = back_up(cluster)?;
-            let booted = cluster.keeping_sync("db", || {
-                let booted = attached.start(cluster)?;
-                booted.disk.write(0, &NEW).map(|()| booted)
-            })?;
-            let latest = holders_run(cluster)?;
+            let in_sync = InSync::reach(cluster, &["db"])?;
+            let booted = attached.start(cluster)?;
+            booted.disk.write(0, &NEW)?;
             if fails_over {
                 cluster.node("ash").kill();
-                cluster.cli().standby_promote("db")?;
+            }
+            let latest = holders_run(cluster)?;
+            if fails_over {
+                in_sync.promote()?;
             }
             cluster.node("birch").kill();
             drop(booted);

@@ -11,6 +11,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
+use crate::in_sync::{InSync, with_sync_standbys};
 
 /// The standby comes to hold all that an idle guest wrote.
 fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
@@ -91,14 +92,15 @@ fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
 
 #[test]
 fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Result<()> {
-    with_cluster(|cluster| {
+    with_sync_standbys(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
         let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
         let uri = cluster.node("ash").copy_uri("db");
-        cluster.keeping_sync("db", || guest.start(&uri, Pattern::FlushHeavy)?.stop())?;
+        let in_sync = InSync::reach(cluster, &["db"])?;
+        guest.start(&uri, Pattern::FlushHeavy)?.stop()?;
 
         cluster.node("ash").pause()?;
-        cluster.cli().standby_promote("db")?;
+        in_sync.promote()?;
         cluster.node("ash").resume()?;
         ensure!(early.read(0, 512).is_err(), "the old owner served a read");
         ensure!(

@@ -58,13 +58,18 @@ pub(crate) fn ensure_uninterrupted(vm: &Vm) -> Result<()> {
     vm.wait_for_boot(1)
 }
 
-/// Waits until the VM has written under the sync standbys of its `disks`, and still has them. One that stalls
-/// meanwhile is rightly given up, and cannot take over until it has caught up.
+/// Waits until the VM has written under the sync standbys of its `disks`. One that stalls meanwhile is rightly
+/// given up, in a new epoch, and only then is it waited for again. The VM still writes when this returns.
 pub(crate) fn await_protected_writes(site: &Site, vm: &Vm, disks: &[&str]) -> Result<()> {
-    let await_standby = |disk: &&str| site.cli().wait_for_standby(disk, StandbyState::Current);
-    each(disks, await_standby)?;
+    let await_standby = |disk: &str| site.cli().wait_for_standby(disk, StandbyState::Current);
+    let in_sync = each(disks, |disk| await_standby(disk))?;
     vm.wait_for_more()?;
-    each(disks, await_standby).map(drop)
+    for before in in_sync {
+        if site.cli().disk(&before.name)?.epoch > before.epoch {
+            await_standby(&before.name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the host has sent some of the memory of `vm`, and is sending more.

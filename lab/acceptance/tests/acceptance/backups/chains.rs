@@ -316,6 +316,23 @@ fn a_chain_that_was_read_from_a_damaged_standby_is_right_again_after_the_repair(
 }
 
 #[test]
+fn no_backup_gets_a_standbys_block_that_fails_its_checksum() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        disk.protect("--to birch")?;
+        let image = fs::File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[!disk.content()[0]], 0)?;
+        image.sync_all()?;
+        // A backup may fail until the block has been repaired.
+        let taken =
+            tidewater_rig::wait_for("a backup", tidewater_rig::TIMEOUT, || chain.take(&["db"]))?;
+        chain.ensure_restores(&taken, "db", &disk.content())
+    })
+}
+
+#[test]
 fn a_restored_registry_does_not_trust_a_backup_that_was_read_from_a_damaged_standby() -> Result<()>
 {
     with_cluster(|cluster| {
