@@ -81,6 +81,7 @@ pub struct Builder {
     are_agents_nice: bool,
     file_systems: Option<(FileSystem, u64)>,
     has_faulty_devices: bool,
+    has_faulty_registry: bool,
     has_import_volumes: bool,
     /// For each controller or etcd member that shares an agent's machine, the agent's name.
     machines: HashMap<String, String>,
@@ -110,6 +111,7 @@ impl Cluster {
             are_agents_nice: false,
             file_systems: None,
             has_faulty_devices: false,
+            has_faulty_registry: false,
             has_import_volumes: false,
             machines: HashMap::new(),
             drives: HashMap::new(),
@@ -210,6 +212,14 @@ impl Builder {
         Self {
             has_faulty_devices: true,
             ..self
+        }
+    }
+
+    /// Like `faulty_devices`, but for the machines of controllers and etcd members too.
+    pub fn faulty_devices_everywhere(self) -> Self {
+        Self {
+            has_faulty_registry: true,
+            ..self.faulty_devices()
         }
     }
 
@@ -357,7 +367,7 @@ impl Builder {
         let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
             kind,
             size_bytes: self.sizes.get(name).map_or(size_bytes, |it| it.1),
-            is_faulty: self.has_faulty_devices && has_agent,
+            is_faulty: self.has_faulty_devices && (has_agent || self.has_faulty_registry),
         });
         let has_import_volume = self.has_import_volumes && has_agent;
         let drive = self.drives.get(name);

@@ -70,6 +70,17 @@ impl AttachmentCommand {
         self.attach().is_some_and(|(_, given)| given == mode)
     }
 
+    /// The host that has the holder once this command has succeeded, if it says so.
+    pub fn new_holder(&self) -> Option<&str> {
+        match &self.order {
+            AttachmentOrder::Attach(host, AttachMode::Exclusive | AttachMode::Force)
+            | AttachmentOrder::HandOver(host) => Some(host),
+            AttachmentOrder::Attach(_, AttachMode::Successor)
+            | AttachmentOrder::Detach(_)
+            | AttachmentOrder::Delete => None,
+        }
+    }
+
     /// Whether this is a `disk handover` to `host`.
     pub fn hands_over_to(&self, host: &str) -> bool {
         matches!(&self.order, AttachmentOrder::HandOver(to) if to == host)

@@ -105,6 +105,9 @@ pub struct History {
     /// The ids of the evacuations and returns that operators have ordered, in a run with rollouts.
     #[serde(default)]
     pub evacuations: BTreeSet<String>,
+    /// The id that each `evacuation return` printed.
+    #[serde(default)]
+    pub returns: BTreeSet<String>,
     /// When the latest `rollout list` that succeeded was started.
     #[serde(default)]
     pub rollouts_listed_at: Time,
@@ -134,11 +137,7 @@ impl History {
         let Some((disk, fault)) = self.disks.get(disk).zip(self.last_destruction(host)) else {
             return false;
         };
-        let views = || disk.views.iter().map(|seen| seen.span);
-        let before = views().filter(|view| view.end < fault.start);
-        let after = views().filter(|view| view.start > fault.end);
-        let start = before.map(|view| view.start).max().unwrap_or(0);
-        let end = after.map(|view| view.end).min().unwrap_or(NEVER);
+        let Span { start, end } = disk.between_views(fault);
         let is_shown = disk.views.iter().any(|seen| {
             let role = seen.value.copy_on(host).map(|copy| copy.role);
             seen.span.overlaps(Span { start, end })
@@ -208,7 +207,7 @@ pub enum FaultKind {
     ThreadStall,
     /// An agent's device takes long over each read.
     SlowReads,
-    /// An agent's device takes long over each write, or each flush.
+    /// A device takes long over each write, or each flush. With `--slow-registry` it may be the registry's.
     SlowSyncs,
     /// Reads of an agent's files fail.
     FailingReads,
@@ -558,6 +557,17 @@ impl Connection {
 }
 
 impl DiskHistory {
+    /// Widens `span` to include the last view before it, and the first one after it.
+    pub fn between_views(&self, span: Span) -> Span {
+        let views = || self.views.iter().map(|seen| seen.span);
+        let before = views().filter(|view| view.end < span.start);
+        let after = views().filter(|view| view.start > span.end);
+        Span {
+            start: before.map(|view| view.start).max().unwrap_or(0),
+            end: after.map(|view| view.end).min().unwrap_or(NEVER),
+        }
+    }
+
     /// Adds a connection that has ended. Whatever was answered after the disk had been written off
     /// counts as never answered.
     pub fn add_connection(&mut self, mut connection: Connection) {

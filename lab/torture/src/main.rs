@@ -39,6 +39,9 @@ enum Command {
         /// operators do not retire drives.
         #[arg(long)]
         second_drives: bool,
+        /// Let storms slow the syncs of controllers and etcd members that have machines of their own.
+        #[arg(long)]
+        slow_registry: bool,
         /// Start the daemons with this older binary, and upgrade them one by one as faults restart them.
         #[arg(long, value_name = "BINARY")]
         upgrade_from: Option<PathBuf>,
@@ -115,6 +118,7 @@ fn main() -> Result<ExitCode> {
             registry,
             tls,
             second_drives,
+            slow_registry,
             upgrade_from,
             under,
             mix,
@@ -132,6 +136,7 @@ fn main() -> Result<ExitCode> {
             registries: registry,
             tls,
             second_drives,
+            slow_registry,
             under,
             disks: load.disks,
             mix,

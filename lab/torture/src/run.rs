@@ -63,6 +63,8 @@ pub struct Plan {
     pub tls: bool,
     /// Whether ash and cedar have a second drive.
     pub second_drives: bool,
+    /// Whether storms also slow the syncs of the registry's own machines.
+    pub slow_registry: bool,
     /// The number of disks that each cluster has at any one time.
     pub disks: usize,
     /// Decides the layout of the clusters, and how often each kind of round is chosen.
@@ -360,6 +362,9 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         kind.needs_faulty_device() || matches!(kind, FaultKind::ThreadStall | FaultKind::PowerCut)
     }) {
         builder = builder.faulty_devices();
+    }
+    if plan.slow_registry {
+        builder = builder.faulty_devices_everywhere();
     }
     if plan.faults.contains(&FaultKind::ClockJump) {
         builder = builder.adjustable_clocks();

@@ -75,3 +75,16 @@ pub(crate) fn alerted_command(harness: &Harness, disk: &str) -> Result<Option<St
     let checked = alert.filter(|it| !it.message.ends_with("this one cannot check it yet"));
     Ok(checked.map(|alert| alert.command.unwrap_or_default()))
 }
+
+/// Fails if an alert says that `disk` waits, even one that the leader has only taken over. The exception is
+/// a disputed name, which a new leader needs 35 s to check.
+pub(crate) fn ensure_no_alert(harness: &Harness, disk: &str) -> Result<()> {
+    let alerts = harness.ask(|cli| cli.alerts()).value?;
+    let alert = alerts.iter().find(|it| {
+        it.kind == "disk_waiting"
+            && it.disk.as_deref() == Some(disk)
+            && (it.command.is_some() || !it.message.contains("have both been called"))
+    });
+    ensure!(alert.is_none(), "an alert still fires: {alert:?}");
+    Ok(())
+}

@@ -232,6 +232,11 @@ impl Node {
             .set_offset(seconds)
     }
 
+    /// The binary that the node's next start will run.
+    pub fn installed(&self) -> PathBuf {
+        self.launch.lock().program.clone()
+    }
+
     /// Makes the node run `binary` from its next start on, as installing a package would.
     pub fn install(&self, binary: &Path) {
         self.launch.lock().program = binary.into();

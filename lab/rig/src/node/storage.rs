@@ -37,6 +37,11 @@ impl Node {
             .map(drop)
     }
 
+    /// Whether `break_device` can be used.
+    pub fn has_faulty_device(&self) -> bool {
+        self.loop_mount().and_then(LoopMount::device).is_ok()
+    }
+
     /// Ends the device's fault, and returns how many operations it delayed or failed.
     pub fn repair_device(&self) -> Result<u64> {
         self.loop_mount()?.device()?.set_fault(None)

@@ -307,14 +307,16 @@ impl<'a> Attachments<'a> {
     }
 
     /// The first moment at which `successor` may have been ended, had there been no handover. A later
-    /// `disk attach` ends it, and so does a detach, which may be the holder's.
+    /// `disk attach` ends it, and so does a detach of its own host or of the holder's.
     fn earliest_end_as_successor(&self, successor: &Attachment) -> Time {
         let own = successor.first_command;
         let by_command = self.first_effect(own, |other| match &other.order {
             // With no flag, any other host is refused while there is a successor.
             AttachmentOrder::Attach(host, AttachMode::Exclusive) => host == successor.host,
             AttachmentOrder::Attach(..) => !std::ptr::eq(other, own),
-            AttachmentOrder::Detach(_) => true,
+            AttachmentOrder::Detach(host) => {
+                host == successor.host || self.may_hold_at(host, other)
+            }
             AttachmentOrder::HandOver(_) | AttachmentOrder::Delete => false,
         });
         let overrulings = self
@@ -322,6 +324,26 @@ impl<'a> Attachments<'a> {
             .iter()
             .filter(|it| it.end >= own.span.start);
         overrulings.map(|it| it.start).fold(by_command, Time::min)
+    }
+
+    /// Whether the holder may have been on `host` when `command` took effect. It was not if an earlier command had
+    /// shown it to be elsewhere, and nothing can have brought it there since.
+    fn may_hold_at(&self, host: &str, command: &AttachmentCommand) -> bool {
+        let shown = self.commands.iter().rfind(|it| {
+            it.outcome == Outcome::Done
+                && it.span.end < command.span.start
+                && it.new_holder().is_some()
+        });
+        let Some((shown, effect)) = shown.zip(command.effect()) else {
+            return true;
+        };
+        let since = Span {
+            start: shown.span.start,
+            ..effect
+        };
+        self.first_effect(shown, |it| it.new_holder() == Some(host)) <= since.end
+            || self.restores.overlap(since)
+            || self.overrulings.iter().any(|it| it.overlaps(since))
     }
 
     fn find_fences(&mut self) {

@@ -1,6 +1,8 @@
 //! Checks evacuations. One that is prepared hands no disk over until it is started, and moves end early
 //! only if something has asked for that. A host that owns a disk is never called safe to power off.
 
+use std::collections::BTreeSet;
+
 use tidewater_rig::{Move, MoveState};
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
     restores::Restores,
     verdict::{Breach, Findings},
 };
-use crate::history::{Command, DiskHistory, History, Order, Outcome, SECOND, Seen, Span};
+use crate::history::{Command, DiskHistory, History, NEVER, Order, Outcome, SECOND, Seen, Span};
 
 /// Every operator's commands that may have taken effect. An evacuation concerns every disk, but is
 /// recorded only with the disk whose operator ordered it.
@@ -70,6 +72,39 @@ pub(super) fn is_only_prepared(end: &Seen<Move>, history: &History, handoffs: &H
     })
 }
 
+/// Whether `job` says that it has made way for its disk's standby during `life`, and the views bear that out.
+/// The disk must have had a standby that was not yet on the host that is named, and `job` must have gone to that
+/// host or to the standby's own.
+pub(super) fn was_in_its_standbys_way(job: &Move, life: Span, disk: &DiskHistory) -> bool {
+    let error = job.error.as_deref().unwrap_or_default();
+    let named = error.split_once("the disk's standby is returning to ");
+    let Some(((_, home), to)) = named.zip(job.to.as_deref()) else {
+        return false;
+    };
+    let around = disk.between_views(life);
+    let views = disk.views.iter().filter(|it| it.span.overlaps(around));
+    let places: BTreeSet<_> = views
+        .map(|it| {
+            it.value
+                .standby
+                .as_ref()
+                .map(|standby| standby.host.as_str())
+        })
+        .collect();
+    let adds_one = |it: &Command| {
+        matches!(&it.order, Order::Other(what) if what.starts_with("standby add"))
+            && match it.outcome {
+                Outcome::Done => it.span.overlaps(around),
+                Outcome::Unknown(_) => it.span.extended(60 * SECOND).overlaps(around),
+                Outcome::Refused(_) => false,
+            }
+    };
+    // A standby that came, went or moved meanwhile may have been on a host that no view shows.
+    let is_unsettled =
+        places.len() != 1 || around.end == NEVER || disk.commands.iter().any(adds_one);
+    is_unsettled || (places.into_iter().flatten()).any(|at| at != home && [at, home].contains(&to))
+}
+
 /// Whether a move that was aborted during `life` names a cause that an operator has given. Any move may
 /// end with its evacuation, and a return's move ends if its destination is evacuated again. Only an
 /// evacuation's move that is queued or in the background gives way to other commands.
@@ -112,6 +147,15 @@ pub(super) fn has_given_way(
         says(&format!("{to} is being evacuated"))
             && handoffs.first_evacuation(to, until_end).is_some()
     };
+    // A return whose outcome is unknown has printed no id.
+    let is_unknown_return = |it: &Command| {
+        matches!(&it.order, Order::Return(host) if job.to.as_ref() == Some(host))
+            && it.outcome != Outcome::Done
+            && it.span.start < life.end
+    };
+    let may_be_of_a_return = evacuation_id(job).is_some_and(|id| {
+        history.returns.contains(&id) || commands(history).any(is_unknown_return)
+    });
     let is_emptied_again = |&(host, start): &(&String, _)| {
         job.to.as_ref() == Some(host)
             && says(&format!("{host} is no longer to be filled"))
@@ -119,7 +163,7 @@ pub(super) fn has_given_way(
     };
     let is_background = is_background(job);
     let is_queued = !is_background && !has_begun(sightings, job) && evacuation_id(job).is_some();
-    if evacuation_id(job).is_some() && returns.iter().any(is_emptied_again) {
+    if may_be_of_a_return && returns.iter().any(is_emptied_again) {
         return true;
     } else if !is_background && !is_queued {
         return false;
@@ -131,11 +175,10 @@ pub(super) fn has_given_way(
         && (handoffs.first_evacuation(&job.from, until_end).is_some()
             || commands(history).any(is_prepared));
     // Of the orders that are given here, only `move start` comes before an evacuation that is running.
-    let may_be_of_a_return = (returns.iter()).any(|(host, _)| job.to.as_ref() == Some(*host));
     let comes_late = is_background || was_cancelled || may_be_of_a_return;
     let has_rival = was_ordered("move start") || comes_late && (is_returning || is_leaving);
     says("took its place") && has_rival
         || says("was chosen for the disk's standby") && was_ordered("standby add")
-        || says("the disk's standby is returning") && !returns.is_empty()
+        || !returns.is_empty() && was_in_its_standbys_way(job, life, disk)
         || job.to.as_ref().is_some_and(is_evacuated)
 }

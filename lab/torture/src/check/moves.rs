@@ -315,7 +315,7 @@ fn find_contradiction<'a>(
                     })
                 || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
                 || has_given_way(sightings, end, life, disk, history, handoffs)
-                || super::rollouts::has_given_way(sightings, &end.value, life, history)
+                || super::rollouts::has_given_way(sightings, &end.value, life, disk, history)
                 || destroyed
                     .chain(disk.promotions())
                     .any(|cause| cause.overlaps(life));

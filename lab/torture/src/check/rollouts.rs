@@ -4,9 +4,9 @@
 
 use tidewater_rig::{CopyRole, Move};
 
-use super::evacuations::{evacuation_id, has_begun, is_background};
+use super::evacuations::{evacuation_id, has_begun, is_background, was_in_its_standbys_way};
 use super::verdict::{Breach, Findings};
-use crate::history::{Answer, History, NEVER, SECOND, Seen, Span};
+use crate::history::{Answer, DiskHistory, History, NEVER, SECOND, Seen, Span};
 use crate::rollouts::history::{Limits, Patch, RolloutHistory};
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
@@ -125,6 +125,7 @@ pub(super) fn has_given_way(
     sightings: &[&Seen<Move>],
     job: &Move,
     life: Span,
+    disk: &DiskHistory,
     history: &History,
 ) -> bool {
     let Some(order) = evacuation_id(job) else {
@@ -142,7 +143,7 @@ pub(super) fn has_given_way(
         says(&format!("{to} is no longer to be filled"))
             || says(&format!("{to} is being evacuated"))
     };
-    let is_displaced = says("took its place") || says("the disk's standby is returning");
+    let is_displaced = says("took its place") || was_in_its_standbys_way(job, life, disk);
     let has_cause = job.to.as_ref().is_some_and(is_closed)
         || (says("its evacuation was cancelled") && is_automatic)
         || (is_displaced && (is_background(job) || !has_begun(sightings, job)));

@@ -20,6 +20,7 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
     fs::File,
     io::Write,
+    path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
@@ -46,6 +47,8 @@ pub(crate) struct Nemesis<'a> {
     /// The kinds of fault that this run asked for.
     kinds: &'a BTreeSet<FaultKind>,
     crash_points: &'a [String],
+    /// The binary with which the cluster began.
+    first_binary: PathBuf,
     /// The machines that are under a storm's fault now.
     victims: Mutex<HashSet<&'a str>>,
     /// Healing ends every partition, so a storm has one at a time.
@@ -148,6 +151,7 @@ impl<'a> Nemesis<'a> {
             mix,
             kinds,
             crash_points,
+            first_binary: cluster.node("controller-0").installed(),
             victims: Mutex::default(),
             network: Mutex::default(),
             snapshots: Mutex::default(),

@@ -36,10 +36,23 @@ impl<'a> Nemesis<'a> {
 
         let controllers = self.stop_controllers_and_read_registry(random)?;
         let start = self.harness.now();
+        // An empty registry takes the version of its first controller, and turns older agents away. So during an
+        // upgrade the runbook has an older controller start first.
+        let starting = self
+            .cluster
+            .with_role(tidewater_rig::Role::Controller)
+            .filter(|_| backup.is_none());
+        let installed = Vec::from_iter(starting.map(|node| (node, node.installed())));
+        for (node, _) in &installed {
+            node.install(&self.first_binary);
+        }
         self.cluster.replace_registry(backup.as_deref())?;
         controllers
             .into_iter()
             .try_for_each(|outage| self.end_outage(outage))?;
+        for (node, binary) in &installed {
+            node.install(binary);
+        }
         // Only the lost registry could have told that these snapshots are old.
         self.snapshots.lock().clear();
         self.end_outage(first_outage)?;

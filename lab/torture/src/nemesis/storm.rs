@@ -21,7 +21,7 @@ const WEIGHTS: [(FaultKind, usize, usize); 14] = [
     (FaultKind::RegistryPowerCut, 0, 7),
     (FaultKind::ThreadStall, 3, 2),
     (FaultKind::SlowReads, 2, 0),
-    (FaultKind::SlowSyncs, 3, 0),
+    (FaultKind::SlowSyncs, 3, 5),
     (FaultKind::FailingReads, 2, 0),
     (FaultKind::FailingSyncs, 3, 0),
     (FaultKind::FailingDevice, 2, 0),
@@ -134,6 +134,8 @@ impl<'a> Nemesis<'a> {
         self.revive(node)?;
         let is_agent = node.role() == Role::Agent;
         let wanted = WEIGHTS.into_iter().filter(|(kind, _, _)| self.wants(*kind));
+        let wanted =
+            wanted.filter(|(kind, ..)| !kind.needs_faulty_device() || node.has_faulty_device());
         let weights =
             wanted.map(|(kind, agent, other)| (kind, if is_agent { agent } else { other }));
         match weighted(weights, random) {

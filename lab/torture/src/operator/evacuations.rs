@@ -70,6 +70,7 @@ impl Operator<'_> {
                 cli.json(&["evacuation", "return", &id])
             });
             if let Ok(Evacuation { id, .. }) = returned {
+                self.harness.history.lock().returns.insert(id.clone());
                 self.watch_evacuation(&id);
                 may_fail(self.audit());
             }

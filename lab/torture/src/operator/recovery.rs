@@ -110,8 +110,7 @@ impl Operator<'_> {
             bail!("the standby is stuck: {view:?}");
         }
         self.ensure_every_host_serves(view)?;
-        let command = waits::alerted_command(self.harness, &view.name)?;
-        ensure!(command.is_none(), "an alert still asks for {command:?}");
+        waits::ensure_no_alert(self.harness, &view.name)?;
         self.audit()
     }
 

@@ -20,7 +20,7 @@ use tidewater_rig::{CliError, Disk, StandbyState, wait_for};
 use self::history::VmHistory;
 use crate::{
     harness::{Aim, Harness, Phase, may_fail, sleep_ms},
-    history::{RECOVERY, Recovery, Time},
+    history::{FaultKind, RECOVERY, Recovery, Time},
     nbd::{Client, tls_config},
 };
 
@@ -111,10 +111,22 @@ impl Vm<'_> {
         }
         let alerts = self.harness.ask(|cli| cli.alerts()).value?;
         let mut about_it = alerts.iter().filter(|it| it.disk.as_deref() == Some(disk));
-        if *is_unknown && about_it.any(|it| it.kind == "copy_missing") {
+        if *is_unknown
+            && self.may_have_started_cold()
+            && about_it.any(|it| it.kind == "copy_missing")
+        {
             self.run(&format!("disk delete {disk} --force"))?;
         }
         bail!("its creation has not ended: {shown}, while the alerts are {alerts:?}")
+    }
+
+    /// Whether a fault that has ended may have struck the registry.
+    fn may_have_started_cold(&self) -> bool {
+        let history = self.harness.history.lock();
+        history.faults.iter().any(|fault| {
+            fault.kind != FaultKind::ClockJump
+                && (fault.node.as_ref()).is_none_or(|node| history.registry_hosts.contains(node))
+        })
     }
 
     fn run(&self, line: &str) -> Result<Value> {

@@ -67,6 +67,7 @@ fn a_returns_move_ends_only_if_its_destination_is_evacuated_after_the_return() {
         breaches(|scenario| {
             scenario.evacuate(before);
             scenario.order(Order::Return(returned.into()), Outcome::Done);
+            scenario.history.returns.insert("first".into());
             show_prepared(scenario, "copying", None, false);
             scenario.evacuate(after);
             let error = Some("birch is no longer to be filled");
@@ -87,7 +88,10 @@ fn only_a_prepared_move_gives_way_to_a_return_and_only_to_one_that_was_ordered()
             show_prepared(scenario, "aborted", Some(error), background);
         })
     };
-    for error in ["move 7 took its place", "the disk's standby is returning"] {
+    for error in [
+        "move 7 took its place",
+        "the disk's standby is returning to birch",
+    ] {
         assert_eq!(abort(error, Outcome::Done, true), []);
         assert_eq!(abort(error, Outcome::Done, false), [MoveFaked]);
         let refused = Outcome::Refused(String::new());
@@ -105,10 +109,8 @@ fn a_queued_move_gives_way_only_to_an_order_that_comes_before_its_own() {
             show_prepared(scenario, "aborted", Some("move 7 took its place"), false);
         })
     };
-    // After a return to birch, the move may be that return's.
     for order in [
         Order::Other("move start --to cedar".into()),
-        Order::Return("birch".into()),
         Order::Cancel("first".into()),
     ] {
         assert_eq!(abort("queued", &order), []);
@@ -116,11 +118,54 @@ fn a_queued_move_gives_way_only_to_an_order_that_comes_before_its_own() {
     }
     for order in [
         Order::Other("evacuate ash".into()),
+        Order::Return("birch".into()),
         Order::Return("cedar".into()),
         Order::Prepare("second".into()),
     ] {
         assert_eq!(abort("queued", &order), [MoveFaked]);
     }
+}
+
+#[test]
+fn only_a_returns_own_queued_move_gives_way_to_an_evacuation() {
+    let abort = |outcome, printed: Option<&str>| {
+        breaches(|scenario| {
+            scenario.order(Order::Return("birch".into()), outcome);
+            scenario.history.returns.extend(printed.map(Into::into));
+            show_prepared(scenario, "queued", None, false);
+            scenario.evacuate("ash");
+            show_prepared(scenario, "aborted", Some("move 7 took its place"), false);
+        })
+    };
+    assert_eq!(abort(Outcome::Done, Some("first")), []);
+    assert_eq!(abort(Outcome::Unknown(String::new()), None), []);
+    assert_eq!(abort(Outcome::Done, Some("second")), [MoveFaked]);
+}
+
+#[test]
+fn a_move_makes_way_only_for_a_standby_that_it_would_hold_up() {
+    let abort = |to: &str, home: &str, has_standby: bool| {
+        breaches(|scenario| {
+            scenario.order(Order::Return(home.into()), Outcome::Done);
+            let error = format!("the disk's standby is returning to {home}");
+            show_prepared(scenario, "ready", None, true);
+            show_prepared(scenario, "aborted", Some(&error), true);
+            scenario.show(1, "ash", 0.0);
+            let disk = scenario.disk();
+            for seen in &mut disk.moves {
+                seen.value.to = Some(to.into());
+            }
+            for view in &mut disk.views {
+                view.value.standby.take_if(|_| !has_standby);
+            }
+        })
+    };
+    // The standby is on cedar.
+    assert_eq!(abort("birch", "birch", true), []);
+    assert_eq!(abort("cedar", "birch", true), []);
+    assert_eq!(abort("birch", "birch", false), [MoveFaked]);
+    assert_eq!(abort("birch", "dogwood", true), [MoveFaked]);
+    assert_eq!(abort("cedar", "cedar", true), [MoveFaked]);
 }
 
 #[test]

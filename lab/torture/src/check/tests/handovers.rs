@@ -161,8 +161,9 @@ fn what_ends_a_successor_does_not_end_it_once_it_holds_the_disk() {
             scenario.write(successor, 0, Stamp(1)).answer = Answer::Error(EPERM);
         })
     };
-    let commands: [fn(&mut Scenario); 2] = [
+    let commands: [fn(&mut Scenario); 3] = [
         |it| it.detach("ash", Outcome::Done),
+        |it| it.detach("ash", unknown()),
         |it| it.fail_to_attach("cedar", Successor, unknown()),
     ];
     for command in commands {
@@ -170,6 +171,9 @@ fn what_ends_a_successor_does_not_end_it_once_it_holds_the_disk() {
         assert_eq!(refuse_after(true, command), [WronglyFenced]);
     }
     assert_eq!(refuse_after(false, |_| {}), [WronglyFenced]);
+    let of_a_bystander = |it: &mut Scenario| it.detach("cedar", Outcome::Done);
+    assert_eq!(refuse_after(false, of_a_bystander), [WronglyFenced]);
+    assert_eq!(refuse_after(false, |it| it.detach("birch", unknown())), []);
     let with_no_flag = |it: &mut Scenario| it.fail_to_attach("ash", Exclusive, unknown());
     assert_eq!(refuse_after(false, with_no_flag), [WronglyFenced]);
     let repeat = |it: &mut Scenario| it.hand_over("birch", Outcome::Done);
