@@ -29,7 +29,7 @@ def jobs():
     def scaled(seconds): return round(seconds * OPTIONS.scale)
     yield 'openstack', 'openstack', 7200, [PROJECT / 'scripts/test-openstack', '--all']
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
-    yield 'trials', 'trial-limping', max(scaled(600), 600), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(600))  # One pass takes that long.
+    yield 'trials', 'trial-limping', max(scaled(600), 900), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(600))  # One pass takes that long.
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():

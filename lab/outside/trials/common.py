@@ -26,6 +26,12 @@ def judge(promises, holds, evidence):
     if not holds: say('BREACH of', promises, breaches[promise][-1][:1500])
     return holds
 
+skipped = collections.Counter()
+def judge_if(is_fair, promises, holds, evidence):
+    "Judges only if the case was a fair test. The summary counts those that were not."
+    if is_fair: return judge(promises, holds, evidence)
+    skipped.update(promises if isinstance(promises, tuple) else (promises,)); say('NOT JUDGED:', promises, evidence)
+
 def eventually(condition, seconds=RECOVERY_SECONDS):
     "The first true value of `condition`, or None."
     end = now() + seconds
@@ -56,6 +62,7 @@ def play(stories, clean, after_each=lambda: None):
         except Exception: traceback.print_exc(); has_failed = True
     print('\npromise    tests  result')
     for promise in sorted(tests): print(f'P{promise:<5} {tests[promise]:>9}  ' + (f'BROKEN {len(breaches[promise])} times, first {breaches[promise][0][:400]}' if breaches[promise] else 'held'))
+    for promise, count in sorted(skipped.items()): print(f'not judged: P{promise}, {count} times of {count + tests[promise]}')
     sys.stdout.flush(); sys.stderr.flush(); threading.excepthook = lambda _: None
     clean(); os._exit(2 if has_failed else int(any(breaches.values())))
 

@@ -10,7 +10,17 @@ import time
 from pathlib import Path
 
 import common
-from common import SECTORS, Guest, Nbd, draw, eventually, judge, read_whole, say
+from common import (
+    SECTORS,
+    Guest,
+    Nbd,
+    draw,
+    eventually,
+    judge,
+    judge_if,
+    read_whole,
+    say,
+)
 
 common.use('promises'); common.use('durability')
 import hosts
@@ -97,7 +107,7 @@ def standbys_drive_hangs(disk):
             for n in range(3):
                 is_in = eventually(lambda: can_promote(disk), 8); stalls = longest_stalls(hang); say(stalls)
                 if n == 1: judge(180, is_in, 'one stall has kept the standby out')
-                if is_in and stalls['witness'] < 0.1: judge(179, stalls[disk] <= 1, f'when the drive hung, guests stalled for {stalls}')
+                if is_in: judge_if(stalls['witness'] < 0.1 or stalls[disk] <= 1, 179, stalls[disk] <= 1, f'when the drive hung, guests stalled for {stalls}')
             judge(180, eventually(lambda: 'standby_error' in alerts() and not can_promote(disk), 8), lambda: f'after three stalls the standby is {show(disk)["standby"]}'); slow_birch(6)
         with cordoned(ash):
             tw(f'move start {disk} --to cedar --wait')
@@ -133,6 +143,13 @@ def slow_host_is_avoided(disk, kind):
 
 def drive_is_slow(disk): slow_host_is_avoided(disk, 'drive_slow')
 def path_loses_packets(disk): slow_host_is_avoided(disk, 'path_slow')
+
+def slow_drive_relapses(disk):
+    "It is slow three times under the same controllers. Its alert lasts longer each time, but must end."
+    busy(disk, birch); busy(f'{disk}-peer', ash)
+    for seconds in 90, 120, 240:
+        slow_birch(25); judge(174, eventually(lambda: 'drive_slow' in alerts()), lambda: f'after 30 s the alerts are {alerts()}'); slow_birch(0)
+        if not judge(87, eventually(lambda: 'drive_slow' not in alerts(), seconds), f'drive_slow still fires {seconds} s after the repair'): return
 
 def many_standbys_are_slow(disk):
     "No host can replace them until all are due."
@@ -176,7 +193,7 @@ def machines_fail_during_an_evacuation(disk):
         evacuation = tw('evacuate --host ash --hold')['id']; assert eventually(lambda: any(move['bytes_sent'] for move in tw('move list --active')))
         for victim in cedar, *draw.sample([fir, *registry], 4):
             stalls = longest_stalls(lambda victim=victim: fail(victim, draw.choice(('death', 'freeze')))); say(stalls)
-            if stalls['witness'] < 0.15: judge((179, 183) if victim is fir else 183, max(stalls.values()) <= 1, f'when {victim.name} failed, guests stalled for {stalls}')
+            judge_if(stalls['witness'] < 0.15 or max(stalls.values()) <= 1, (179, 183) if victim is fir else 183, max(stalls.values()) <= 1, f'when {victim.name} failed, guests stalled for {stalls}')
         for move in tw('move list --active'): eventually(lambda move=move: command(f'move complete {move["id"]}').code == 0)
         judge(29, command(f'evacuation show {evacuation} --wait').code == 0, 'the evacuation has not ended')
     tw('host uncordon ash')
@@ -317,4 +334,4 @@ background(watch)
 common.play([standby_limps, owner_dies_beside_limping_standbys, drive_is_slow, path_loses_packets, operator_insists_on_a_slow_drive, slow_drive_is_evacuated, sound_fleet_is_busy,
              machines_fail_during_an_evacuation, guest_cannot_reach_the_destination, source_cannot_hear_the_destination, first_address_is_silent, slowness_has_a_cause,
              source_forgets_its_guest, many_standbys_are_slow, standby_crashes_with_its_buffer, files_come_from_a_live_backup, registry_is_patched, standbys_drive_hangs,
-             guest_cannot_reach_the_standby, files_of_a_stopped_agent_are_copied], clean, settle)
+             guest_cannot_reach_the_standby, files_of_a_stopped_agent_are_copied, slow_drive_relapses], clean, settle)
