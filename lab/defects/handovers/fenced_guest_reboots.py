@@ -59,13 +59,14 @@ def fenced(twist: str) -> None:
     create("birch")
     tw("disk set db --vm first")
     old = boot(attach("ash")["socket"], 1)
-    if twist == "relabelled":
+    is_relabelled = twist in ("relabelled", "relabelled-and-plugged")
+    if is_relabelled:
         unplug(old)
     detach("ash", "--force")
     if twist == "namesake":
         tw("disk delete db --force")
         create("birch")
-    if twist == "relabelled":
+    if is_relabelled:
         tw("disk set db --vm second")
     if twist == "restarted":
         hypervisors.restart("ash")
@@ -93,7 +94,7 @@ def plugged_again() -> None:
         verdict(True, "a disk cannot be plugged in again", "")
 
 
-TWISTS = ("connected", "restarted", "namesake", "relabelled")
+TWISTS = ("connected", "restarted", "namesake", "relabelled", "relabelled-and-plugged")
 play(
     {twist: (partial(fenced, twist), VHOST) for twist in TWISTS}
     | {"plugged-again": (plugged_again, VHOST)}

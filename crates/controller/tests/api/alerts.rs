@@ -31,7 +31,7 @@ async fn history(cluster: &Cluster, kind: AlertKind) -> Vec<String> {
     own.map(|it| it.state).collect()
 }
 
-async fn is_paging_for_lag(cluster: &Cluster) -> bool {
+pub(crate) async fn is_paging_for_lag(cluster: &Cluster) -> bool {
     let answer = cluster
         .request(reqwest::Method::GET, "/metrics")
         .send()

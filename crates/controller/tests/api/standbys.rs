@@ -15,6 +15,7 @@ on_both_registries! {
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
     a_lag_alert_outlasts_a_dip_below_its_level,
+    prometheus_is_told_of_a_lag_of_six_seconds_and_not_of_four,
     a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag,
     a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby,
     a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down,
@@ -174,6 +175,25 @@ async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
             .map(|alert| alert.since),
         Some(since)
     );
+}
+
+async fn prometheus_is_told_of_a_lag_of_six_seconds_and_not_of_four(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let pages_at = async |seconds: f64| {
+        cluster.agents["ash"].script(move |report| {
+            let standby = &mut report.standbys[0];
+            (standby.lag_seconds, standby.caught_up) = (Some(seconds), false);
+        });
+        let shown = seconds..seconds + 1.0;
+        cluster
+            .standby_until("db", |it| shown.contains(&it.lag_seconds))
+            .await;
+        crate::alerts::is_paging_for_lag(&cluster).await
+    };
+    // A late report adds to the lag, and the alert then rightly lasts until the lag is small again.
+    until(async || (!pages_at(1.0).await && !pages_at(4.0).await).then_some(())).await;
+    until(async || pages_at(6.0).await.then_some(())).await;
 }
 
 async fn a_lag_alert_outlasts_a_dip_below_its_level(cluster: Cluster) {
