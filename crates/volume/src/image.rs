@@ -356,15 +356,20 @@ impl Image {
     }
 
     fn first_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
-        let find = || self.unchecked_data_in(bytes.clone()).next().transpose();
-        let data = find()?;
-        let hole = bytes.start..data.as_ref().map_or(bytes.end, |it| it.start);
-        if self.checksums.is_none() || hole.is_empty() {
-            return Ok(data);
-        }
-        match block_on(self.check_hole(BlockRange::covering(hole))) {
-            Err(error) if is_mismatch(&error) => find(),
-            checked => checked.map(|()| data),
+        let mut wrong = None;
+        loop {
+            let data = self.unchecked_data_in(bytes.clone()).next().transpose()?;
+            let hole = bytes.start..data.as_ref().map_or(bytes.end, |it| it.start);
+            if self.checksums.is_none() || hole.is_empty() {
+                return Ok(data);
+            } else if wrong.as_ref() == Some(&hole) {
+                // A listed block is no hole, so the list of damaged blocks is full.
+                return Ok(wrong);
+            }
+            match block_on(self.check_hole(BlockRange::covering(hole.clone()))) {
+                Err(error) if is_mismatch(&error) => wrong = Some(hole),
+                checked => return checked.map(|()| data),
+            }
         }
     }
 
