@@ -130,8 +130,8 @@ async fn commit(
 
 /// Adds `request` to what is already revoked under its role and name. Nothing is ever taken away.
 ///
-/// The certificates of the caller, of the leading controller and of half of etcd's `members` cannot be revoked. After any
-/// revocation there is therefore an operator who can reach the cluster, and a controller to answer.
+/// The certificates of the caller, of the leading controller and of the `members` that etcd needs cannot be revoked.
+/// A member that does not answer is `None`. After any revocation there is therefore an operator who can reach the cluster, and a controller to answer.
 fn decide(
     cluster: &Cluster,
     request: &Revoke,
@@ -193,21 +193,32 @@ fn decide(
         }
     }
 
-    let refused = members
-        .iter()
-        .flatten()
-        .filter(|it| covers(&revocation, it))
-        .count();
-    if refused > 0 && 2 * refused >= members.len() {
+    let stored = |it: &Identity| {
+        cluster
+            .catalog
+            .revocations
+            .get(&revocation_id(it.role, &it.name))
+    };
+    let working =
+        (members.iter().flatten()).filter(|it| !stored(it).is_some_and(|old| covers(old, it)));
+    let (refused, left): (Vec<_>, Vec<_>) = working.partition(|it| covers(&revocation, it));
+    if !refused.is_empty() && 2 * left.len() <= members.len() {
         return Err(ApiError::conflict(
             "that would revoke a certificate which etcd still shows, and leave it no majority. Replace \
-             etcd's copy of that certificate first",
+             etcd's copy of that certificate first, or mend the members that are down or revoked",
         ));
     }
 
     let mut edit = cluster
         .new_update()
         .replace(id.as_str(), earlier, &revocation);
+    // Two revocations at the same moment must not each count on the other's member.
+    for member in left {
+        let other = revocation_id(member.role, &member.name);
+        if other != id {
+            edit = edit.expect(other.as_str(), stored(member));
+        }
+    }
     if let Some(caller) = caller {
         // Of two operators who revoke each other at the same moment, only one may succeed.
         let caller_id = revocation_id(caller.role, &caller.name);

@@ -1,14 +1,14 @@
 //! Has a member refuse the controllers' certificates that the registry lists as revoked.
 //!
 //! etcd reads its revocation list for each new connection. The list only grows, because whoever has a controller's key
-//! can also delete its revocation from the registry.
+//! can also delete its revocation from the registry. A copy lies beside the data directory, which a restore replaces.
 
 use std::collections::BTreeSet;
+use std::env;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::{env, iter};
 
 use anyhow::Result;
 use tidewater_api::Revocation;
@@ -29,6 +29,8 @@ const SETTINGS: [(&str, &str); 2] = [
 /// The list of one member.
 pub(super) struct RevocationList {
     directory: PathBuf,
+    /// The copy that outlasts the data.
+    spare: PathBuf,
     /// The lists that an operator has given etcd. This one takes their place, and so includes them.
     operators: Vec<PathBuf>,
     /// What the file has, once that is known to exist.
@@ -48,9 +50,10 @@ impl RevocationList {
                 .map(Into::into)
                 .collect(),
             stored: read(&path),
+            spare: data.with_added_extension("revoked.crl"),
             directory,
         };
-        list.extend(iter::empty());
+        list.extend(read(&list.spare).into_iter().flatten());
         // etcd refuses every connection if its list is missing.
         for (flag, variable) in SETTINGS.into_iter().filter(|_| list.stored.is_some()) {
             match value_of(command, flag) {
@@ -95,7 +98,15 @@ impl RevocationList {
             .mode(0o700)
             .create(&self.directory)?;
         let list = revocation_list::unsigned(serials)?;
-        Ok(write_atomically(&self.directory, FILE, &list, PUBLIC_MODE)?)
+        write_atomically(&self.directory, FILE, &list, PUBLIC_MODE)?;
+        let place = self.spare.parent().zip(self.spare.file_name());
+        if let Some((directory, name)) = place.filter(|_| !serials.is_empty())
+            && let Err(error) =
+                write_atomically(directory, &name.to_string_lossy(), &list, PUBLIC_MODE)
+        {
+            tracing::error!(%error, "the revoked certificates will not outlast a restore");
+        }
+        Ok(())
     }
 }
 
