@@ -5,9 +5,9 @@
 
 use tidewater_api::BottleneckKind;
 use tidewater_api::agent::MoveReport;
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{DiskRecord, HostName, Move};
 
-use super::{Fleet, Seconds};
+use super::{Fleet, HostStatus, Seconds};
 use crate::store::Catalog;
 
 /// A move is watched for this long at a time.
@@ -79,12 +79,38 @@ impl Watch {
     }
 }
 
+fn may_begin_again(record: &DiskRecord, job: &Move) -> bool {
+    !record.is_promotion(job) && !record.retired.iter().any(|it| it.is_abandoned())
+}
+
 impl Fleet {
     /// Whether a move to `host` has lately lagged.
     pub(crate) fn has_lagged(&self, host: &HostName, now: Seconds) -> bool {
         self.lagged_at
             .get(host)
             .is_some_and(|at| now - at < DISFAVOUR_SECONDS)
+    }
+
+    /// Whether the disk's move has hardly begun, and another has lagged at its destination. It may be waiting for its
+    /// turn on the link, and would otherwise find that out only when the others have ended.
+    pub(crate) fn is_bound_to_lag(&self, record: &DiskRecord, now: Seconds) -> bool {
+        record.foreground_move().is_some_and(|job| {
+            let has_hardly_begun = |source: &HostStatus| {
+                let whole = source
+                    .copies
+                    .get(&record.owner.copy)
+                    .map_or(0, |it| it.allocated_bytes);
+                (source.moves.get(&job.id)).is_some_and(|it| {
+                    it.waits_for == Some(BottleneckKind::Turn) && it.bytes_remaining > whole / 4 * 3
+                })
+            };
+            self.has_lagged(&job.to.host, now)
+                && may_begin_again(record, job)
+                && self
+                    .hosts
+                    .get(&record.owner.host)
+                    .is_some_and(has_hardly_begun)
+        })
     }
 
     /// Looks at the moves in the latest report of `host`.
@@ -121,9 +147,8 @@ impl Fleet {
     ) -> Option<Prospects> {
         let job = (record.foreground_move())
             .filter(|it| (it.id, it.to.copy) == (report.id, report.to))?;
-        let is_exempt = record.is_promotion(job)
-            || report.peer_silent_seconds >= PERIOD_SECONDS / 2.0
-            || record.retired.iter().any(|it| it.is_abandoned());
+        let is_exempt =
+            !may_begin_again(record, job) || report.peer_silent_seconds >= PERIOD_SECONDS / 2.0;
         (!is_exempt).then_some(())?;
         let to = &job.to.host;
         let others = catalog.on_host(to).filter_map(|other| {

@@ -82,7 +82,9 @@ fn replica_ailment(
 ) -> Option<Ailment> {
     let job = record.moving.as_ref().filter(|job| job.to == *replica);
     let progress = job.and_then(|job| cluster.fleet.progress.get(&job.id));
-    let lag = (progress.filter(|it| it.watch.is_lagging())).map(|_| Ailment::Intake);
+    let lag = progress
+        .filter(|it| it.watch.is_lagging() || cluster.fleet.is_bound_to_lag(record, cluster.now))
+        .map(|_| Ailment::Intake);
     if cluster.fleet.health.verdicts.is_empty() {
         return lag;
     }
