@@ -28,6 +28,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [survivor](survivor.md) | a copy goes only while a sound one survives, whatever decides that |
 | [remains](remains.md) | one ranking of the copies that are left of a disk |
+| [needed-waits](needed-waits.md) | the history that would lose data without each wait |
 | [guests-that-may-still-be-there](guests-that-may-still-be-there.md) | how an agent knows that a guest has not left |
 | [newcomers](newcomers.md) | when a guest on a plain export must show that it is alive |
 | [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |

@@ -23,5 +23,5 @@ Such a copy's epoch is known only by the clock, so a forced start can still get 
 That alone did no harm. The record names the owner by its copy's id, and the other copy was kept when it returned, even during a restart of the registry.
 
 It did once the registry was lost a third time. The roll call then chose the higher epoch, and served old data. Now, if two live owners answer and one has skipped the other's forced start without knowing of it, the disk waits for an operator.
-That costs a wait even if the clocks were right. If the older owner serves before the other's host has been heard, it still keeps the disk, which is why every agent must be started before an empty registry.
+That costs a wait even if the clocks were right. If the older owner serves before the other's host has been heard, it still keeps the disk, which is why every agent must be started before an empty registry. [That cannot be helped](../limits.md#two-forced-starts-and-a-lost-registry).
 The test is `a_lost_registry_does_not_order_two_forced_starts_by_their_clocks`.

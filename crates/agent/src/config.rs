@@ -34,7 +34,7 @@ pub struct Config {
     // Off by default. Local clients then need neither TCP nor a certificate. The gain was not measured. It is off
     // because the socket opens every disk. Turn it on only if everyone who can open it is trusted with all of them.
     // See journal/adoption.md.
-    /// A Unix socket for guests too. Whoever may open it may use every disk
+    /// A Unix socket for guests too. Whoever may open it may use every disk that this host has a part in
     #[arg(long, value_name = "PATH")]
     pub nbd_socket: Option<PathBuf>,
     /// Where `disk attach` puts its sockets. Whoever may open one may use its disk [default: DATA/vhost]

@@ -97,7 +97,7 @@ pub(crate) enum DiskCommand {
     Handover(attachments::Handover),
     /// End a host's attachment permanently. Refused while a guest there uses the disk. It never hands over
     Detach(attachments::Detach),
-    /// Grow a disk, and its standby. A guest on vhost-user-blk sees that at once, and one on NBD when it next connects
+    /// Grow a disk, and its standby. A guest on vhost-user-blk sees that at once, and one on NBD once its hypervisor has been restarted
     Resize {
         /// The disk's name
         disk: DiskName,

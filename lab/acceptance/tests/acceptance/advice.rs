@@ -9,7 +9,7 @@ use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 use crate::harness::{ClusterExt, finish, hosts_in_memory, run_scenario};
 use crate::in_sync::{InSync, run_with_sync_standbys};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
-use crate::rollbacks::{NEW, OLD, add_standby};
+use crate::rollbacks::{NEW, OLD, add_standby, write_unwitnessed_and_stop};
 use crate::verifying::{damage, damaged_byte};
 
 /// Runs `scenario` with a disk `db` on ash, which holds [`OLD`].
@@ -32,7 +32,7 @@ fn commands(text: &str) -> Vec<String> {
 }
 
 /// The commands of the alert of this kind, once there is one whose message contains `saying`.
-fn advice(cluster: &Cluster, kind: &str, saying: &str) -> Result<Vec<String>> {
+pub(crate) fn advice(cluster: &Cluster, kind: &str, saying: &str) -> Result<Vec<String>> {
     wait_for(kind, TIMEOUT, || {
         let alerts = cluster.cli().alerts()?;
         let alert = (alerts.iter()).find(|it| it.kind == kind && it.message.contains(saying));
@@ -43,7 +43,7 @@ fn advice(cluster: &Cluster, kind: &str, saying: &str) -> Result<Vec<String>> {
 }
 
 /// Gives `command`, and returns the name that it has put in place of `NEW`.
-fn follow(cluster: &Cluster, command: &str) -> Result<String> {
+pub(crate) fn follow(cluster: &Cluster, command: &str) -> Result<String> {
     static NAMES: AtomicU32 = AtomicU32::new(0);
     let name = format!("new{}", NAMES.fetch_add(1, Ordering::Relaxed));
     cluster.operate(&command.replace("NEW", &name))?;
@@ -231,5 +231,69 @@ fn copy_missing_leads_to_the_last_stale_copy_which_a_deletion_then_keeps_no_long
         cluster.operate("disk delete db")?;
         assert_eq!(mark(cluster, &found)?, OLD);
         await_no_alerts(cluster)
+    })
+}
+
+#[test]
+fn copy_error_leads_to_the_standby_and_leaves_an_owner_that_cannot_be_opened_alone() -> Result<()> {
+    with_disk(|cluster| {
+        add_standby(cluster, "")?;
+        let state = cluster.image("db", "ash")?.with_file_name("state");
+        cluster.node("birch").stop()?;
+        write_mark(cluster, "db", "ash", NEW)?;
+        cluster.node("ash").stop()?;
+        let sound = fs::read(&state)?;
+        fs::write(&state, vec![0xff; sound.len()])?;
+        cluster.node("ash").start()?;
+        cluster.node("birch").start()?;
+        await_alert(cluster, "disk_waiting", "--use birch")?;
+        let found = follow(cluster, &advice(cluster, "copy_error", "--as NEW")?[0])?;
+        assert_eq!(mark(cluster, &found)?, OLD);
+        fs::write(&state, sound)?;
+        assert_eq!(wait_for("db", TIMEOUT, || mark(cluster, "db"))?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn copy_quarantined_leads_to_a_standby_that_is_newer_than_a_replaced_image() -> Result<()> {
+    with_disk(|cluster| {
+        write_mark(cluster, "db", "ash", NEW)?;
+        add_standby(cluster, "")?;
+        let image = cluster.image("db", "ash")?;
+        cluster.node("ash").stop()?;
+        fs::write(image.with_extension("old"), vec![OLD; 4 << 20])?;
+        fs::rename(image.with_extension("old"), image)?;
+        cluster.node("ash").start()?;
+        let commands = advice(cluster, "copy_quarantined", "on birch")?;
+        assert_eq!(mark(cluster, &follow(cluster, &commands[0])?)?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn disk_waiting_leads_to_a_waiver_and_copy_kept_to_what_that_has_passed_over() -> Result<()> {
+    with_disk(|cluster| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        add_standby(cluster, "--sync")?;
+        // With no controller, nobody else hears of the write, and the standby stays in sync.
+        controller.kill();
+        ash.pause()?;
+        let old = ash.snapshot();
+        ash.resume()?;
+        write_unwitnessed_and_stop(cluster)?;
+        cluster.node("birch").kill();
+        ash.roll_back(&old?)?;
+        controller.start()?;
+        ash.start()?;
+        follow(
+            cluster,
+            &advice(cluster, "disk_waiting", "host waive birch`")?[0],
+        )?;
+        assert_eq!(wait_for("db", TIMEOUT, || mark(cluster, "db"))?, OLD);
+        cluster.node("birch").start()?;
+        let found = follow(cluster, &advice(cluster, "copy_kept", "--from birch")?[0])?;
+        assert_eq!(mark(cluster, &found)?, NEW);
+        Ok(())
     })
 }

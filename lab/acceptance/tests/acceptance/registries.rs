@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for, wait_until};
 
+use crate::advice::{advice, follow};
 use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster};
 use crate::hypervisor::{Attached, first_vm};
 use crate::kept_copies::{await_alert, await_no_alerts, write_mark};
@@ -333,12 +334,13 @@ fn a_verdict_that_no_host_remembers_raises_an_alert_and_loses_no_write() -> Resu
     with_cluster(|cluster| {
         let guest = lose_a_verdict(cluster, false, || cluster.node("ash").restart())?;
         Wait::for_choice(&["birch"]).await_shown(cluster)?;
-        await_alert(cluster, "copy_stale", "recover db")?;
+        let again = follow(cluster, &advice(cluster, "copy_stale", "recover db")?[0])?;
         cluster
             .cli()
-            .disk_recover("db", "again", &["--from", "ash"])?;
+            .disk_recover("db", "stale", &["--from", "ash"])?;
         cluster.cli().disk_delete("db")?;
-        cluster.ensure_owner("again", "ash", &guest)
+        cluster.ensure_owner(&again, &cluster.cli().disk(&again)?.owner, &guest)?;
+        cluster.ensure_owner("stale", "ash", &guest)
     })
 }
 

@@ -2,11 +2,13 @@
 write to the registry, and nothing says so. No cluster should be begun on such an etcd.
 
 With `peers`, only the members' port for each other lacks the name. With `upgraded`, the previous release has begun the cluster. That must go on
-running, have no alert until its last agent is upgraded, and finish its upgrade only once etcd is closed. With `control`, etcd has both names."""
+running, have no alert until its last agent is upgraded, and finish its upgrade only once etcd is closed. With `control`, etcd has both names.
+With `peers plain`, that port has no TLS at all."""
 from etcd_rig import *
 
 ash, birch = Secured('ash'), Secured('birch', 'agent'); closed = dict(ash.settings); guest = issue('guest', 'db', f'{ROOT}/guest')
 if not CONTROL: del ash.settings['PEER_CERT_ALLOWED_HOSTNAME' if 'peers' in sys.argv else 'CLIENT_CERT_ALLOWED_HOSTNAME']
+if 'plain' in sys.argv: ash.command = lambda role: [it.replace(f'https://{ash.ip}:2380', f'http://{ash.ip}:2380') for it in Secured.command(ash, role)]
 if 'upgraded' not in sys.argv:
     ash.start(); birch.start()
     if until(lambda: ash.running['controller'].poll() is not None, 15):
