@@ -112,6 +112,8 @@ pub trait Registry: fmt::Debug + Send + Sync {
 /// How one member of a replicated store is secured.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Inspection {
+    /// Whether the member has answered just now. Otherwise the rest is what was last known.
+    pub has_answered: bool,
     /// Where it serves clients.
     pub address: std::net::SocketAddr,
     /// The certificate that it shows, in DER, if it has ever answered.

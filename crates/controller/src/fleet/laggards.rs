@@ -100,9 +100,7 @@ impl Fleet {
                     .copies
                     .get(&record.owner.copy)
                     .map_or(0, |it| it.allocated_bytes);
-                (source.moves.get(&job.id)).is_some_and(|it| {
-                    it.waits_for == Some(BottleneckKind::Turn) && it.bytes_remaining > whole / 4 * 3
-                })
+                (source.moves.get(&job.id)).is_some_and(|it| it.bytes_remaining > whole / 4 * 3)
             };
             self.has_lagged(&job.to.host, now)
                 && may_begin_again(record, job)

@@ -88,10 +88,15 @@ async fn commit(
         ));
     }
     let leader = controller.security.identity();
-    let mut members = Vec::new();
+    let (mut members, mut shown) = (Vec::new(), controller.postdated.all());
     if request.role == Role::Controller {
-        let inspected = exposure::inspect(controller).await.into_iter();
-        members.extend(inspected.map(|it| Identity::from_certificate(&it.certificate?)));
+        for member in exposure::inspect(controller).await {
+            let identity = member
+                .certificate
+                .and_then(|it| Identity::from_certificate(&it));
+            shown.extend(identity.clone());
+            members.push(identity.filter(|_| member.has_answered));
+        }
     }
     // A time covers neither a postdated certificate, nor any in etcd's list. A member shows that of its machine's controller.
     let mut request = request.clone();
@@ -103,10 +108,12 @@ async fn commit(
             issued_until: Some(jiff::Timestamp::MAX),
             serials: Default::default(),
         };
-        let shown = (members.iter().flatten().cloned()).chain(controller.postdated.all());
-        request
-            .serials
-            .extend(shown.filter(|it| ever.covers(it)).map(|it| it.serial));
+        request.serials.extend(
+            shown
+                .into_iter()
+                .filter(|it| ever.covers(it))
+                .map(|it| it.serial),
+        );
     }
     // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
     // request, and then waited for, to cover nothing that is issued after the answer.

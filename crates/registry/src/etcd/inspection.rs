@@ -32,10 +32,11 @@ pub(super) async fn inspect(members: &Members, stranger: ClientConfig) -> Vec<In
         let (address, connector) = (member.address, &member.connector);
         // A connection outlasts the certificate that it was made with, so this makes a new one.
         let page = connector.page(address, connector.tls.clone(), "/version");
-        let (_page, _unknown) =
+        let (page, _unknown) =
             tokio::join!(timeout(ANSWER_TIMEOUT, page), try_ports(&member, stranger));
         Inspection {
             address,
+            has_answered: matches!(page, Ok(Ok(_))),
             certificate: connector.certificate(address),
             open_ports: member.findings.open_ports.lock().1.clone(),
         }

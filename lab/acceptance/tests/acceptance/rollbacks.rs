@@ -71,7 +71,7 @@ fn copy_owners_directory(cluster: &Cluster) -> Result<Past> {
 }
 
 /// Makes a flushed write that only the standby witnesses, and then stops every process.
-fn write_unwitnessed_and_stop(cluster: &Cluster) -> Result<()> {
+pub(crate) fn write_unwitnessed_and_stop(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").kill();
     write_and_flush(cluster, "ash", NEW)?;
     wait_until("the standby to have it", TIMEOUT, || {

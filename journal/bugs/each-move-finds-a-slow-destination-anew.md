@@ -1,0 +1,20 @@
+# Each move had to find a slow destination anew
+
+Date: 2027-01-09. Found by: a review of the documented limits. Status: fixed.
+
+## How it showed
+
+A proxy slowed the path to one destination. In three traced runs the evacuation took 1.11, 1.44 and 3.32 times what its links need, where 1.33 is allowed.
+
+## Cause
+
+A move went elsewhere only after it had itself lagged for 8 s. Once one had gone, it filled its source's link again, so the other moves to that host waited for their turns and blamed nobody.
+They began to lag only at the end. The very last was never found, because no faster move was left to compare it with.
+
+## Fix
+
+Once a move has lagged, the others to that host go elsewhere too, if over three quarters of each is left. That can waste a quarter of such a disk's bytes.
+
+## Test
+
+The story `findings/evacuation_waits_for_a_slow_destination.py proxy`, which shows the bug in about half of its runs.
