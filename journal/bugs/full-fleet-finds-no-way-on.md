@@ -6,7 +6,7 @@ One run of the fleet `full` with seed 704 [did not end](../final-timings.md). It
 
 | try | result |
 | --- | --- |
-| The real fleet with seed 704, once | It ended, and passed its audit. |
+| The real fleet with seed 704, twice | It ended, and passed its audit. |
 | The model with seeds 700 to 707 | All ended, with no third handoff. |
 | 5,558 made-up fleets of 4 to 7 hosts, whose free space just holds any one host's disks, in random timing | All ended. |
 | 1,500 fleets of 6 to 13 hosts, some of whose VMs fit in no host's free space | None was stuck in one timing that ended in any of six others. Many need a `--max-out` above 1, so that a waiting host can make room. |
