@@ -32,3 +32,10 @@ It also read everything that was written. On a busy machine, the flush after 256
 
 Checksums in shared memory, with a mismatch that fails only its own copy, would narrow the defect further. They cannot close it, because of the file system's own records. A drive whose cache is turned off, or survives
 a power cut, has nothing to drop.
+
+## The refusal
+
+`init` and `join` refuse a new host on such a drive, which `init_accepts_a_shared_cache.py` tests. Writing through would not end the loss: without FUA, and for every new block, a durable write is a write and then a flush,
+between which the other program's can fail. The file system's own records would also stay exposed.
+
+A host that has joined before, or is set up by hand, still gets only the warning of `doctor`. It has no alert, and `upgrade finish` does not refuse it.

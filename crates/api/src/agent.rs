@@ -996,6 +996,9 @@ pub struct Comparison {
     pub bytes_compared: u64,
     /// How many bytes differed.
     pub bytes_different: u64,
+    /// Whether some blocks were left out, which the replica has yet to be sent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_incomplete: bool,
 }
 
 /// An agent's request for a compare-and-swap on a disk's record.

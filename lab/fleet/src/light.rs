@@ -415,6 +415,7 @@ fn perform(task: &HostTask, records: &[DiskRecord]) -> Verified {
         host: at.host.clone(),
         copy: at.copy,
         bytes_compared: 0,
+        is_incomplete: false,
         bytes_different: 0,
     });
     Verified {

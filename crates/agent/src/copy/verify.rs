@@ -19,6 +19,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// It is a judgement. The replica then still counts as different.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long a verification waits for the blocks that it has left out, before it calls itself incomplete. It is a judgement.
+const LEFT_OUT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Why the copies of a disk could not be compared. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum VerifyError {
@@ -96,12 +99,19 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
             if comparison.bytes_different == 0 && !is_equal {
                 continue;
             }
+            let mut is_incomplete = false;
             if is_equal && (findings > 0 || record.differs(replica.copy)) {
                 settle(copy, replica).await?;
                 mirror.inspect(|mirror| mirror.forget_difference(findings));
                 store_differences(copy).await;
+            } else if is_equal && comparison.bytes_compared < copy.volume.size_bytes() {
+                let settled = timeout(LEFT_OUT_TIMEOUT, settle(copy, replica)).await;
+                is_incomplete = !matches!(settled, Ok(Ok(())));
             }
-            compared.push(report(replica, comparison));
+            compared.push(Comparison {
+                is_incomplete,
+                ..report(replica, comparison)
+            });
         }
     }
     // A difference and its repair must be stored, so it comes before the bad sector, which has its own alert.
@@ -278,5 +288,6 @@ fn report(replica: &CopyLocation, comparison: tidewater_mirror::Comparison) -> C
         copy: replica.copy,
         bytes_compared: comparison.bytes_compared,
         bytes_different: comparison.bytes_different,
+        is_incomplete: false,
     }
 }

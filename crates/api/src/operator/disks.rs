@@ -437,7 +437,7 @@ pub struct Verification {
     pub disk: DiskName,
     /// Whether no difference was found. It is also true if there was no replica to compare.
     pub equal: bool,
-    /// `host`, `copy`, `bytes_compared` and `bytes_different`, for each replica.
+    /// `host`, `copy`, `bytes_compared` and `bytes_different`, for each replica. One that has yet to be sent some blocks also has `is_incomplete`.
     #[schema(value_type = Vec<Object>)]
     pub compared: Vec<crate::agent::Comparison>,
 }

@@ -415,6 +415,7 @@ impl State {
                 host: at.host.clone(),
                 copy: at.copy,
                 bytes_compared: ALLOCATED_BYTES,
+                is_incomplete: false,
                 bytes_different: 0,
             });
         Verified {

@@ -353,6 +353,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
             host: name("birch"),
             copy: tidewater_ownership::CopyId(1),
             bytes_compared: 8192,
+            is_incomplete: false,
             bytes_different: 4096,
         }];
         report.host_tasks.iter_mut().for_each(|task| {
@@ -404,6 +405,7 @@ async fn the_tries_of_one_verification_share_one_comparison(cluster: Cluster) {
                 host: name("birch"),
                 copy: tidewater_ownership::CopyId(1),
                 bytes_compared: 8192,
+                is_incomplete: false,
                 bytes_different: 4096,
             }];
         }

@@ -324,6 +324,13 @@ impl DiskCommand {
                     "Nothing was changed. `tidewater alerts` says what to do"
                 };
                 ensure!(verification.equal, "the copies of {disk} differ. {advice}");
+                if let Some(copy) = verification.compared.iter().find(|it| it.is_incomplete) {
+                    anyhow::bail!(
+                        "the verification is incomplete, because the copy on {} has yet to be sent some blocks. \
+                         Verify again when it has caught up",
+                        copy.host
+                    );
+                }
                 Ok(())
             }
             Self::ForceStart {

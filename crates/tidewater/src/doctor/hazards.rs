@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::Finding;
+use super::{Finding, Verdict};
 use crate::setup::Settings;
 
 /// Warns if this machine has the embedded registry and disks too. If it is rolled back, both go back together,
@@ -37,6 +37,11 @@ pub(super) fn write_cache(directory: &Path) -> Option<Finding> {
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
     let device = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok()?;
     judge_cache(&directory, &device, has_neighbours(&directory))
+}
+
+/// Whether [`write_cache`] warns.
+pub(crate) fn shares_volatile_cache(directory: &Path) -> bool {
+    write_cache(directory).is_some_and(|it| it.verdict == Verdict::Warning)
 }
 
 /// `device` is the directory in sysfs of the block device that `directory` is on.
@@ -94,7 +99,6 @@ fn entries(directory: &Path) -> Vec<PathBuf> {
 mod tests {
     use std::os::unix::fs::symlink;
 
-    use super::super::Verdict;
     use super::*;
 
     fn write(path: PathBuf, text: &str) -> PathBuf {

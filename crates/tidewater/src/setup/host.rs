@@ -15,6 +15,7 @@ use tidewater_transport::authority::{self, requests};
 use super::{
     AGENT_SETTINGS, CONTROLLER_PORT, CONTROLLER_SETTINGS, Settings, credentials_of, etcd, system,
 };
+use crate::doctor::hazards::shares_volatile_cache;
 
 /// The roles that a machine may be given, each with the user that runs its daemon.
 const DAEMONS: [(Role, &str); 3] = [
@@ -38,10 +39,16 @@ pub(super) struct HostOptions {
     /// Also start the service that lets Tidewater migrate this machine's libvirt domains
     #[arg(long)]
     libvirt: bool,
+    // Off by default. A trial then needs no second drive. It is off because such a drive can lose guests' writes.
+    // Turn it on only if the disks do not matter. See journal/limits.md.
+    /// Keep disks on a drive with a volatile cache that other programs write to, although one failed flush can then
+    /// lose guests' writes
+    #[arg(long)]
+    accept_shared_drive: bool,
 }
 
 /// Fails if this machine cannot be set up as `host`. It changes nothing.
-pub(super) fn check(host: &HostName) -> Result<()> {
+pub(super) fn check(host: &HostName, options: &HostOptions) -> Result<()> {
     ensure!(rustix::process::geteuid().is_root(), "run this as root");
     let settings = Settings::read(AGENT_SETTINGS.as_ref())?;
     let present = settings.get("NAME");
@@ -49,6 +56,18 @@ pub(super) fn check(host: &HostName) -> Result<()> {
         present.is_empty() || present == host.as_str(),
         "this machine is already the host {present}, according to {AGENT_SETTINGS}"
     );
+    // A host that has joined before must be able to renew its certificates.
+    if present.is_empty() && !options.accept_shared_drive {
+        let drives = settings.flag_values("OPTIONS", "--drive");
+        for directory in [settings.get("DATA")].into_iter().chain(drives) {
+            ensure!(
+                !shares_volatile_cache(directory.as_ref()),
+                "{directory} is on a drive with a volatile cache, which other programs may write to. If that drive \
+                 fails one of their flushes, guests lose writes. Mount a drive of its own there, or turn the cache \
+                 off. For a trial, add --accept-shared-drive"
+            );
+        }
+    }
     Ok(())
 }
 

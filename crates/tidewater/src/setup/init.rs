@@ -83,7 +83,7 @@ impl Init {
             return Err(BadUsage(advice.to_owned()).into());
         }
         let (name, address) = &self.machines[0];
-        host::check(name)?;
+        host::check(name, &self.host)?;
         let has_joined = credentials_of(Role::Host).join(AUTHORITY_FILE).exists();
         let has_begun = Path::new(AUTHORITY_DIRECTORY).exists();
         let has_ended = Path::new(AUTHORITY_SETTINGS).exists() && !Path::new(UNFINISHED).exists();

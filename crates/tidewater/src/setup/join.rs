@@ -41,7 +41,7 @@ impl Join {
             _ => self.token,
         };
         let token: Token = text.parse().map_err(|why: &str| BadUsage(why.to_owned()))?;
-        host::check(&token.host)?;
+        host::check(&token.host, &self.host)?;
         let trusted = credentials_of(Role::Host).join(AUTHORITY_FILE);
         ensure!(
             fs::read_to_string(&trusted)

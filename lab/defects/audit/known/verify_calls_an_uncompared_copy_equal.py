@@ -14,7 +14,7 @@ c.create('db', 'ash', 16)
 guest = c.connect('db')
 guest.pwrite(os.urandom(16 * c.MIB), 0)
 guest.flush()
-move = c.tw('move start db --to birch --hold' + ' --limit 1MB' * (not c.IS_CONTROL))['id']
+move = c.tw('move start db --to birch --hold' + ' --limit 200KB' * (not c.IS_CONTROL))['id']
 if c.IS_CONTROL:
     c.await_('the copy', lambda: c.tw(f'move show {move}')['state'] == 'ready')
 path = next(it['path'] for it in c.show('db')['copies'] if it['host'] == 'birch')
