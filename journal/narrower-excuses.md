@@ -138,3 +138,51 @@ A fourth reader checked the later changes.
 | Three tests waive or start the host that has no copy, as the alert names it. | A needless wait for that host. | Show why the roll call needs it. |
 
 At loads of 200 to 800, all five mixes of torture were late to recover, and four tests of the controller failed once each. Those were `a_host_with_an_idle_process…`, `the_epoch_of_a_rebuilt_record_stays…`, `a_new_leader_gives_an_owner_that_is_connecting…` and `the_page_stays_small…`. None was traced.
+
+## Restoring the tests that had been loosened
+
+Date: 2027-01-09. The runs were made at loads of 50 to 380, on 32 cores.
+
+| test | what it requires now | runs |
+| --- | --- | --- |
+| Nine stories of failovers in the acceptance tests | The owner fails straight after the last request. A story is played again only if its disk has stayed with the failed owner in a new epoch, and at most four times in all. | They passed three times. No story had to be played again. |
+| The benchmark of failovers, and two tests under libvirt | Only a new epoch earns another wait for the standbys. | The benchmark passed four times. The other two were only compiled. |
+| Five tests of `rollbacks` and `old_disks` | Each is also played with a reverted device, which keeps inodes and times. | They passed three times. No flaw was put in to see them fail. |
+| The story of review 445 | With `alone`, only the standby is slow. It may stay out only if the guest does not wait and an alert fires, and must be back 30 s after its repair. | It fails on 7da652d4, and passes now. |
+| The story of compaction | With `orders`, 6,000 orders must fit 16 MiB, and the history of the first thousand must be gone. A quota alone cannot tell: the uncompacted store of 7da652d4 took 6.3 MB, and today's compacted one takes 9.4 MB. | It fails on 7da652d4, and passes now. |
+| The mutant `successor-without-tail` | A copy must differ. | Seven such breaches were reported. |
+| The benchmarks' ledger | An image may be late by one second in which its drive takes writes. | No second look was needed in six runs. |
+| The trial `limping` | `drive_slow` must end after each of three relapses. Stalls that were not judged are counted. | It passed once. |
+| `promise_check.py` | An unflushed write may be lost only if a host lost power that had the disk or a replica. | Two runs passed, in which one lost write was judged. |
+| Torture: a move that makes way for a standby | The disk had a standby that was not yet at home, and the move went to its host or its home. A standby that changed between two views still excuses it. | See below. |
+| Torture: a return's move | Its order must be one that `evacuation return` printed, unless such a command had an unknown outcome. | |
+| Torture: the end of a successor | Only a detach of its own host, or of one that may have had the holder, excuses that. | |
+| Torture: a VM's disk that is made again | A fault must have struck the registry. | |
+
+With those checks, six runs of four mixes passed, with 704 faults. A seventh reported a disk that answered no request for over 20 s after a handoff. Its build had the deadlock of checked reads, which is the likely cause, but no stacks were taken.
+Three of torture's excuses are unchanged, because each is as wide as the product's documented rule: a forgotten move, a deletion with an unknown outcome, and an agent that cannot read its directory.
+
+### Not restored in the suite
+
+| test | why |
+| --- | --- |
+| The registry's syncs in torture | `--slow-registry` slows them, as a recorded fault. One run with it passed, which is too few to put it into the suite. The tiny fleet and the controller's tests are still in memory. |
+| `calm`, `mending`, `waiting_moves` and one test of standbys | They passed three times on devices in memory whose flushes take 2 ms. But such a device is served by the test's own process, and the product is right to react if that stalls. |
+| Slowness with simulated drives or namespaces | With the judging on, 42 acceptance tests and one run of torture passed. But a loop device on a shared drive really limps at times, and a right verdict would then fail a test that allows no alert. |
+
+### A second reading
+
+| change | verdict |
+| --- | --- |
+| Tests of verifying, scrubbing and backups plant damage that keeps its checksum. | As strict about comparisons, but plain damage was then played with no scrub and no backup chain. Both have a test now. The first showed that `copy_differs` outlasted a repair, and that the disk was then not scrubbed again. |
+| `comparison_overwrites_the_only_good_copy.py` runs without checksums. | **Looser, and mended.** `unnoticed` plays two of its three cases with them. |
+| `fenced_guest_reboots.py` plugs a relabelled disk in only as an old device. | **Looser, and mended.** It is played as a new device too. |
+| `guests.rs` in `crates/ownership` | It follows a new rule, by which a new device gets an unplugged disk whatever its label. A hypervisor that only the record has named is refused a new device only after a first refusal. |
+| The Prometheus rule reads the controller's verdict on lag. | **Looser, and mended.** Its test had lost the threshold. A test of the controller now tries 4 s and 6 s. |
+| The story of an old overlay | **Looser, and mended.** Any refusal of the start passed, and the controllers always knew of the snapshot. `cut-off` keeps it from them. |
+| Torture ignores a `disk_waiting` alert that the leader has not checked. | **Looser, and mended.** Such an alert could have outlasted a recovery for good. |
+| The test of a kept standby's lag, and `outlets.rs` | The first is stricter, and the second only changes its set-up. |
+| The light agents' address, and `--no-reboot` | As strict. That flag names what was the default. |
+| The story of saved memory no longer leaves by `vm move`. | As strict as it can be, because that move is now refused. |
+| `failed_flush_shows_old_blocks_elsewhere.py` | It adds a check of a flushed write. Its fault no longer meets the first write to a region. |
+| The stories of lost replies migrate without encryption. | They make the fault that they always made. None of them plays it with the tunnel, which is now the default. |

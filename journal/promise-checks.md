@@ -328,7 +328,7 @@ the same faults twice more with no such end. **The sender is unknown.** Much els
 
 `torture --upgrade-from` reported `SecondWriter` after it had lost the registry. It had started the new controller on the empty store, which the runbook warns against, so the agents of version 9 were refused and looked silent.
 The registry then named an owner that had no copy, and showed it as not serving. The history has acknowledged writes to only one host's own copy, the real owner's, and every write to another's was refused or unanswered. The other agents logged no
-start as owner of those disks. So the report compared the one writer with a wrong record. Torture still does this, if it draws that round during an upgrade.
+start as owner of those disks. So the report compared the one writer with a wrong record. [Torture now follows the runbook](unexplained-reports.md).
 
 That record also had the size 0, and `follow/` opened as an empty disk. That became [review 1010](bugs/review-1010-export-with-a-forgotten-size.md).
 
