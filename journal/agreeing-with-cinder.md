@@ -17,6 +17,6 @@ While Cinder has an attachment without a connector, it waits three minutes. It d
 
 Enforcing the type at all times would delete a standby that an operator has added by hand. So the loop only adds protection, unless a creation, a retype or a copy of an image has marked the volume beforehand.
 
-What it cannot mend is an error in cinder-volume's log. It is not one of Tidewater's alerts, because Cinder's role cannot raise any. A disk cannot shrink, so a growth whose outcome was unknown may leave it larger than Cinder says.
+After each pass it reports what it could not mend, and the leader raises `volume_unmended` for each such disk. A report is believed for ten minutes. A disk cannot shrink, so a growth whose outcome was unknown may leave it larger than Cinder says.
 
 `Interruptions` in `lab/openstack/tests` refuses each change of each of the driver's operations, withholds its outcome, and kills the service after it. It does not fail reads, or the calls of Nova's driver, which `Kills` covers in part.

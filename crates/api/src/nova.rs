@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskName, HostName};
 
 use crate::agent::MonotonicTimestamp;
 use crate::libvirt::{DomainState, PrerequisiteId, TaskId};
@@ -106,4 +106,13 @@ pub struct NovaMigration {
     pub to: HostName,
     /// Whether the migration is not to be begun any more, and is to be aborted if Nova still can.
     pub is_called_off: bool,
+}
+
+/// What one back end of cinder-volume has found in a comparison of its volumes with their disks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CinderReport {
+    /// The back end's name in Cinder.
+    pub backend: String,
+    /// The disks that it has failed to mend, each with the reason.
+    pub problems: BTreeMap<DiskName, String>,
 }

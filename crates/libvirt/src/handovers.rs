@@ -23,7 +23,7 @@ use crate::marks::{Mark, names_in, read_json, write_json};
 use crate::service::Service;
 use crate::virsh::Outcome;
 
-const MANAGED_SAVE_DIRECTORY: &str = "/var/lib/libvirt/qemu/save";
+pub(crate) const MANAGED_SAVE_DIRECTORY: &str = "/var/lib/libvirt/qemu/save";
 /// How long the hook holds libvirt up for a handover, before it leaves that to the service.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long it waits for a controller after a restore has failed. This outlasts an election.

@@ -18,7 +18,7 @@ use crate::handovers::{self, Arrival, Unloaded};
 use crate::metadata::REFUSAL;
 use crate::virsh::Outcome;
 use crate::xml::{DomainXml, Nvram, Source};
-use crate::{ends, lives, stamps, variables};
+use crate::{early_saves, ends, lives, stamps, variables};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -99,6 +99,12 @@ async fn attach(
     }
     let bad_name = |why| refused(format!("{why}. Change it with `virsh domrename`"));
     vm.parse::<DiskName>().map_err(bad_name)?;
+    if operation == "restore" && early_saves::is_pending(host, vm) {
+        let unnoted = |why| refused(format!("its saved memory is not ready, and {why}"));
+        (Deferred::under(&host.run_dir).add(vm, true)).map_err(unnoted)?;
+        let why = "tidewater-libvirt has yet to stamp its saved memory";
+        return Err(HookError::NotReady(vm.clone(), why.to_owned()));
+    }
     let client = connect().map_err(refused)?;
     let stamp = stamps::read(&xml.text);
     // An offline migration of a running domain is taken for a live one, and libvirt stores its stamp for good.
@@ -223,7 +229,9 @@ async fn note_started(
                 .to_owned(),
         );
     }
-    if let Some(handover) = arrival.and_then(|it| it.handover) {
+    if arrival.is_none() {
+        early_saves::note_boot(host, connect().ok(), vm, &domain).await;
+    } else if let Some(handover) = arrival.and_then(|it| it.handover) {
         handovers::send(host, connect(), &handover).await?;
     }
     Unloaded::forget(host, vm)?;
@@ -242,15 +250,17 @@ async fn note_release(
 ) -> Outcome<()> {
     let (host, vm, stamp) = (&config.host, &config.domain, stamps::read(xml));
     lives::note_end(host, vm);
+    let given = config.rest.get(1).filter(|reason| *reason != "-");
+    let logged = || ends::logged(&ends::log_directory(host), &host.run_dir, vm);
+    let reason = || given.cloned().unwrap_or_else(logged);
+    let stamp = early_saves::note_end(host, vm, stamp, || reason() == "saved")?;
     if stamp.is_empty() {
         return Ok(());
     }
     if let Some(unloaded) = Unloaded::read(host, vm).filter(|it| it.successors == stamp) {
         return unloaded.note_failure(host, connect()?, vm).await;
     }
-    let given = config.rest.get(1).filter(|reason| *reason != "-").cloned();
-    let logged = || ends::logged(&ends::log_directory(host), &host.run_dir, vm);
-    match given.unwrap_or_else(logged).as_str() {
+    match reason().as_str() {
         "saved" => handovers::note_save(host, vm, &stamp),
         "migrated" => {
             let handover = Handover {

@@ -21,6 +21,7 @@ mod adoption;
 mod config;
 mod deferred;
 mod definitions;
+mod early_saves;
 mod ends;
 mod handovers;
 mod hook;

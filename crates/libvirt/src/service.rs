@@ -79,6 +79,7 @@ pub async fn run(
         () = definitions::keep_current(&service) => {}
         () = adoption::bypass::keep_watching(&service) => {}
         () = stamps::keep_current(&service) => {}
+        () = crate::early_saves::keep_stamping(&service) => {}
         () = handovers::keep_delivering(&service) => {}
         () = deferred::keep_starting(&service) => {}
         () = mobility::keep_answering(&service) => {}

@@ -2,7 +2,7 @@
 //!
 //! libvirt saves and migrates the stamp with the memory. The hook stamps a guest that arrives with its memory. But
 //! libvirt lets no hook edit a domain that boots, and calls none for a disk that is plugged in or adopted. So the
-//! service adds each run of the domain's own process. A stamp that is late only has saved memory refused.
+//! service adds each run of the domain's own process. A stamp that is late only has memory in a file refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -137,7 +137,7 @@ async fn refresh(service: &Service, virsh: &Virsh, vm: &str, runs: &Runs) -> Out
 
 /// The domain's stamp, with those of the `runs` that are its hypervisor's, whose process id is `hypervisor`.
 /// A guest that has been fenced must never be given the stamp of the run that has replaced it.
-fn completed(xml: &DomainXml, hypervisor: Option<u32>, runs: &Runs) -> Stamp {
+pub(crate) fn completed(xml: &DomainXml, hypervisor: Option<u32>, runs: &Runs) -> Stamp {
     let exported = xml.exported();
     let own = runs.iter().filter(|(disk, (name, process))| match process {
         Process::Local { pid, .. } => hypervisor == Some(*pid),

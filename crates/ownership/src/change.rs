@@ -279,6 +279,13 @@ pub enum Change {
     ExcuseStandby(bool),
     /// Sets [`crate::DiskRecord::abandoned`].
     SetAbandoned(Vec<HostName>),
+    /// Sets [`crate::DiskRecord::told_size_bytes`], or clears it if the guest knows the disk's size.
+    NoteToldSize {
+        /// The holder's host.
+        host: HostName,
+        /// The size that its guest has been told.
+        size_bytes: u64,
+    },
 }
 
 impl Change {
@@ -301,7 +308,9 @@ impl Change {
     /// Returns the host that requests this change for one of its attachments. No other may send it.
     pub fn requesting_host(&self) -> Option<&HostName> {
         match self {
-            Self::Bind { host, .. } | Self::EndRun { host, .. } => Some(host),
+            Self::Bind { host, .. }
+            | Self::EndRun { host, .. }
+            | Self::NoteToldSize { host, .. } => Some(host),
             _ => None,
         }
     }

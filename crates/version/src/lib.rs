@@ -114,6 +114,9 @@ impl Version {
     /// The first version in which a disk's record names a standby whose own fences do not count.
     pub const OVERRULED_STANDBYS: Self = Self(11);
 
+    /// The first version whose history may have the alert `volume_unmended`.
+    pub const UNMENDED_VOLUMES: Self = Self(11);
+
     /// The first version in which an owner says whether a plain export has had a newcomer.
     pub const STAMPS: Self = Self(11);
 

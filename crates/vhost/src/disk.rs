@@ -40,6 +40,14 @@ pub trait Disk: Send + Sync + 'static {
     /// Returns the disk's size. The server asks when the hypervisor connects.
     fn size_bytes(&self) -> u64;
 
+    /// The smaller size that the expected guest may still have, if the disk has grown.
+    fn arriving_size_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    /// Tells the disk that the guest has been given this size.
+    fn note_told_size(&self, _size_bytes: u64) {}
+
     /// Waits until the disk can be used beyond `size_bytes`, and returns its new size.
     fn grown_beyond(&self, _size_bytes: u64) -> impl Future<Output = u64> {
         std::future::pending()

@@ -6,6 +6,9 @@
 //! configuration when it reconnects. So the message is sent each time the device starts, until the
 //! hypervisor has read the present size on this connection. A read before the device starts does not count
 //! for a guest that has migrated here, because that guest has its size from another hypervisor.
+//!
+//! QEMU 7.2 interrupts its guest only if the size differs from the one that it has read before. So a hypervisor
+//! whose arriving guest has missed a growth is given that guest's size until its device starts.
 
 use std::os::fd::OwnedFd;
 
@@ -40,6 +43,14 @@ enum Stage {
 impl SizeNotifier {
     pub(crate) fn set_channel(&mut self, channel: Option<OwnedFd>) {
         self.channel = channel;
+    }
+
+    pub(crate) fn can_notify(&self) -> bool {
+        self.channel.is_some()
+    }
+
+    pub(crate) fn is_known(&self) -> bool {
+        self.stage == Stage::Known
     }
 
     pub(crate) fn note_growth(&mut self) {

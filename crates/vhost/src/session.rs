@@ -85,6 +85,7 @@ impl<'a, D: Disk> Session<'a, D> {
         let size_bytes = self.disk.size_bytes();
         self.setup().size_bytes = size_bytes;
         let mut grown = pin!(self.disk.grown_beyond(size_bytes));
+        let mut told_size_bytes = None;
         loop {
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.needs_write_session();
@@ -96,6 +97,12 @@ impl<'a, D: Disk> Session<'a, D> {
             self.set_guest_state(lock(setup).guest_state());
             self.size_notifier
                 .notify_if_due(self.guest_state, || lock(setup).has_past());
+            let size_bytes = lock(setup).size_bytes;
+            if self.size_notifier.is_known()
+                && told_size_bytes.replace(size_bytes) != Some(size_bytes)
+            {
+                self.disk.note_told_size(size_bytes);
+            }
             self.lend_busy_rings();
             let unmap_at = lock(setup).memory.unmap_at;
             let may_miss_kicks =
@@ -131,7 +138,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     self.setup().is_busy = !self.requests.running.is_empty();
                     match message {
                         Some(FrontendReq::GET_CONFIG) => {
-                            self.size_notifier.note_configuration_read(self.guest_state);
+                            self.prepare_configuration();
                             if self.is_making_device {
                                 tokio::select! {
                                     () = self.disk.note_new_device() => {}
@@ -174,6 +181,16 @@ impl<'a, D: Disk> Session<'a, D> {
                 () = kicked, if !needs_write_session => {}
                 () = async { sleep(UNKICKED_INTERVAL).await }, if may_miss_kicks => {}
             }
+        }
+    }
+
+    /// Chooses the size for a read of the configuration.
+    fn prepare_configuration(&mut self) {
+        let is_early = self.driver_features.is_none() && self.size_notifier.can_notify();
+        let old_size_bytes = self.disk.arriving_size_bytes().filter(|_| is_early);
+        self.setup().old_size_bytes = old_size_bytes;
+        if old_size_bytes.is_none() {
+            self.size_notifier.note_configuration_read(self.guest_state);
         }
     }
 

@@ -31,6 +31,8 @@ use crate::ring::{Layout, Origin, RING_SIZE_MAX, Ring};
 #[derive(Default)]
 pub(crate) struct Setup {
     pub size_bytes: u64,
+    /// A size that the configuration shows instead, until the device starts.
+    pub old_size_bytes: Option<u64>,
     /// The virtio features that the guest and the hypervisor accepted.
     pub features: u64,
     pub memory: MappedMemory,
@@ -265,7 +267,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
-        let space = block::configuration(self.size_bytes);
+        let space = block::configuration(self.old_size_bytes.unwrap_or(self.size_bytes));
         let start = offset as usize;
         space
             .get(start..start + size as usize)

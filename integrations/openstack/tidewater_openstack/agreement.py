@@ -125,6 +125,7 @@ class Agreement:
     def _run_pass(self) -> None:
         try:
             volumes = objects.VolumeList.get_all_by_host(connections.admin_context(), self._host)
+            problems: dict[str, str] = {}
             changed_at = {it.id: (it.updated_at, it.status) for it in volumes}
             for unchanged in list(self._agreed)[:UNCHANGED_PER_PASS]:
                 self._agreed.pop(unchanged, None)
@@ -136,6 +137,9 @@ class Agreement:
                             self._agreed[volume_id] = changed_at[volume_id]
                 except (RefusedError, UnavailableError, exception.InvalidVolumeType) as error:
                     LOG.error("Tidewater and Cinder may disagree about the volume %s: %s", volume_id, error)
+                    problems[volume_id] = str(error)
+            report = {"backend": self._host, "problems": problems}
+            self._client.call("POST", "cinder/report", report, patience=0, is_idempotent=True)
         except Exception:
             LOG.exception("Cannot compare Cinder's volumes with Tidewater's disks")
         finally:

@@ -318,6 +318,22 @@ class Arrivals(Interrupted):
         (birch,) = (it for it in tidewater("host", "list") if it["name"] == "birch")
         self.assertFalse(birch["safe_to_power_off"])
 
+    def test_a_host_must_stay_on_while_the_scheduler_may_have_chosen_it(self):
+        self.server = Server(None)
+        self.addCleanup(self.server.delete)
+        self.addCleanup(self.server.wait)
+        self.addCleanup(reopen, "cedar")
+        signal("control", "nova-scheduler", "STOP")
+        try:
+            self.server.start_migration("birch")
+            tidewater("host", "cordon", "cedar")
+            until("Nova to disable cedar", lambda: cloud.service("cedar")["status"] == "disabled")
+            for _ in range(3):
+                self.assertFalse(tidewater("host", "show", "cedar")["safe_to_power_off"])
+        finally:
+            signal("control", "nova-scheduler", "CONT")
+        tidewater("host", "wait", "cedar", "--safe")
+
 
 class Kills(Interrupted):
     """Each kills one service while the memory is on its way, and keeps it down until the guest has arrived."""

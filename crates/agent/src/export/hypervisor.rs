@@ -198,6 +198,16 @@ impl tidewater_vhost::Disk for Hypervisor {
         (self.disk.record().size_bytes).max(*self.stated_size_bytes.borrow())
     }
 
+    fn arriving_size_bytes(&self) -> Option<u64> {
+        (self.disk.record().told_size_bytes).filter(|_| self.expects_arrival())
+    }
+
+    fn note_told_size(&self, size_bytes: u64) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_told_size(size_bytes);
+        }
+    }
+
     async fn grown_beyond(&self, size_bytes: u64) -> u64 {
         let mut orders = self.disk.host.has_orders.subscribe();
         let mut stated = self.stated_size_bytes.subscribe();

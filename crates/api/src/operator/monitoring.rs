@@ -113,6 +113,8 @@ pub enum AlertKind {
     HostOvercommitted,
     /// A disk is still attached to a host that its guest has left, or never reached.
     AttachmentLeftBehind,
+    /// A disk is not as Cinder records its volume, and cinder-volume cannot mend that.
+    VolumeUnmended,
     /// A copy is still in the file that an earlier version imported, and cannot make an image of its own.
     ImageInPlace,
 }
@@ -153,6 +155,7 @@ impl AlertKind {
         Self::RuleBroken,
         Self::HostOvercommitted,
         Self::AttachmentLeftBehind,
+        Self::VolumeUnmended,
         Self::ImageInPlace,
     ];
 }

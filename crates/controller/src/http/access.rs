@@ -50,7 +50,7 @@ pub(super) fn is_for_agents(path: &str) -> bool {
 pub(super) fn is_daemons_word(path: &str) -> bool {
     match segments(path)[..] {
         ["v1", "agents", _, "libvirt", "definitions", _] => false,
-        ["v1", "agents" | "bridge" | "relayed", ..] => true,
+        ["v1", "agents" | "bridge" | "cinder" | "relayed", ..] => true,
         _ => false,
     }
 }
@@ -68,7 +68,7 @@ pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
     !method.is_safe()
         && !matches!(
             segments(path)[..],
-            ["v1", "agents" | "bridge" | "relayed", ..]
+            ["v1", "agents" | "bridge" | "cinder" | "relayed", ..]
         )
 }
 
@@ -97,6 +97,7 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
         (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
         (_, ["v1", "relayed", ..]) => role == Role::Controller,
         (_, ["v1", "bridge", ..]) => role == Role::Bridge,
+        (_, ["v1", "cinder", ..]) => role == Role::Cinder,
         (Role::Operator | Role::Controller, _) => true,
         (Role::Cinder | Role::Nova, path) => openstack::allows(role, name, method, path),
         (_, ["v1", "registry", ..]) => false,

@@ -1,8 +1,9 @@
-//! The call of the bridge to OpenStack's Nova.
+//! The reports of the bridge to OpenStack's Nova, and of cinder-volume.
 
 use axum::Json;
 use axum::extract::State;
-use tidewater_api::nova::{NovaOrders, NovaReport};
+use tidewater_api::nova::{CinderReport, NovaOrders, NovaReport};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -10,7 +11,9 @@ use crate::nova;
 use crate::reconciler::wakeups;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(report_cloud))
+    Routes::new()
+        .routes(routes!(report_cloud))
+        .routes(routes!(report_volumes))
 }
 
 /// The heartbeat of the bridge to Nova. The answer is all that the bridge should be doing.
@@ -29,4 +32,15 @@ async fn report_cloud(
     }
     let orders = controller.read_current(|cluster| Ok(nova::orders(cluster)));
     orders.await.map(Json)
+}
+
+/// The volumes that one back end of cinder-volume cannot mend. Each has an alert until a report leaves it out.
+#[utoipa::path(post, path = "/v1/cinder/report", tag = "agents", request_body = Object,
+    responses((status = OK)))]
+async fn report_volumes(State(controller): Shared, Json(report): Json<CinderReport>) -> Reply<()> {
+    controller.reach(Default::default()).await?;
+    if controller.read(|it| it.catalog.cluster_version() >= Version::UNMENDED_VOLUMES) {
+        controller.state.write().fleet.absorb_cinder_report(report);
+    }
+    Ok(Json(()))
 }

@@ -123,8 +123,22 @@ fn check_stopped(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     }
 }
 
+/// Names each disk of `host` that cinder-volume cannot bring into line with its volume.
+fn check_volumes(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    for (disk, why) in cluster.unmended_volumes() {
+        if let Some(record) = (cluster.catalog.named(disk)).filter(|it| it.owner.host == *host) {
+            let message = format!(
+                "{disk} does not have the attachments, standby or limits that Cinder records, and \
+                 cinder-volume keeps trying to mend that: {why}"
+            );
+            firing.about_disk(AlertKind::VolumeUnmended, record, host, message);
+        }
+    }
+}
+
 /// Checks the machines of the VMs on `host`.
 pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    check_volumes(cluster, host, firing);
     check_stopped(cluster, host, firing);
     let catalog = cluster.catalog;
     let machines = catalog.machines.concerning(host);

@@ -73,6 +73,7 @@ pub(super) fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> boo
             let is_heard = host.is_some_and(|it| cluster.libvirt(it).is_some());
             knows_hosts && (is_heard || has_led(STUCK_SECONDS + ROUND_SECONDS))
         }
+        VolumeUnmended => cluster.has_heard_cinder() || has_led(crate::nova::CINDER_UP_SECONDS),
         RolloutStuck => {
             has_led(ROUND_SECONDS)
                 && host.is_none_or(|it| !crate::rollout::is_hindered(cluster, it))

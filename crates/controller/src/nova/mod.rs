@@ -12,7 +12,9 @@
 mod fitness;
 mod machines;
 mod reports;
+mod volumes;
 
 pub(crate) use fitness::{apart, compute, hindrance, machine_needs, peers, refusal};
 pub(crate) use machines::{advance, note_attachment};
 pub(crate) use reports::{Cloud, SILENCE, lack, orders, power_off_obstacles};
+pub(crate) use volumes::CINDER_UP_SECONDS;

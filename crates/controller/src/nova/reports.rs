@@ -32,6 +32,8 @@ pub(crate) struct Cloud {
     surveyed: Option<Seconds>,
     /// For each host, when somebody began to ask whether it is safe, and when that was last asked.
     questions: HashMap<HostName, (Seconds, Seconds)>,
+    /// The reports of cinder-volume, once there has been one.
+    pub(super) volumes: Option<super::volumes::Reports>,
 }
 
 impl Fleet {

@@ -144,6 +144,13 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
             "",
             409,
         ),
+        (Role::Nova, "POST cinder/report", "{}", 403),
+        (
+            Role::Cinder,
+            "POST cinder/report",
+            r#"{"backend":"a","problems":{}}"#,
+            200,
+        ),
         (Role::Nova, "POST bridge/report", report, 403),
         (Role::Operator, "POST bridge/report", report, 403),
         (Role::Bridge, "POST bridge/report", report, 200),

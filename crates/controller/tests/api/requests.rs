@@ -15,6 +15,7 @@ async fn every_call_of_operators_refuses_an_unknown_parameter_and_an_unknown_fie
                 && !path.contains("/agents/")
                 && !path.ends_with("/location")
                 && path != "/v1/bridge/report"
+                && path != "/v1/cinder/report"
         };
         let paths = api["paths"].as_object().unwrap();
         for (pattern, calls) in paths.iter().filter(|(path, _)| is_for_operators(path)) {

@@ -135,6 +135,9 @@ pub struct DiskRecord {
     /// doubt. Any fence that only this standby has was then never confirmed, and it drops that before a failover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub overruled_standby: Option<CopyId>,
+    /// The size from before a growth, until the holder's host has said that its guest knows of that growth.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub told_size_bytes: Option<u64>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -323,6 +326,7 @@ impl DiskRecord {
             abandoned: Vec::new(),
             outdated_stops: None,
             overruled_standby: None,
+            told_size_bytes: None,
         }
     }
 

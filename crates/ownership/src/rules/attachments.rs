@@ -41,6 +41,17 @@ impl DiskRecord {
         )
     }
 
+    pub(super) fn note_told_size(
+        &mut self,
+        host: &HostName,
+        size_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let holds = self.attachments.holder().is_some_and(|it| it.host == *host);
+        require(holds, Refusal::NotAttached(host.clone()))?;
+        self.told_size_bytes = (size_bytes < self.size_bytes).then_some(size_bytes);
+        Ok(())
+    }
+
     pub(super) fn end_run(&mut self, host: &HostName, run: RunId, outdated_stops: &[u64]) {
         self.attachments.end_run(host, run);
         if (self.attachments.holder()).is_some_and(|it| it.run() == run && it.host == *host) {

@@ -161,6 +161,7 @@ impl DiskRecord {
 
             Change::Backup(change) => self.change_backups(change)?,
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
+            Change::NoteToldSize { host, size_bytes } => self.note_told_size(host, *size_bytes)?,
             Change::SetVm(vm) => {
                 self.expect_no_foreground_move()?;
                 self.vm.clone_from(vm);

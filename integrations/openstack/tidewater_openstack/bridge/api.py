@@ -64,6 +64,10 @@ class OpenStack:
         except exceptions.NotFound:
             return []
 
+    def claims(self, server: str) -> set[str]:
+        """The ids of the providers that have set anything aside for a server."""
+        return set(self._placement.get(f"allocations/{server}", microversion=PLACEMENT_VERSION).json()["allocations"])
+
     def close_only(self, closed: set[str]) -> None:
         """Disables the `closed` hosts, and enables any other that the bridge has disabled."""
         for host, service in self.services().items():

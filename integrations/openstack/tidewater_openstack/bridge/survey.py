@@ -16,6 +16,10 @@ OVERLAP = timedelta(seconds=60)
 # A deleted server may be archived, and is then missing from the changes. So all are listed again after such a gap.
 GAP_SECONDS_MAX = 600
 MOVABLE = ("ACTIVE", "PAUSED", "SHUTOFF")
+# The tasks during which the scheduler chooses a server's host.
+SCHEDULED = ("scheduling", "migrating", "resize_prep", "unshelving", "rebuilding")
+# Nova's conductor waits this long for that choice, by default. It is `long_rpc_timeout`.
+CHOICE_SECONDS_MAX = 1800
 
 
 class Survey:
@@ -26,16 +30,32 @@ class Survey:
         self._servers: dict[str, Json] = {}
         self._latest_change = ""
         self._listed_at = time.monotonic()
+        # For each disabled host, the servers for which the scheduler may have chosen it before, and has made no claim.
+        self._undecided: dict[str, set[str]] = {}
+        # Since when each server has been seen with one of those tasks.
+        self._scheduled_at: dict[str, float] = {}
 
     def take(self, closed: set[str], refusals: dict[str, dict[str, str]]) -> dict[str, Json]:
         """The report on each host."""
         # The order matters. A host that is reported as disabled can only get servers that were sent to it before.
         services, providers = self._api.services(), self._api.providers()
-        for host, provider in providers.items():
-            if services.get(host, {}).get("status") == "disabled":
-                provider["consumers"] = self._api.consumers(provider)
+        disabled = {host for host in providers if services.get(host, {}).get("status") == "disabled"}
+        if disabled - self._undecided.keys() or any(self._undecided.values()):
+            waiting = self._awaiting_hosts(providers)
+            self._undecided = {host: self._undecided.get(host, waiting) & waiting for host in disabled}
+        self._undecided = {host: self._undecided[host] for host in disabled}
+        for host in disabled:
+            providers[host]["consumers"] = [*self._api.consumers(providers[host]), *self._undecided[host]]
         self._list_servers()
         return describe(services, providers, self._servers, self._api.groups(), closed, refusals)
+
+    def _awaiting_hosts(self, providers: dict[str, Json]) -> set[str]:
+        """The servers for which the scheduler may yet claim another host than their own."""
+        self._list_servers()
+        hosts = {it["id"]: host for host, it in providers.items()}
+        recent = [key for key, at in self._scheduled_at.items() if self._listed_at - at < CHOICE_SECONDS_MAX]
+        claimed = {key: {hosts[it] for it in self._api.claims(key) & hosts.keys()} for key in recent}
+        return {key for key in recent if claimed[key] <= {self._servers[key].get(HOST)}}
 
     def _list_servers(self) -> None:
         since, servers = None, {}
@@ -46,6 +66,8 @@ class Survey:
         present = {key: it for key, it in servers.items() if it["status"] != "DELETED"}
         self._servers = {key: it for key, it in present.items() if it.get(HOST) or it.get(TASK)}
         self._listed_at = time.monotonic()
+        scheduled = [key for key, it in self._servers.items() if it.get(TASK) in SCHEDULED]
+        self._scheduled_at = {key: self._scheduled_at.get(key, self._listed_at) for key in scheduled}
 
 
 def describe(

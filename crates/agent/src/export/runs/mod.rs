@@ -10,7 +10,7 @@ mod processes;
 mod upkeep;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -82,6 +82,8 @@ struct User {
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
     connections: AtomicUsize,
+    /// The size that its guest on vhost-user is known to have, or zero.
+    told_size_bytes: AtomicU64,
     /// Whether the latest connection to end, of those that did more than look, has said goodbye.
     has_said_goodbye: AtomicBool,
 }
@@ -273,6 +275,7 @@ impl Runs {
                 outdated_stops: record.outdated_stops_of_holder().to_vec(),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
+                told_size_bytes: 0.into(),
                 has_said_goodbye: false.into(),
             });
             users.push(Arc::clone(&user));
@@ -356,6 +359,14 @@ impl Presence {
     pub(super) fn note_stop(&self, position: u64) {
         let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
         (self.host.guest_list).change(|it| it.stop(&record, user.run, user.process, position));
+    }
+
+    /// Notes that the guest in this process has been told this size.
+    pub(super) fn note_told_size(&self, size_bytes: u64) {
+        self.user
+            .told_size_bytes
+            .store(size_bytes, Ordering::SeqCst);
+        self.runs.changed.notify_one();
     }
 
     /// Whether the guest of the run before is known to have run on from `position`.

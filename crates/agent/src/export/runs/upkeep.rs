@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tidewater_ownership::{Attachment, Change, DiskRecord};
 use tidewater_version::Version;
@@ -88,6 +89,12 @@ impl Runs {
         }
         let mut users = self.users.lock();
         users.retain(|it| it.is_connected() || !list.is_fenced(it.run.attachment));
+        let holder = (users.iter()).find(|it| list.holder().map(Attachment::run) == Some(it.run));
+        let size_bytes = holder.map_or(0, |it| it.told_size_bytes.load(Ordering::SeqCst));
+        if record.told_size_bytes.is_some_and(|it| it < size_bytes) {
+            let host = here.clone();
+            return Some(Change::NoteToldSize { host, size_bytes });
+        }
         let forgotten = (users.iter()).find(|it| list.has_forgotten(it.run) && it.is_in_sight())?;
         Some(Change::Bind {
             host: here.clone(),
