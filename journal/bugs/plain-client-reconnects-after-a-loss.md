@@ -12,6 +12,9 @@ The agent drops the connection, as it promises. But that name has no write sessi
 
 ## Why it is not fixed
 
+No server can tell only the returning client. Its harmless twin is a client that was killed during the power cut and started anew, which sends the same bytes from the same address and must be served. So a fix must prevent the loss instead, which only the last option does.
+It is still to be tried. About 200 files of tests and tools name `follow/`, and those that need unflushed writes would first have to name their write session.
+
 These options were judged from the code, and none was built.
 
 | option | verdict |

@@ -13,7 +13,9 @@ A server with a volume was covered only from the moment at which its new QEMU co
 | Count a server with any task on every closed host | No host of a busy cloud would ever be safe. |
 | **Ask Placement who has a claim on each disabled host** | Chosen, and the only one built. The scheduler claims as it chooses, whatever the operation. It costs one call for each disabled host in each survey. |
 
-Only a server with a task counts, so a claim that Nova has leaked holds nothing up. The moment between the scheduler's choice and its claim is not covered.
+Only a server with a task counts, so a claim that Nova has leaked holds nothing up.
+The scheduler may also have chosen a host and not claimed it yet. So the servers that were being scheduled when the bridge first saw a host disabled count for it too, until each has a claim on another host than its own or has ended its task.
+A server that is stuck in such a task holds a drain up for at most 30 minutes from when the bridge first saw it, which is as long as Nova waits for its scheduler by default.
 The test is in `Arrivals`, where cedar is the control. It plays a live migration, and no build.
 
 ## After a failed evacuation, the server could not boot

@@ -25,3 +25,8 @@ Neither was kept. The second only puts the hang off, to a restart that nobody wo
 choose its features before it can know the hypervisor's version. Only QEMU can set the new connection up properly.
 
 So the hang stays, and it is not silent: `vm_stuck` names the guest after 15 s, while a migration can still save it.
+
+## Why that QEMU is not refused
+
+This was judged from the code, and no refusal was built. Tidewater is asked neither before a pause nor before its agent is killed, so it could only refuse the boot. That leaves NBD, but Debian 12's own libvirt cannot tell QEMU to reconnect to it, so every guest would then get errors at each restart of its agent.
+The refusal would therefore end a supported platform, or make it worse.

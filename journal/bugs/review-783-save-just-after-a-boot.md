@@ -1,6 +1,6 @@
 # Memory that was saved just after a boot was refused
 
-Date: 2027-01-09. Status: open, after a failed attempt. Found by an earlier tester, as review 783.
+Date: 2027-01-09. Status: fixed for a managed save. Found by an earlier tester, as review 783.
 
 ## How it showed
 
@@ -15,4 +15,14 @@ Only the service stamped a boot, up to a second later.
 The hook's `started` call asked a controller for the runs, and started a `virsh metadata` in the background, which was to wait inside libvirt until the start had ended.
 With that, `save_just_after_an_offline_migration_is_refused.py` passed in one of two runs. The hook cannot wait for its command, because libvirt waits for the hook, so a save can still come first.
 
-It also cost every boot another request, so it was taken out again. The memory is kept, and the operator can vouch for it.
+## Fix
+
+The `started` call only notes the runs in a file. If that hypervisor ends in a managed save without them, the hook notes which file that is, and the service has libvirt put the stamp into it. A start that comes before that is put off, and the service then makes it.
+
+## Test
+
+The story `save_just_after_an_offline_migration_is_refused.py`.
+
+## Cost and remainder
+
+Each boot makes one more request, and waits at most 2 s for it. libvirt does not tell the hook where a plain `virsh save` has put its file, so such memory from a boot's first moment still needs the operator's word.

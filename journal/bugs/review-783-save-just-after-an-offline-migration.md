@@ -1,6 +1,6 @@
 # Memory that is saved just after an offline migration is refused
 
-Date: 2027-01-06. Finding: review 783. Status: open. Found by a tester of the fixes of review 645 to 650, in session 4.
+Date: 2027-01-06. Finding: review 783. Status: fixed. Found by a tester of the fixes of review 645 to 650, in session 4.
 
 ## How it showed
 
@@ -11,10 +11,6 @@ This is the rest of [review 647](review-647-start-after-an-offline-migration.md)
 
 The hypervisor had ended before the destination's service looked at it, so the verdict did not know of the boot. The notes of how the guest found its disks still name the old host.
 
-## Why it is open
+## Fix
 
-No fix was built. The verdict cannot tell this memory from a managed save that an earlier stay has left on the destination, which must be refused. So the refusal is the safe answer.
-
-## Test
-
-The story is an expected failure.
+Memory now names its runs, and [an early save is stamped afterwards](review-783-save-just-after-a-boot.md).

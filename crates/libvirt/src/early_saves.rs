@@ -15,7 +15,7 @@ use tidewater_api::libvirt::Stamp;
 use tokio::time::{sleep, timeout};
 
 use crate::config::Host;
-use crate::handovers::{self, MANAGED_SAVE_DIRECTORY};
+use crate::handovers::MANAGED_SAVE_DIRECTORY;
 use crate::marks::{Mark, names_in, read_json, write_json};
 use crate::service::Service;
 use crate::virsh::Outcome;

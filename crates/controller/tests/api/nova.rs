@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reqwest::Method;
 use tidewater_api::libvirt::{DomainState, TaskId};
-use tidewater_api::nova::{Disabler, NovaHost, NovaOrders, NovaReport, NovaServer};
+use tidewater_api::nova::{CinderReport, Disabler, NovaHost, NovaOrders, NovaReport, NovaServer};
 use tidewater_api::*;
 use tidewater_ownership::DiskRecord;
 use tokio::task::JoinSet;
@@ -305,4 +305,23 @@ async fn a_compute_host_is_safe_only_by_a_survey_that_began_after_the_question()
         assert!(!is_safe().await);
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_volume_that_cinder_cannot_mend_has_an_alert_until_a_report_leaves_it_out() {
+    let cluster = Cluster::start(Kind::Embedded).await;
+    cluster.create("db", "ash").await;
+    for is_broken in [true, false] {
+        let report = CinderReport {
+            backend: "one".to_owned(),
+            problems: BTreeMap::from_iter(is_broken.then(|| (name("db"), "no room".to_owned()))),
+        };
+        let request = cluster.request(Method::POST, "/v1/cinder/report");
+        assert_eq!(request.json(&report).send().await.unwrap().status(), 200);
+        until(async || {
+            let alert = cluster.alert(AlertKind::VolumeUnmended).await;
+            (alert.is_some() == is_broken).then_some(())
+        })
+        .await;
+    }
 }
