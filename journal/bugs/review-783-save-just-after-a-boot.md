@@ -17,7 +17,7 @@ With that, `save_just_after_an_offline_migration_is_refused.py` passed in one of
 
 ## Fix
 
-The `started` call only notes the runs in a file. If that hypervisor ends in a managed save without them, the hook notes which file that is, and the service has libvirt put the stamp into it. A start that comes before that is put off, and the service then makes it.
+The `started` call only notes the runs in a file. If that hypervisor ends in a managed save without them, the hook notes which file that is, and the service has libvirt put the stamp into it. A start that comes before that is told to try again, and the memory is kept.
 
 ## Test
 
