@@ -86,15 +86,6 @@ This is [fixed](bugs/review-961-fenced-guest-migrates-without-from.md), by refus
 The harmless twin is the holder's own migration while a fenced process lives on, which scripts are allowed. The commands are the same in both, and on NBD so is everything that reaches an agent, since a migration's stream goes from one hypervisor to the other.
 On vhost-user the agent sees the memory, and [refuses it](bugs/review-960-fenced-memory-passes-for-the-holders.md) unless an agent of version 9 has stopped it during the upgrade, and so has left no mark. Even there the handover cannot be refused, because a paused guest shows its memory only afterwards.
 
-## Review 411
-
-The harmless twin is `virsh migrate --suspend`, which is documented and must work. A second hook logged every call at the destination under libvirt 11.3, with and without that option.
-Both got `migrate`, `prepare`, `start` and `started`, with the same arguments and environment, and the same XML apart from its ids and its stamp. All four came before the memory was sent, and none between that and libvirt's event `Resumed Migrated`.
-So a hook can neither refuse only the unsafe migration nor hold its guest. Whether the last reply will be lost is not known until after that guest runs.
-
-That leaves the service. In the attempt, `virsh suspend` was repeated at the destination from before the migration until it succeeded. libvirt holds it behind the migration, and carried it out 18 ms after the guest had resumed.
-That would shorten the second life without preventing it, and would pause every sound migration a second time, so it was not kept. Only one of the two guests can ever use the disks.
-
 ## Review 962
 
 The harmless twin is a migration whose last step came after that write. A handover is the only word that Tidewater has on when the memory was taken. On NBD the destination shows nothing of its memory, and on vhost-user the mark would have to be renewed in it after it has left, or else change with every request.
@@ -102,14 +93,6 @@ The harmless twin is a migration whose last step came after that write. A handov
 ## Review 963
 
 The harmless twin is a boot. NBD carries requests and nothing else, and a guest that has booted may make the same ones. The rules that guessed from their pattern are what [handovers](handover.md) replaced.
-
-## Review 964
-
-This is a limit only on NBD. Take one history: a script reads the run's name, the VM is paused and resumed, its guest writes, the VM is paused again, its hypervisor ends, and memory is restored under that name.
-In the harmless twin the memory was saved at the second pause, just as the manual says, so it must be restored. In the faulty history it was saved at the first.
-
-A save sends nothing to an NBD server beyond the flush of each pause, and a restore shows it nothing of the memory. So Tidewater gets the same commands and requests in both, up to and including the restored guest's first write.
-A name that counted writes would not help. The manual has it read while the guest runs, so it would be just as old in the twin. On vhost-user the agent sees the memory's rings, and [tells the two apart](bugs/copied-memory-of-a-guest-that-ran-on.md).
 
 ## Review 965
 

@@ -1,6 +1,6 @@
 # A copy of the memory of a guest that ran on was restored, and wrote
 
-Date: 2027-01-09. Found by a review of the known issues. Status: fixed on vhost-user.
+Date: 2027-01-09. Found by a review of the known issues. Status: partly fixed.
 
 ## How it showed
 
@@ -17,7 +17,10 @@ It keeps the outdated stops, and not the valid one, so that a file which a power
 
 ## Cost and remainder
 
-A record holds up to 32 more numbers, and only after `upgrade finish`. Stops that the host has forgotten in a power cut are not checked. On NBD the agent sees no stop, which stays [a limit](../limits.md#review-964).
+A record holds up to 32 more numbers, and only after `upgrade finish`. Stops that the host has forgotten in a power cut are not checked.
+`copied_memory_is_let_in.py` shows three cases that are open: a copy of a guest that has arrived paused, one made while the agent is down, and one restored after a tool has read the disk.
+
+On NBD the agent sees no stop, so with the manual's steps a sound restore sends it just what this one does. A name that counts writes and is read while the guest is paused would tell them apart. That changes every script that saves, and was not tried.
 
 ## Tests
 

@@ -38,8 +38,15 @@ The orders, the task `Settle` and a VM's entry have new fields, which are used o
 
 ## What stays open (review 411)
 
-A plain `virsh migrate` can still run the VM twice, and Tidewater cannot prevent it. Its caller chooses whether the guest arrives paused. The hook can change the domain's XML or refuse the migration, but is not
+A plain `virsh migrate` can still run the VM twice, and no hook can prevent it. Its caller chooses whether the guest arrives paused. The hook can change the domain's XML or refuse the migration, but is not
 shown that option and cannot set it. To refuse every plain migration would drop a documented feature, and holding the guest's disk requests does not stop its processors. Only one of the two guests can write.
-[The limits](../limits.md#review-411) have the attempt that failed.
+
+The harmless twin is `virsh migrate --suspend`, which is documented and must work. A second hook logged every call at the destination under libvirt 11.3, with and without that option.
+Both got `migrate`, `prepare`, `start` and `started`, with the same arguments and environment, and the same XML apart from its ids and its stamp. All four came before the memory was sent, and none between that and libvirt's event `Resumed Migrated`.
+So a hook can neither refuse only the unsafe migration nor hold its guest. Whether the last reply will be lost is not known until after that guest runs.
+
+That leaves the service. In the attempt, `virsh suspend` was repeated at the destination from before the migration until it succeeded. libvirt holds it behind the migration, and carried it out 18 ms after the guest had resumed.
+That would shorten the second life without preventing it, and would pause every sound migration a second time, so it was not kept. Only one of the two guests can ever use the disks.
+This is no proof that nothing can be done. libvirt's lock manager is asked before either side resumes, and was not tried.
 
 The scenarios aim their faults by stopping the destination's libvirtd. Once memory was tunnelled through that daemon, the ordered migrations no longer reached their last step. They now run with `--unencrypted-migration`, and check what they did before.

@@ -1,6 +1,6 @@
 # Memory that was saved just after a boot was refused
 
-Date: 2027-01-09. Status: fixed for a managed save. Found by an earlier tester, as review 783.
+Date: 2027-01-09. Status: partly fixed. Found by an earlier tester, as review 783.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The `started` call only notes the runs in a file. If that hypervisor ends in a m
 
 ## Test
 
-The story `save_just_after_an_offline_migration_is_refused.py`.
+The story `save_just_after_an_offline_migration_is_refused.py` starts the VM at once and only once, so it is still expected to fail.
 
 ## Cost and remainder
 

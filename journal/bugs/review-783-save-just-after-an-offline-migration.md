@@ -1,6 +1,6 @@
 # Memory that is saved just after an offline migration is refused
 
-Date: 2027-01-06. Finding: review 783. Status: fixed. Found by a tester of the fixes of review 645 to 650, in session 4.
+Date: 2027-01-06. Finding: review 783. Status: partly fixed. Found by a tester of the fixes of review 645 to 650, in session 4.
 
 ## How it showed
 

@@ -105,17 +105,15 @@ impl<D: Disk> Requests<D> {
             load: Load::new(Instant::now()),
             is_beginning: false,
             is_cleared: false,
-            unflushed: Unflushed::unknown().into(),
+            unflushed: Arc::default(),
             threads: 1,
         }
     }
 
-    /// Notes that the guest is being bound to a write session. One that `has_arrived` may have written elsewhere.
-    pub(crate) fn begin(&mut self, has_arrived: bool) {
+    /// Notes that the guest is being bound to a write session.
+    pub(crate) fn begin(&mut self) {
         (self.is_beginning, self.is_cleared) = (true, false);
-        if has_arrived {
-            self.unflushed.apply(Effect::Writes);
-        } else if !self.disk.has_reliance() {
+        if !self.disk.has_reliance() {
             self.unflushed.clear();
         }
     }

@@ -227,7 +227,7 @@ impl<'a, D: Disk> Session<'a, D> {
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
         }
-        self.requests.begin(setup.has_arrived());
+        self.requests.begin();
     }
 
     /// Call this as a ring starts. A guest that wakes has the driver with which it fell asleep, and that accepts the

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_device::Request;
 
-/// Counts one connection's writes, on all of its threads.
-#[derive(Debug)]
+/// Counts one connection's writes, on all of its threads. Those of an earlier connection are not known.
+#[derive(Debug, Default)]
 pub(crate) struct Unflushed {
     written: AtomicU64,
     /// What `written` was when the latest flush that has succeeded began.
@@ -23,14 +23,6 @@ pub(crate) enum Effect {
 }
 
 impl Unflushed {
-    /// The guest may have written before this connection began.
-    pub(crate) fn unknown() -> Self {
-        Self {
-            written: 1.into(),
-            flushed: 0.into(),
-        }
-    }
-
     /// Call this before `request` begins.
     pub(crate) fn effect_of(&self, request: &Request) -> Effect {
         match request {

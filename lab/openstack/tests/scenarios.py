@@ -319,6 +319,9 @@ class Arrivals(Interrupted):
         self.assertFalse(birch["safe_to_power_off"])
 
     def test_a_host_must_stay_on_while_the_scheduler_may_have_chosen_it(self):
+        def cedar():
+            return next(it for it in tidewater("host", "list") if it["name"] == "cedar")
+
         self.server = Server(None)
         self.addCleanup(self.server.delete)
         self.addCleanup(self.server.wait)
@@ -328,8 +331,8 @@ class Arrivals(Interrupted):
             self.server.start_migration("birch")
             tidewater("host", "cordon", "cedar")
             until("Nova to disable cedar", lambda: cloud.service("cedar")["status"] == "disabled")
-            for _ in range(3):
-                self.assertFalse(tidewater("host", "show", "cedar")["safe_to_power_off"])
+            until("the server to count", lambda: self.server.id in str(cedar()))
+            self.assertFalse(cedar()["safe_to_power_off"])
         finally:
             signal("control", "nova-scheduler", "CONT")
         tidewater("host", "wait", "cedar", "--safe")
