@@ -55,10 +55,6 @@ The harmless twin is a disk that nobody deleted. Both parties that knew have gon
 
 The harmless twin is a history in which the final figures had not been stored or shown yet.
 
-## Review 324
-
-The command never exited 0 or 1, so P84 allows it to take effect. The attempts at a fix are in the entries on review 324 and review 50 in [bugs/](bugs).
-
 ## Review 561
 
 Such a host says exactly what its clone would, so this is review 696 from the other side. Refusing it costs an operator's step, and accepting it could give two writers.

@@ -13,6 +13,7 @@ A creation, a retype and a copy of an image mark their volume, so that [the loop
 ## Fix
 
 Each of the three now replaces the mark with the id of the type whose settings it has applied. The loop enforces a type only while Cinder stores another one, as it does if it dies just after a retype.
+The mark goes once Cinder stores that type. At first it stayed, and counted again after a retype that Cinder makes without its driver, which `retype_to_an_equal_type_removes_a_later_standby.py` showed.
 
 ## Test
 

@@ -112,7 +112,10 @@ class Agreement:
 
     def settle(self, volume: objects.Volume, type_id: str) -> None:
         """Says that the disk has this type's settings. If Cinder stores that type, any later change is an operator's."""
-        db.volume_admin_metadata_update(connections.admin_context(), volume.id, {UNSETTLED: type_id}, False)
+        if type_id == volume.volume_type_id:
+            db.volume_admin_metadata_delete(connections.admin_context(), volume.id, UNSETTLED)
+        else:
+            db.volume_admin_metadata_update(connections.admin_context(), volume.id, {UNSETTLED: type_id}, False)
 
     def send(self, volume: objects.Volume, requests: list[Request], patience: float = PATIENCE_SECONDS) -> None:
         for method, path, body in requests:
@@ -151,6 +154,9 @@ class Agreement:
             return False
         disk, records = self._client.call("GET", f"disks/{volume.id}", patience=0), connections.records_of(volume)
         is_unsettled = is_marked(volume)
+        # Cinder changes to a type with equal settings without its driver, which would make the mark count again.
+        if UNSETTLED in volume.admin_metadata and not is_unsettled:
+            self.settle(volume, volume.volume_type_id)
         strays, settings = detaching(disk, records), settings_of(volume.volume_type_id)
         # Otherwise a standby or a limit that the type does not ask for is an operator's, and stays.
         is_short = settings.standby == "sync" or not disk.get("standby")
