@@ -1,8 +1,8 @@
 """`init` puts the disks on a drive whose volatile cache another program shares. It must refuse before it changes anything, unless it is told to accept that.
 The machine is a mount namespace, in which `systemctl` does nothing."""
-import os, sys
+import os, sys  # noqa: I001
 if not os.environ.get('PRIVATE'): os.execvpe('unshare', ['unshare', '-m', '-n', '--propagation', 'private', sys.executable, *sys.argv], dict(os.environ, PRIVATE='1'))
-from operator_rig import *
+from operator_rig import *  # noqa: I001
 del ENV['TIDEWATER_INSECURE'], ENV['TIDEWATER_CONTROLLER']; ENV['PATH'] = f'{ROOT}/bin:{ENV["PATH"]}:/usr/sbin:/sbin'
 def sh(line): return sp.run(line, shell=True, env=ENV, check=True, stdout=sp.PIPE, text=True).stdout
 sh(f'''set -e; ip link set lo up; mkdir {ROOT}/bin {ROOT}/etc {ROOT}/work; ln -s /bin/true {ROOT}/bin/systemctl
