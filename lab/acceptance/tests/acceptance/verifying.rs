@@ -29,29 +29,26 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
 /// Returns the first block of `data` with its first bit flipped, and with other changes that give it its old checksum.
 /// Only a comparison finds that, as it must find damage that is older than the checksums.
 pub(crate) fn with_hidden_flip(data: &[u8]) -> Vec<u8> {
-    let hash = |place: usize, sector: &[u8]| {
-        twox_hash::XxHash3_64::oneshot_with_seed(place as u64, sector) >> 32
+    let hash = |place: usize, block: &[u8]| {
+        twox_hash::XxHash3_64::oneshot_with_seed(place as u64, &block[512 * place..][..512]) >> 32
     };
-    let changed = |place: usize, number: u32| {
-        let mut sector = data[512 * place..][..512].to_vec();
-        let old = hash(place, &sector);
-        sector[0] ^= 1;
-        sector[1..5].copy_from_slice(&number.to_le_bytes());
-        (old ^ hash(place, &sector), sector)
+    let (mut block, old) = (data[..4096].to_vec(), [hash(0, data), hash(1, data)]);
+    let mut change = |place: usize, number: u32| {
+        block[512 * place] = data[512 * place] ^ 1;
+        block[512 * place + 1..][..4].copy_from_slice(&number.to_le_bytes());
+        usize::try_from(old[place] ^ hash(place, &block)).expect("it has 32 bits")
     };
     // The changes of two sectors cancel out after about 2^16 tries of each.
-    let mut firsts = std::collections::HashMap::new();
-    let pair = (0..u32::MAX).find_map(|number| {
-        firsts.insert(changed(0, number).0, number);
-        Some((*firsts.get(&changed(1, number).0)?, number))
-    });
-    let (first, second) = pair.expect("some pair cancels out");
-    [
-        &changed(0, first).1,
-        &changed(1, second).1,
-        &data[1024..4096],
-    ]
-    .concat()
+    let mut firsts = vec![(usize::MAX, 0); 1 << 16];
+    for number in 0..u32::MAX {
+        let (first, second) = (change(0, number), change(1, number));
+        firsts[first & 0xffff] = (first, number);
+        if firsts[second & 0xffff].0 == second {
+            change(0, firsts[second & 0xffff].1);
+            break;
+        }
+    }
+    block
 }
 
 /// Changes some zeroes of the image on `host` that no guest writes, and returns the image.
