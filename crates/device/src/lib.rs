@@ -247,3 +247,9 @@ impl From<std::io::Error> for Error {
         }
     }
 }
+
+/// Returns the 64-bit XXH3 hash of some of a disk's data.
+#[inline(never)]
+pub fn xxh3(seed: u64, data: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, data)
+}

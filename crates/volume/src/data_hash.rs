@@ -1,6 +1,6 @@
 //! The hash that tells one version of a guest's data from another.
 
-use twox_hash::XxHash3_64;
+use tidewater_device::xxh3;
 
 /// Returns the hash of `data`.
 ///
@@ -10,5 +10,5 @@ use twox_hash::XxHash3_64;
     reason = "any half of the hash will do"
 )]
 pub(crate) fn data_hash(data: &[u8]) -> u32 {
-    XxHash3_64::oneshot(data) as u32
+    xxh3(0, data) as u32
 }

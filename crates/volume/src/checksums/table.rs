@@ -14,8 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
-use tidewater_device::Buffer;
-use twox_hash::XxHash3_64;
+use tidewater_device::{Buffer, xxh3};
 
 use crate::storage::{File, Operation, is_media_error};
 use crate::units::{BLOCK_BYTES, in_memory};
@@ -36,7 +35,7 @@ pub(super) type Page = Arc<[u32]>;
 /// A CRC would not do. Guests' file systems end blocks with their own CRC, and all such blocks then have the same one.
 fn hash(block: &[u8]) -> u32 {
     let sectors = (0..).zip(block.chunks(SECTOR));
-    let hashes = sectors.map(|(place, sector)| XxHash3_64::oneshot_with_seed(place, sector));
+    let hashes = sectors.map(|(place, sector)| xxh3(place, sector));
     (hashes.fold(0, |all, hash| all ^ hash) >> 32) as u32
 }
 

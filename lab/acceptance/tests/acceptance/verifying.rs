@@ -30,7 +30,7 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
 /// Only a comparison finds that, as it must find damage that is older than the checksums.
 pub(crate) fn with_hidden_flip(data: &[u8]) -> Vec<u8> {
     let hash = |place: usize, block: &[u8]| {
-        twox_hash::XxHash3_64::oneshot_with_seed(place as u64, &block[512 * place..][..512]) >> 32
+        tidewater_device::xxh3(place as u64, &block[512 * place..][..512]) >> 32
     };
     let (mut block, old) = (data[..4096].to_vec(), [hash(0, data), hash(1, data)]);
     let mut change = |place: usize, number: u32| {
