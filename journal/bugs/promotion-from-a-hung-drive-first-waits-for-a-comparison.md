@@ -12,7 +12,7 @@ A promotion beside an owner that seems sound now compares first, and a hang is r
 
 ## Fix
 
-None has been tried. With checksums the comparison could go.
+None has been tried. Checksums do not replace the comparison, which also covers clusters whose upgrade is not finished, and damage that is older than its checksum.
 
 ## Test
 
