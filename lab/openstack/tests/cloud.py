@@ -15,6 +15,7 @@ from catalog import administrator
 HOSTS = ["ash", "birch", "cedar"]
 # This is no speed target. It must outlast OpenStack's own timeouts on a busy machine.
 TIMEOUT_SECONDS = 240
+ACCESS = ["--tls", "/shared/tls/operator-control", "--controller", "control:7400,control:7410"]
 SESSION = administrator()
 
 Report = namedtuple("Report", "boot sectors found synced")
@@ -42,8 +43,7 @@ def on(host, script):
 
 
 def tidewater(*words):
-    access = ["--tls", "/shared/tls/operator-control", "--controller", "control:7400,control:7410"]
-    return json.loads(run("tidewater", *words, "--json", *access))
+    return json.loads(run("tidewater", *words, "--json", *ACCESS))
 
 
 def until(what, probe):

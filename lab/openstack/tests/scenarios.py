@@ -319,9 +319,6 @@ class Arrivals(Interrupted):
         self.assertFalse(birch["safe_to_power_off"])
 
     def test_a_host_must_stay_on_while_the_scheduler_may_have_chosen_it(self):
-        def cedar():
-            return next(it for it in tidewater("host", "list") if it["name"] == "cedar")
-
         self.server = Server(None)
         self.addCleanup(self.server.delete)
         self.addCleanup(self.server.wait)
@@ -331,8 +328,11 @@ class Arrivals(Interrupted):
             self.server.start_migration("birch")
             tidewater("host", "cordon", "cedar")
             until("Nova to disable cedar", lambda: cloud.service("cedar")["status"] == "disabled")
-            until("the server to count", lambda: self.server.id in str(cedar()))
-            self.assertFalse(cedar()["safe_to_power_off"])
+            command = ["timeout", str(cloud.TIMEOUT_SECONDS), "tidewater", "host", "wait", "cedar", "--safe", *cloud.ACCESS]
+            with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+                is_awaited = any(self.server.id in reason for reason in waiting.stderr)
+                waiting.terminate()
+            self.assertTrue(is_awaited)
         finally:
             signal("control", "nova-scheduler", "CONT")
         tidewater("host", "wait", "cedar", "--safe")
