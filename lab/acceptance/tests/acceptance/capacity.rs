@@ -82,9 +82,12 @@ fn ensure_no_space(result: Result<()>) -> Result<()> {
 fn find_difference(cluster: &Cluster) -> Result<()> {
     (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
     let standby = fs::File::options()
+        .read(true)
         .write(true)
         .open(cluster.image("db", "cedar")?)?;
-    standby.write_all_at(&[9; 4096], 30 * MIB)?;
+    let mut block = [0; 4096];
+    standby.read_exact_at(&mut block, 30 * MIB)?;
+    standby.write_all_at(&crate::verifying::with_hidden_flip(&block), 30 * MIB)?;
     standby.sync_all()?;
     cluster.refusal("disk verify db").map(drop)
 }

@@ -247,9 +247,18 @@ fn verify_finds_a_copy_that_has_rotted() -> Result<()> {
         cluster.cli().disk_verify("db")?;
 
         let incoming = File::options()
+            .read(true)
             .write(true)
             .open(cluster.image("db", "birch")?)?;
+        let (mut sound, mut found) = ([0; 4096], [0; 4096]);
+        incoming.read_exact_at(&mut sound, GIB - 4096)?;
         incoming.write_all_at(b"rot", GIB - 100)?;
+        incoming.sync_all()?;
+        cluster.cli().disk_verify("db")?;
+        incoming.read_exact_at(&mut found, GIB - 4096)?;
+        ensure!(found == sound, "a rotten copy was called equal");
+
+        incoming.write_all_at(&crate::verifying::with_hidden_flip(&sound), GIB - 4096)?;
         incoming.sync_all()?;
         ensure!(cluster.refusal("disk verify db")?.contains("differ"));
         Ok(())
