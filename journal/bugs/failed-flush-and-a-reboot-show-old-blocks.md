@@ -12,3 +12,5 @@ Date: 2027-01-09. Found by: the fixing of [the same leak without a reboot](faile
 It now writes to each region beforehand, and also checks that this flushed write survives. Without the fix it then found 16,384 wrong sectors, and 32,768 on a thick disk.
 
 **Cost.** A flush that covers a write to a hole takes a second sync. So does a write to a block that has been trimmed since its neighbours were marked, and each write to a shared block.
+
+**What it broke.** The map's sync came between the freeing of a bad block and its replacement, so ext4 gave the same block out for ever. `Image::relocate` now allocates first. `write_to_a_bad_sector_keeps_a_disk_down.py` showed that.

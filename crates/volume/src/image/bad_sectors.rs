@@ -133,6 +133,8 @@ impl Image {
         let write = WriteOp::Data { offset, data };
         let replace = || {
             (self.reserve).spend(0, || self.punch(offset..offset + BLOCK_BYTES))?;
+            // The write may first sync the map of holes, and reports any error that matters.
+            drop(self.file.allocate(offset..offset + BLOCK_BYTES));
             self.apply_from_reserve(&write)
         };
         // ext4 gives the same block out again if its journal commits between the two.
