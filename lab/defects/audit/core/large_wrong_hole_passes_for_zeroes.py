@@ -8,6 +8,7 @@ import re
 
 from checksum_rig import *
 
+
 def read(h):
     try: return h.pread(4096, AT)
     except nbd.Error: return None
