@@ -37,7 +37,7 @@ fn every_host_patches_and_reboots_itself_from_one_order_while_the_vms_keep_runni
         site.on_every_host(r#"[ "$(cat /root/patches)" = patched ]"#)?;
 
         // This command returns before its reboot has begun.
-        let again = ". /etc/profile; tidewater rollout start --no-reboot --host cedar --max-out 1 --keep-standbys --return \
+        let again = ". /etc/profile; tidewater rollout start --host cedar --max-out 1 --keep-standbys --return \
             --expect-reboot --exec 'ssh $TIDEWATER_HOST systemd-run sh -c \\\"sleep 2\\; reboot\\\"'";
         let workstation = site.boot_workstation()?;
         workstation
