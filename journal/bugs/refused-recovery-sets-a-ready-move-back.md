@@ -1,6 +1,6 @@
 # A recovery that is refused for lack of room sets a ready move back
 
-Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: fixed.
+Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: open.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The copy must stop being filled before it is read, and only its host then finds 
 
 ## Fix
 
-The controller checks the room, the name and the host before it retires the copy. It goes by what the image takes, so zeroes that a guest has written count as data.
-Only the host can tell what a thick disk needs. If a recovery still fails after the copy was retired, the error says that the copy is kept now.
+The controller checks the name and the host before it retires the copy, and a later error says that the copy is kept now.
+Checking the room there too was tried, and [refused recoveries that fit](recovery-that-fits-is-refused-for-its-zeroes.md). Only a host that has read the image knows what it needs.
 
 ## Test
 

@@ -71,7 +71,11 @@ async fn peers(
             (None, Some(disk)) => {
                 let owns = cluster.catalog.named(disk).is_some_and(|it| {
                     let promotion = it.moving.as_ref().filter(|job| job.may_fail_over);
-                    it.owner.host == caller || promotion.is_some_and(|job| job.to.host == caller)
+                    // A guest that its owner cannot serve has nothing to lose, and must not hold the standby up.
+                    let may_serve = crate::disks::flaws(cluster, it, &it.owner)
+                        .all(|it| it == crate::disks::Flaw::Down);
+                    it.owner.host == caller
+                        || promotion.is_some_and(|job| job.to.host == caller && may_serve)
                 });
                 Vec::from_iter(cluster.fleet.hosts_with_guests(disk).filter(|_| owns))
             }

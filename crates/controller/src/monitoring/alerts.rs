@@ -393,6 +393,8 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
         .partition(|record| standbys::check_failover(cluster, record).is_ok());
     let (forgotten, others): (Vec<_>, Vec<_>) = (others.into_iter())
         .partition(|record| disks::forgotten_standby(cluster, record, None).is_some());
+    let (protected, forgotten): (Vec<_>, Vec<_>) = (forgotten.into_iter())
+        .partition(|record| standbys::vm_recovery_command(cluster, record).is_some());
     let groups = [
         (
             promotable,
@@ -400,6 +402,11 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
                 "`tidewater failover --host {host}` or `tidewater standby promote DISK` brings \
                  these of its disks back"
             ),
+        ),
+        (
+            protected,
+            "These of its disks have a common point that the registry has forgotten, from which \
+             `tidewater vm recover VM --as NEW` makes new disks",
         ),
         (
             forgotten,

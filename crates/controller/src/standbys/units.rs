@@ -112,15 +112,15 @@ fn reports_common_point(cluster: &Cluster, standby: &CopyLocation) -> Option<boo
 }
 
 /// The copies that have a part in a common point of which the record knows nothing, because the registry has gone back
-/// to before the VM's protection.
+/// to before the VM's protection, or to before its standbys moved.
 pub(crate) fn forgotten_holders<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
 ) -> impl Iterator<Item = &'a CopyLocation> {
-    let may_have_forgotten = record.provisional.is_some() && !record.needs_common_point();
     roll_call::reported_copies(cluster, record.id)
         .filter(move |(at, copy)| {
-            may_have_forgotten
+            record.provisional.is_some()
+                && (!record.needs_common_point() || record.role(at.copy).is_none())
                 && copy.common_point_taken_at.is_some()
                 && record.role(at.copy) != Some(Role::Discarded)
                 && roll_call::is_genuine(cluster, record, at)

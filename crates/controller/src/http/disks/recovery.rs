@@ -18,7 +18,7 @@ use crate::disks::{Condition, Remnant};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::{RegistryUpdate, Versioned};
-use crate::{capacity, checks, clock, disks, standbys};
+use crate::{checks, clock, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -277,14 +277,10 @@ fn stop_filling(
     if !is_being_filled(&source) || cluster.catalog.named(&request.new_name).is_some() {
         return Ok(cluster.new_update());
     }
-    // Retiring the copy cannot be undone, so whatever would refuse the recovery comes first.
+    // Retiring the copy cannot be undone, so the controller's own checks come first.
     let (name, at) = (&request.new_name, source.location);
     let (origin, owner) = (Origin::Recovery { from: at.copy }, new_copy_on(&at.host));
     disks::new_record(cluster, name.clone(), old.size_bytes, origin, owner, None)?;
-    // What a thick image takes says nothing about its data.
-    if !old.provisioning.is_thick() {
-        capacity::expect_room(cluster, &at.host, name, &[cluster.allocated_bytes(at)])?;
-    }
     disks::revise(
         cluster,
         old,

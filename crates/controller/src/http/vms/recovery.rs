@@ -191,7 +191,11 @@ fn promoted_point<'a>(
 fn forgotten_point<'a>(cluster: &'a Cluster, vm: &'a str) -> Option<(&'a HostName, Vec<CopyId>)> {
     let disks = || cluster.catalog.of_vm(vm);
     let forgotten = disks().flat_map(|it| standbys::forgotten_holders(cluster, it));
-    let host = &forgotten.max_by_key(|at| pinned_at(cluster, at))?.host;
+    let newest = forgotten.max_by_key(|at| pinned_at(cluster, at))?;
+    let mut known = disks().flat_map(|it| it.standby_locations());
+    let host = known
+        .all(|at| pinned_at(cluster, at) <= pinned_at(cluster, newest))
+        .then_some(&newest.host)?;
     let holders = disks().filter_map(|it| holder(cluster, it, host));
     let pinned = holders.filter(|at| pinned_at(cluster, at).is_some());
     let copies = Vec::from_iter(pinned.map(|at| at.copy));
