@@ -12,7 +12,8 @@ A guest's host could not reach the standby's, and the leader did not hear the li
 
 ## Fix
 
-Before it fences an owner that it still hears, the standby asks the guests' hosts itself. It waits while the leader does not name them, or while one that is up does not confirm that it reaches the standby.
+Before it fences an owner that it still hears, the standby asks the guests' hosts itself. It waits while one that is up does not confirm that it reaches the standby.
+A leader that does not name those hosts in 0.5 s is done without, so a guest can still be stranded then. Waiting for it was tried, and kept disks on hung owners.
 A word from the owner would not do, because an owner that is cut off never learns of the promotion.
 
 A silent owner is fenced as quickly as before. One that is heard costs a probe, or 4 s more if it has a guest and takes no connection.

@@ -103,19 +103,13 @@ pub(crate) async fn may_strand_guest(context: &Context, record: &DiskRecord) -> 
     let Some(job) = &record.moving else {
         return false;
     };
-    let Ok(mut hosts) = context
-        .client
-        .guests_hosts(context.name(), &record.name)
-        .await
-    else {
-        return true;
-    };
+    let mut hosts = BTreeSet::from_iter(reported_guests_hosts(context, record).await);
     hosts.remove(context.name());
     let ask = async |host: HostName| {
         let answer = reaches(context, record, job, &host, ANSWER_TIMEOUT).await;
         answer.unwrap_or(host == record.owner.host)
     };
-    let answers = Vec::from_iter(hosts.into_keys().map(ask));
+    let answers = Vec::from_iter(hosts.into_iter().map(ask));
     join_all(answers).await.contains(&false)
 }
 
