@@ -261,9 +261,6 @@ pub enum Change {
         host: HostName,
         /// The run that has ended.
         run: RunId,
-        /// Where its guest's rings stood at the stops after which it has run on.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        outdated_stops: Vec<u64>,
     },
 
     // The changes of a disk's provisioning.
@@ -285,6 +282,15 @@ pub enum Change {
         host: HostName,
         /// The size that its guest has been told.
         size_bytes: u64,
+    },
+    /// Like [`Change::EndRun`], for a run whose memory may have been copied.
+    EndRunAfterStops {
+        /// The run's host.
+        host: HostName,
+        /// The run that has ended.
+        run: RunId,
+        /// Where its guest's rings stood at the stops after which it has run on.
+        outdated_stops: Vec<u64>,
     },
 }
 
@@ -310,6 +316,7 @@ impl Change {
         match self {
             Self::Bind { host, .. }
             | Self::EndRun { host, .. }
+            | Self::EndRunAfterStops { host, .. }
             | Self::NoteToldSize { host, .. } => Some(host),
             _ => None,
         }

@@ -41,11 +41,7 @@ fn bind(name: &str, run: RunId, pid: u32) -> Change {
 
 fn end(name: &str, run: RunId) -> Change {
     let host = host(name);
-    Change::EndRun {
-        host,
-        run,
-        outdated_stops: Vec::new(),
-    }
+    Change::EndRun { host, run }
 }
 
 fn hand_over(from: RunId, to: u32) -> Change {

@@ -236,7 +236,7 @@ fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_pla
     }
     assert!(host.record.outdated_stops_of_holder().is_empty());
     let outdated_stops = host.guests.outdated_stops(&host.record, run);
-    host.apply(&Change::EndRun {
+    host.apply(&Change::EndRunAfterStops {
         host: ash(),
         run,
         outdated_stops,

@@ -107,6 +107,8 @@ fn boot(
         });
         disk.heal();
         match result {
+            // A flush that has failed for another file fails the image too, and an agent then opens it again.
+            Ok(volume) if is_armed && volume.image().check_readable().is_err() => {}
             Ok(volume) if !disk.is_down() => return (Arc::new(volume), reserve, losses),
             Err(error) => assert!(is_armed, "a copy starts on a sound disk: {error}"),
             Ok(_) => {}

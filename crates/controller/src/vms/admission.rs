@@ -186,7 +186,6 @@ fn changes_for_boot(
     changes.extend(remote.map(|holder| Change::EndRun {
         host: holder.host.clone(),
         run: holder.run(),
-        outdated_stops: Vec::new(),
     }));
     changes.push(Change::Attach(host.clone(), AttachMode::Force));
     changes

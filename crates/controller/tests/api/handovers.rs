@@ -135,7 +135,7 @@ async fn end_run(cluster: &Cluster, host: &str, attachment: u32) {
             cluster,
             host,
             "db",
-            Change::EndRun {
+            Change::EndRunAfterStops {
                 host: named,
                 run,
                 outdated_stops: Vec::new()

@@ -183,7 +183,8 @@ impl DiskRecord {
             Change::Bind { host, run, process } => {
                 self.change_attachments(|list| list.bind(host, *run, *process))?;
             }
-            Change::EndRun {
+            Change::EndRun { host, run } => self.end_run(host, *run, &[]),
+            Change::EndRunAfterStops {
                 host,
                 run,
                 outdated_stops,

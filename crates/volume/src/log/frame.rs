@@ -62,15 +62,15 @@ fn data_bytes(record: &Record) -> usize {
 /// Returns the length of the frame of `record`.
 pub(crate) fn frame_bytes(record: &Record) -> u64 {
     let size = postcard::ser_flavors::Size::default();
-    let header_bytes: usize =
-        postcard::serialize_with_flavor(&record.header, size).expect("counting cannot fail");
+    let header_bytes: usize = postcard::serialize_with_flavor(&record.header.stored(), size)
+        .expect("counting cannot fail");
     let head_bytes = (FIXED_BYTES + header_bytes).next_multiple_of(BLOCK);
     (2 * head_bytes + body_bytes(data_bytes(record))) as u64
 }
 
 /// Returns the parts of the frame of `record`, and the checksum of its head.
 pub(crate) fn encode(record: &Record, link: Link) -> io::Result<(Vec<Bytes>, u32)> {
-    let header = postcard::to_stdvec(&record.header).map_err(VolumeError::Encoding)?;
+    let header = postcard::to_stdvec(&record.header.stored()).map_err(VolumeError::Encoding)?;
     let mut head = zeroes((FIXED_BYTES + header.len()).next_multiple_of(BLOCK));
     let mut rest = &mut head[4..];
     rest.put_u64_le(link.salt);

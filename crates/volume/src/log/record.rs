@@ -18,8 +18,9 @@ pub struct RecordHeader {
     pub note: Vec<u8>,
     writes: Vec<WriteHeader>,
     /// The two halves of the [`checksums`] of all the writes, in order.
-    crcs: Vec<u32>,
-    /// It comes last, where protocol version 10 ignores it. That version's own records end without it.
+    checksums: Vec<u32>,
+    /// It is encoded after the header, where protocol version 10 ignores it. That version's own records end without it.
+    #[serde(skip)]
     hashes: Vec<u32>,
 }
 
@@ -76,13 +77,21 @@ pub(crate) fn checksums(write: &WriteOp) -> Vec<DataSum> {
 impl RecordHeader {
     /// Decodes a header of this version or of the last.
     pub(super) fn decode(encoded: &[u8]) -> Option<Self> {
-        // The extra byte is an empty list of hashes, if there is no other.
-        postcard::from_bytes(&[encoded, &[0]].concat()).ok()
+        let (mut header, rest) = postcard::take_from_bytes::<Self>(encoded).ok()?;
+        if !rest.is_empty() {
+            header.hashes = postcard::from_bytes(rest).ok()?;
+        }
+        Some(header)
+    }
+
+    /// Returns what must be encoded for [`Self::decode`].
+    pub(super) fn stored(&self) -> (&Self, &[u32]) {
+        (self, &self.hashes)
     }
 
     fn checksums(&self) -> impl Iterator<Item = DataSum> {
         let mut hashes = self.hashes.iter().copied();
-        self.crcs.iter().map(move |&crc| DataSum {
+        self.checksums.iter().map(move |&crc| DataSum {
             crc,
             hash: hashes.next(),
         })
@@ -167,7 +176,7 @@ impl Record {
             sequence,
             note: Vec::new(),
             writes: writes.iter().map(header_of).collect(),
-            crcs: checksums.iter().map(|it| it.crc).collect(),
+            checksums: checksums.iter().map(|it| it.crc).collect(),
             hashes: checksums.iter().map_while(|it| it.hash).collect(),
         };
         let data = Some(writes.iter().filter_map(WriteOp::data).cloned().collect());
@@ -234,7 +243,7 @@ mod tests {
     #[test]
     fn this_version_and_the_last_read_each_others_headers() {
         let (data, record) = self_checking(1);
-        let encoded = postcard::to_stdvec(&record.header).unwrap();
+        let encoded = postcard::to_stdvec(&record.header.stored()).unwrap();
         assert_eq!(RecordHeader::decode(&encoded), Some(record.header));
         let old: (Sequence, Vec<u8>, Vec<WriteHeader>, Vec<u32>) =
             postcard::from_bytes(&encoded).unwrap();
@@ -254,7 +263,7 @@ mod tests {
         ];
         let record = Record::new(Sequence(1), &writes);
         let blocks = [&data[..512], &data[512..4608], &data[4608..]];
-        assert_eq!(record.header.crcs, blocks.map(crc));
+        assert_eq!(record.header.checksums, blocks.map(crc));
 
         let joined = |payload: Vec<u8>| Record::from_parts(record.header.clone(), payload.into());
         assert_eq!(joined(data.to_vec()).unwrap().writes().unwrap(), writes);

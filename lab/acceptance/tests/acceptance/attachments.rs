@@ -321,7 +321,8 @@ fn a_restored_registry_learns_a_fence_that_only_the_next_owner_has_stored() -> R
 
 /// A standby that reaches its owner but no controller stays in sync, and is not replaced for its fence.
 #[test]
-fn a_restored_registry_learns_a_fence_from_a_standby_that_is_promoted_later() -> Result<()> {
+fn a_standby_that_is_promoted_after_a_restore_drops_a_fence_that_was_never_confirmed() -> Result<()>
+{
     if !have_root() {
         return Ok(());
     }
@@ -361,11 +362,16 @@ fn a_restored_registry_learns_a_fence_from_a_standby_that_is_promoted_later() ->
         })?;
         wait_for("the record to list the attachment", TIMEOUT, || {
             let disk = cluster.operate("disk show db")?;
-            let is_learnt = disk["owner"] == "birch" && disk["attached"] == json!(["birch"]);
-            ensure!(is_learnt, "{disk}");
+            let agrees = disk["owner"] == "birch" && disk["attached"] == json!(["cedar"]);
+            ensure!(agrees, "{disk}");
             Ok(())
         })?;
-        Connection::open(&attach(cluster, "--host birch")?)?.write(0, &NEW)
+        let guest = Connection::open(&attach(cluster, "--host cedar")?)?;
+        guest.write(0, &OLD)?;
+        ensure!(attach(cluster, "--host birch").is_err());
+        Connection::open(&attach(cluster, "--host birch --force")?)?.write(0, &NEW)?;
+        ensure!(guest.write(0, &OLD).is_err());
+        Ok(())
     })
 }
 

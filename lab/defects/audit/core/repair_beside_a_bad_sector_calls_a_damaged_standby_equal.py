@@ -5,10 +5,13 @@ The advised repair then writes it over the former owner's, and no alert is left.
     control   the bad sector is outside that range"""
 from damage_rig import *
 
+sys.path.append('lab/defects')
+from hidden_damage import damage_unnoticed
+
 hosts('ash birch', drives='ash')
 data = make('db')
-for at in range(MIB, 2 * MIB, 4096):
-    damage('db', 'birch', at)
+for at in range(MIB, MIB + 32 * 4096, 4096):
+    damage_unnoticed(path('db', 'birch'), at)
 do('disk verify db')
 await_('the alert', lambda: 'copy_differs' in alerts())
 BAD = (4 * MIB if IS_CONTROL else MIB) + 65536

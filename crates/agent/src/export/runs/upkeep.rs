@@ -81,10 +81,14 @@ impl Runs {
             if *host.context.cluster_version.borrow() < Some(Version::GUEST_LISTS) {
                 outdated_stops.clear();
             }
-            return Some(Change::EndRun {
-                host: here.clone(),
-                run,
-                outdated_stops,
+            let host = here.clone();
+            return Some(match outdated_stops.is_empty() {
+                true => Change::EndRun { host, run },
+                false => Change::EndRunAfterStops {
+                    host,
+                    run,
+                    outdated_stops,
+                },
             });
         }
         let mut users = self.users.lock();

@@ -481,11 +481,7 @@ impl World {
             }
             Step::EndRun(run) => {
                 let host = self.host(run.attachment)?;
-                self.apply(&Change::EndRun {
-                    host,
-                    run,
-                    outdated_stops: Vec::new(),
-                })?;
+                self.apply(&Change::EndRun { host, run })?;
             }
             Step::HandOver(from, to) => {
                 let from = Some(from);
