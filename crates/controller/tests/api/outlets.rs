@@ -399,7 +399,7 @@ async fn every_kind_of_alert_is_in_every_outlet_and_keeps_its_time_under_the_nex
         spoil_rollouts(&cluster).await;
     })
     .await;
-    let report = reqwest::Client::new()
+    let report = wire::http_client(&cluster.security)
         .post(format!("http://{}/v1/cinder/report", cluster.addresses[0]))
         .json(&json!({"backend": "a", "problems": {"stuck": "it is refused"}}));
     report.send().await.unwrap().error_for_status().unwrap();

@@ -21,7 +21,7 @@ pub struct RecordHeader {
     checksums: Vec<u32>,
     /// It is encoded after the header, where protocol version 10 ignores it. That version's own records end without it.
     #[serde(skip)]
-    hashes: Vec<u32>,
+    pub(crate) hashes: Vec<u32>,
 }
 
 /// The checksum of the data that a write puts into one block.

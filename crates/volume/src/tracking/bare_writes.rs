@@ -36,7 +36,9 @@ pub(super) fn store(
     if headers.is_empty() || state.cache != Cache::Lost {
         return Ok(());
     }
-    let value = postcard::to_stdvec(&(state.epochs.won, headers)).map_err(VolumeError::Encoding)?;
+    let hashes = Vec::from_iter(headers.iter().map(|it| &it.hashes));
+    let value = postcard::to_stdvec(&(state.epochs.won, &headers, hashes))
+        .map_err(VolumeError::Encoding)?;
     let stored = directory.create(Path::new(FILE)).and_then(|file| {
         file.write_at(&[&crc(&value).to_le_bytes(), &value], 0)?;
         file.sync()?;
@@ -60,10 +62,14 @@ pub(crate) fn load(directory: &dyn Directory, won: Epoch) -> io::Result<Vec<Reco
     }
     let value =
         (stored.split_first_chunk()).filter(|(sum, value)| u32::from_le_bytes(**sum) == crc(value));
-    Ok(
-        match value.and_then(|(_, value)| postcard::from_bytes::<(Epoch, _)>(value).ok()) {
-            Some((epoch, headers)) if epoch == won => headers,
-            _ => Vec::new(),
-        },
-    )
+    let decode = postcard::take_from_bytes::<(Epoch, Vec<RecordHeader>)>;
+    let decoded = value.and_then(|(_, value)| decode(value).ok());
+    let Some(((_, mut headers), rest)) = decoded.filter(|((epoch, _), _)| *epoch == won) else {
+        return Ok(Vec::new());
+    };
+    let hashes: Vec<Vec<u32>> = postcard::from_bytes(rest).unwrap_or_default();
+    for (header, hashes) in headers.iter_mut().zip(hashes) {
+        header.hashes = hashes;
+    }
+    Ok(headers)
 }
