@@ -42,7 +42,7 @@ That need first doubled with each relapse, up to 16 minutes, which broke the pro
 The price is that a standby which limps only while it is waited for slows its guest for 6 s in every 26.
 At first every standby needed 15 s. But one that has restarted takes no stream until a controller answers, and that left three runs of torture, at a load of 450, late by 0.5 to 4 s. A slow drive shows in every look, so 10 s is enough for that.
 Two looks in three miss a loss of 5%, and by that arithmetic such a standby would slip back in every few minutes with 10 s.
-Behind a guest that saturates it there is no evidence either way, and it gets another chance after 75 s.
+Behind a guest that saturates it, [its drive is tried](bugs/repaired-standby-stays-out-behind-a-busy-guest.md). If that is slow too, there is no evidence either way, and it gets another chance after five times as long.
 
 The first version judged heartbeats by the rule for leaving, and was wrong both ways. One stall in ten seconds kept a sound drive out for ever. And a heartbeat follows 200 ms of the guest's writes, which excused every lost packet.
 

@@ -29,7 +29,7 @@ const LAPSES_MAX: usize = 3;
 const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(20);
 /// What a look costs that finds the standby's drive still slow, or its path still losing packets.
 const DEBIT: Duration = Duration::from_secs(10);
-/// A saturated standby can show nothing either way, and earns its credit this many times more slowly.
+/// A saturated standby whose drive is slow too can show nothing either way, and earns its credit this many times more slowly.
 const SATURATED_DIVISOR: u32 = 5;
 /// Of two answers that were asked for together, one that comes this much later has waited for a lost packet.
 const RESENT_AFTER: Duration = Duration::from_millis(150);
@@ -47,7 +47,7 @@ pub(super) struct Look {
     pub answers: Option<(Duration, Duration)>,
     /// Whether waiting guests have had to give the standby up, although it was connected and the owner's drive was sound.
     pub has_lapsed: bool,
-    /// How long an answer has taken that also needs a durable write on the standby's drive. It is asked for after a lapse.
+    /// How long an answer has taken that also needs a durable write on the standby's drive. [`Judge::needs_drive_answer`] says when it is asked for.
     pub drive_answer: Option<Duration>,
 }
 
@@ -100,6 +100,8 @@ pub(super) struct Judge {
     lapses: Vec<Instant>,
     /// Whether it has had one since the trouble began.
     has_lapsed: bool,
+    /// Whether it was saturated at the last look.
+    was_saturated: bool,
     /// The slowest that the owner's drive has lately been.
     own_drive: Duration,
     /// The fastest answer since the trouble began.
@@ -116,9 +118,14 @@ impl Judge {
         !self.is_limping() && self.held.is_zero()
     }
 
-    /// Whether the next look must try the standby's drive, because guests may have stopped waiting for that.
+    /// Whether the next look must try the standby's drive, because guests may have stopped waiting for that,
+    /// or because its confirmations queue behind their data.
     pub(super) fn needs_drive_answer(&self) -> bool {
-        self.has_lapsed && !self.is_limping()
+        if self.is_limping() {
+            self.was_saturated
+        } else {
+            self.has_lapsed
+        }
     }
 
     /// For how long a standby that limps has yet to be sound.
@@ -136,6 +143,7 @@ impl Judge {
 
     pub(super) fn observe(&mut self, look: &Look, now: Instant) {
         let allowed = self.allowed_time(look);
+        self.was_saturated = look.is_saturated();
         if let Some(credit) = self.credit {
             if look.shows_loss() {
                 self.needed = self.needed.max(PROBATION_AFTER_LOSS);
@@ -198,6 +206,8 @@ fn next_credit(credit: Duration, look: &Look, allowed: Duration) -> Duration {
     let is_slow = slow > prompt && slowest >= allowed;
     if look.shows_loss() || (is_slow && !look.is_saturated()) {
         credit.saturating_sub(DEBIT)
+    } else if look.is_saturated() && look.standbys_drive().is_some_and(|it| it < allowed) {
+        credit + look.length
     } else if is_slow {
         credit + look.length / SATURATED_DIVISOR
     } else if prompt + slow > 0 {
@@ -318,6 +328,17 @@ mod tests {
                 judge.observe(&look, now);
             }
             assert_eq!(judge.is_limping(), limps);
+        }
+    }
+
+    #[test]
+    fn a_saturated_standby_is_judged_by_its_drive() {
+        for (drive, seconds) in [(ms(2), 10), (ms(170), 50)] {
+            let judge = &mut judge();
+            judge.0.inherit(PROBATION);
+            let mut look = LIMPING;
+            (look.lateness.bytes, look.drive_answer) = (4 << 20, Some(drive));
+            assert_eq!(looks_until_change(judge, &[look]), Some(seconds));
         }
     }
 
