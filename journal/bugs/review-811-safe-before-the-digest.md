@@ -1,6 +1,6 @@
 # A host is called safe before it has begun the digest of an imported file
 
-Date: 2027-01-06. Finding: review 811. Status: open.
+Date: 2027-01-06. Finding: review 811. Status: [fixed later](imported-files-were-guessed-at.md).
 
 Found by a tester of the fix of review 760, in session 4.
 

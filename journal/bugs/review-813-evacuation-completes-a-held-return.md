@@ -1,6 +1,6 @@
 # An evacuation completes the held move of a return
 
-Date: 2027-01-06. Finding: review 813. Status: open.
+Date: 2027-01-06. Finding: review 813. Status: [fixed later](review-813-one-order-steers-anothers-move.md).
 
 Found by a tester of the fix of review 791, in session 4.
 

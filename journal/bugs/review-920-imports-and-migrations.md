@@ -30,7 +30,7 @@ A directory that the agent may write but not read cannot be synced, and gave the
 
 The migration asks a controller just before it closes the copy. If the last controller fails between that answer and the claim of the reopened copy, the guest waits until one is back, which breaks P81.
 The window is the last round and the reopening. Guests' slowest requests, which include it, took 0.05 to 0.14 s in a calm run. No data is at risk. A fix must let the reopened copy keep its epoch, which changes the rule that every opening claims one, so it was not tried.
-Another way would be to win the next epoch while the old copy still serves, and to open the new one in it. That needs a new state in the ownership machine and its models, and was not tried either.
+Another way would be to win the next epoch while the old copy still serves, and to open the new one in it. That needs a new state in the ownership machine and its models, and was not tried either. `testers/controller_dies_as_a_migration_ends.py in-place` is expected to fail.
 
 ## What held
 

@@ -1,5 +1,6 @@
 """The drive of a move's destination hangs just after the cutover has reached it, and its agent lives on. With `standby` it is the drive of the
-disk's sync standby, and there is no move. The guest must stall for less than a second. In `control` nothing hangs. It needs a build with crash points."""
+disk's sync standby, and there is no move. With `crawling` the drive does six requests a second instead of hanging.
+The guest must stall for less than a second. In `control` nothing hangs. It needs a build with crash points."""
 
 import os
 import sys
@@ -25,10 +26,11 @@ else:
     while os.listdir(f"{slow.ROOT}/stalls"):
         assert time.monotonic() < began + 60
         time.sleep(0.005)
-drive["hung"] = not slow.IS_CONTROL
-time.sleep(4)
+fault = "delay_micros" if "crawling" in sys.argv else "hung"
+drive[fault] = 0 if slow.IS_CONTROL else 1000000 // 6 if "crawling" in sys.argv else 1
+time.sleep(10 if "crawling" in sys.argv else 4)
 stall = writer.since(began)[1]
-drive["hung"] = 0
+drive[fault] = 0
 slow.await_("the recovery", lambda: (it := slow.show("db"))["owner"] == "birch" or (it["standby"] or {}).get("can_promote"))
 writer.check()
 slow.verdict(stall >= 1, f"the guest stalled for {stall:.2f} s", f"the guest stalled for {stall:.2f} s")

@@ -1,6 +1,7 @@
 """A guest on ash uses a disk on birch, and cannot reach cedar. The disk must not go there. With `restart` it is being moved there, and birch's
 agent restarts while ash's is paused. With `promote` an operator promotes its sync standby there, which must work once birch is dead.
-With `promote unheard`, birch has just been cut off from the controller, which so cannot call the promotion off.
+With `promote unheard`, birch has just been cut off from the controller, which so cannot call the promotion off. With `halting` as well, the controller
+runs only for a moment in each second once it has taken the order.
 In `control` ash can reach cedar, which must then get the disk."""
 
 import os
@@ -17,6 +18,7 @@ agents = {
     for number, name in enumerate(enter, 1)
 }
 cluster.start()
+controller = cluster.started[-1]
 cluster.tw("disk create db --host birch --size 16M")
 guest, data = nbd.NBD(), os.urandom(65536)
 guest.connect_uri(f"nbd+unix:///follow/db?socket={cluster.ROOT}/ash.sock")
@@ -29,7 +31,16 @@ if "promote" in sys.argv:
     cluster.protect("db", "cedar")
     if "unheard" in sys.argv:
         cluster.sh(f"{enter['birch']} ip route add blackhole 10.9.0.100")
-    said = cluster.run("standby promote db", 8 if "unheard" in sys.argv else 90).said
+    if "halting" in sys.argv:
+        cluster.spawn(f"{cluster.BIN} standby promote db")
+        cluster.await_("the order", lambda: (it := cluster.show("db"))["moving"] or it["owner"] == "cedar")
+    else:
+        said = cluster.run("standby promote db", 8 if "unheard" in sys.argv else 90).said
+    for _ in range(12 * ("halting" in sys.argv)):
+        controller.send_signal(signal.SIGSTOP)
+        time.sleep(0.9)
+        controller.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
 else:
     cluster.tw("move start db --to cedar")
     time.sleep(3)
