@@ -1,4 +1,3 @@
-#!/usr/bin/python3 -B
 """A sync standby is given up because its drive limps. The drive is then repaired, while the guest writes faster than the link carries.
 Right: its verdict ends within 30 s (P78, P180). In `control` the guest stays light."""
 import os
