@@ -191,15 +191,24 @@ impl Context<'_> {
         }
         let mut ends = Vec::new();
         // The scheduler can't part an owner and a standby that share a host. It sees the standbys of such a VM only
-        // once it has brought the owners together.
+        // once it has brought the owners together, or if those have no reason to move while a standby has.
         let has_owner = |host: &HostName| records.iter().any(|it| it.owner.host == *host);
         let is_crossed = records
             .iter()
             .filter_map(|it| host_of(it, false))
             .any(has_owner);
+        let must_leave = |is_owner| {
+            let hosts = records.iter().filter_map(|it| host_of(it, is_owner));
+            (hosts.map(|it| self.stage(it))).any(|it| it.is_out() || it == Stage::Waiting)
+        };
+        let owners_stay = !must_leave(true) && wishes[0].is_none() && must_leave(false);
+        if is_crossed && owners_stay {
+            let owners = self.indices(records.iter().map(|it| &it.owner.host));
+            (facts.shunned).extend(owners.into_iter().map(|it| (it, "owns one of its disks")));
+        }
         let roles = [true, false]
             .into_iter()
-            .filter(|is_owner| *is_owner || !is_crossed);
+            .filter(|is_owner| *is_owner || !is_crossed || owners_stay);
         for (index, is_owner) in roles.enumerate() {
             let begun = records.iter().find_map(|it| destination_of(it, is_owner));
             let begun = begun.filter(|_| !is_owner || is_admitted || yielding.is_empty());
