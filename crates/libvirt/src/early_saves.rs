@@ -34,6 +34,18 @@ type FileId = (u64, SystemTime);
 struct Note {
     stamp: Stamp,
     file: Option<FileId>,
+    /// What the domain's definition was stamped with, which may name the runs of an earlier hypervisor.
+    #[serde(default)]
+    inherited: Stamp,
+}
+
+impl Note {
+    /// Takes in what the service has put into the domain's `stamp` since the boot, such as a disk that was plugged in.
+    fn updated_by(mut self, stamp: &Stamp) -> Self {
+        let later = (stamp.iter()).filter(|(disk, run)| self.inherited.get(*disk) != Some(*run));
+        (self.stamp).extend(later.map(|(disk, run)| (disk.clone(), *run)));
+        self
+    }
 }
 
 fn managed_save(vm: &str) -> Option<FileId> {
@@ -58,6 +70,7 @@ pub(crate) async fn note_boot(
     let note = Note {
         stamp: stamps::completed(xml, ends::hypervisor(vm), &orders.ok()?.ok()?.runs),
         file: managed_save(vm),
+        inherited: stamps::read(&xml.text),
     };
     fs::create_dir_all(&directory).ok()?;
     fs::write(directory.join(vm), serde_json::to_vec(&note).ok()?).ok()
@@ -74,6 +87,7 @@ pub(crate) fn note_end(
     let boot = read_json::<Note>(&path).ok().flatten();
     let _absent = fs::remove_file(path);
     let file = managed_save(vm).filter(|_| boot.is_some() && is_saved());
+    let boot = boot.map(|it| it.updated_by(&stamp));
     match boot.filter(|it| it.stamp != stamp && file.is_some() && it.file != file) {
         Some(boot) => {
             let note = Note { file, ..boot };
@@ -115,5 +129,31 @@ async fn stamp(service: &Service, vm: &str) -> Outcome<()> {
     match read_json(&path)? == Some(note) {
         true => Mark(path).clear(),
         false => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stamp(entries: &[(&str, u64)]) -> Stamp {
+        let entry = |(disk, run): &(&str, u64)| {
+            let run = format!("000000aa-3-{run}");
+            (disk.parse().unwrap(), run.parse().unwrap())
+        };
+        entries.iter().map(entry).collect()
+    }
+
+    #[test]
+    fn a_boots_note_replaces_only_the_runs_that_its_domain_has_inherited() {
+        let note = Note {
+            stamp: stamp(&[("root", 2), ("replugged", 2)]),
+            file: None,
+            inherited: stamp(&[("root", 1), ("replugged", 1)]),
+        };
+        assert_eq!(
+            (note.updated_by(&stamp(&[("root", 1), ("replugged", 3), ("new", 1)]))).stamp,
+            stamp(&[("root", 2), ("replugged", 3), ("new", 1)])
+        );
     }
 }
