@@ -154,7 +154,8 @@ impl Client {
             }
         };
         let name_length = u32::try_from(export.len())?.to_be_bytes();
-        let go = [&name_length, export.as_bytes(), &[0, 0]].concat();
+        // It asks for the block sizes, as libnbd does. Otherwise a plain export would make every write durable.
+        let go = [&name_length, export.as_bytes(), &[0, 1, 0, 3]].concat();
         let flags = negotiate(&mut stream, OPTION_GO, &go)?;
         control.set_read_timeout(Some(timeout))?;
         Ok(Self {

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -48,6 +49,11 @@ pub(crate) struct Export {
     counted: GuestConnection,
     presence: Option<Presence>,
     listed: OnceLock<Option<Listed>>,
+    /// Whether the export's name stops working once writes may have been lost.
+    names_write_session: bool,
+    /// Whether each write must be durable before its reply. A client that reconnects by a name which always works
+    /// could never be told of a loss, so it must have nothing to lose.
+    writes_through: AtomicBool,
 }
 
 impl Export {
@@ -135,6 +141,8 @@ impl tidewater_nbd::Exports for Exports {
             counted: self.0.count_guest(disk, &name),
             presence,
             listed: OnceLock::new(),
+            names_write_session: write_session.is_some(),
+            writes_through: false.into(),
         };
         // A client that only asks about the export says no goodbye.
         export.set_leaving(true);
@@ -151,6 +159,11 @@ impl tidewater_nbd::Exports for Exports {
         let id = backup.filter(|_| may_open(peer.identity(), &disk))?;
         let (open, _) = self.find_backup(&disk, id).ok()?;
         open.0.changes.as_ref().map(|(since, _)| since.to_string())
+    }
+
+    fn expect_reconnects(&self, device: &Self::Device) {
+        let export = device.inner();
+        (export.writes_through).store(!export.names_write_session, Ordering::Relaxed);
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
@@ -420,7 +433,10 @@ impl BlockDevice for Export {
         tidewater_device::zero_in_place(self, bytes, fua, is_thin).await
     }
 
-    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+    async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
+        if let Request::Write { fua, .. } | Request::Zero { fua, .. } = &mut request {
+            *fua |= self.writes_through.load(Ordering::Relaxed);
+        }
         if let Some(presence) = &self.presence {
             presence.note_request(&request);
         }

@@ -40,6 +40,10 @@ pub trait Exports: Send + Sync + 'static {
         None
     }
 
+    /// Called before `device` is served, if its client may reconnect by itself and hide that from its user. Closing
+    /// the connection tells such a client nothing.
+    fn expect_reconnects(&self, _device: &Self::Device) {}
+
     /// Called when a handshake has ended, with the socket over which `device` will be served. An
     /// error ends the connection.
     fn connected(&self, _device: &Self::Device, _socket: BorrowedFd<'_>) -> io::Result<()> {
@@ -136,6 +140,10 @@ impl<E: Exports> Catalogue<E> {
 
     pub(super) fn dirty_bitmap(&self, name: &str, peer: &Peer) -> Option<String> {
         self.exports.dirty_bitmap(name, peer)
+    }
+
+    pub(super) fn expect_reconnects(&self, device: &E::Device) {
+        self.exports.expect_reconnects(device);
     }
 
     pub(super) fn connected(&self, device: &E::Device, socket: BorrowedFd<'_>) -> io::Result<()> {

@@ -161,7 +161,7 @@ impl<E: Exports> Haggling<'_, E> {
                 return Err(Denial(option_reply::TLS_REQUIRED, why.into()));
             }
             option::EXPORT_NAME => {
-                let agreement = self.open(payload).await?;
+                let agreement = self.open(payload, false).await?;
                 replies.bytes = size_and_flags(&agreement);
                 if self.client_flags.wants_padding {
                     replies.bytes.put_bytes(0, PADDING_BYTES);
@@ -211,7 +211,22 @@ impl<E: Exports> Haggling<'_, E> {
         }
     }
 
-    async fn open(&self, name: &[u8]) -> Result<Agreement<E::Device>, Denial> {
+    /// Whether the client may open the export again by itself after losing its connection, without telling its user.
+    /// NBD has no way to ask. So this is assumed, unless the handshake is that of a client which is known not to.
+    fn may_reconnect(&self, asks_for_info: bool) -> bool {
+        match (self.selected.is_some(), asks_for_info) {
+            // libnbd, and so fio. It reports a lost connection to its caller.
+            (false, true) => false,
+            // This crate's client, which does so too.
+            (true, false) => false,
+            // QEMU, which has `reconnect-delay`, and nbdkit, which has a filter that retries.
+            (true, true) => true,
+            // The kernel's `nbd-client`, which has `-persist`.
+            (false, false) => true,
+        }
+    }
+
+    async fn open(&self, name: &[u8], asks_for_info: bool) -> Result<Agreement<E::Device>, Denial> {
         let name = export_name(name)?;
         let export = self
             .catalogue
@@ -220,6 +235,9 @@ impl<E: Exports> Haggling<'_, E> {
             .inspect_err(|refusal| {
                 tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
             })?;
+        if self.may_reconnect(asks_for_info) {
+            self.catalogue.expect_reconnects(&export.device);
+        }
         let is_selected = |id| {
             (self.selected.as_ref())
                 .is_some_and(|(export, ids)| export == name && ids.contains(&id))
@@ -247,7 +265,7 @@ impl<E: Exports> Haggling<'_, E> {
         if payload.len() != info_requests * size_of::<u16>() {
             return Err(malformed());
         }
-        let agreement = self.open(name).await?;
+        let agreement = self.open(name, info_requests > 0).await?;
         let export = [&info::EXPORT.to_be_bytes()[..], &size_and_flags(&agreement)].concat();
         replies.reply(option_reply::INFO, &export);
 
