@@ -71,6 +71,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
+| [patch-baselines-and-holds](patch-baselines-and-holds.md) | what "done" is measured against, and who may lift a cordon |
 | [rollout-plans](rollout-plans.md) | why a small rollout follows a plan, and what a stuck one does |
 | [returns-and-links](returns-and-links.md) | why a return to a stale copy takes no turn on the link, and where real rollouts lose time |
 | [rollout-schedule](rollout-schedule.md) | the order of a rollout's hosts, where their disks go, and the balance at the end |
@@ -98,7 +99,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
 | [commit-timeline](commit-timeline.md) | where a commit's time goes on both hosts, its limit, and what each change gained |
-| [checksums](checksums.md) | a design in which no crash makes a block look damaged, what it cost, and why it is not in the product |
+| [checksums](checksums.md) | a checksum for each block, such that no crash makes a block look damaged, and what it costs |
+| [lost-blocks](lost-blocks.md) | a lost sector travels as a mark in the image |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
 | [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
@@ -165,6 +167,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [slow-machines](slow-machines.md) | telling a limping drive or path from a busy one, and what follows from a verdict |
 | [event-log](event-log.md) | events that outlive their leader without loading etcd |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
+| [one-source-of-alerts](one-source-of-alerts.md) | alerts have one source, and outlast their leader |
 | [why-is-it-slow](why-is-it-slow.md) | a guest's latency by cause, from two hosts' books; what limits a move, by sampling |
 | [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
 
@@ -201,7 +204,9 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [promise-checks](promise-checks.md) | each run of the check of every promise, with its commit and its results |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
-| [final-timings](final-timings.md) | every run behind the manual's figures, beside 14f354d1 and QEMU, with those that failed |
+| [costs-of-the-bug-round](costs-of-the-bug-round.md) | what the fixes since 805ffc35 cost guests, evacuations and a rollout, with every run |
+| [unexplained-reports](unexplained-reports.md) | the attempts to repeat reports that had no known cause |
+| [final-timings](final-timings.md) | every run behind the manual's older figures, beside 14f354d1 and QEMU, with those that failed |
 | [evacuations-measured-again](evacuations-measured-again.md) | every run of the life-size evacuations once imports had no digest, beside earlier releases |
 | [write-path-measured](write-path-measured.md) | every run of the new write path beside 14f354d1, QEMU and the bare drive |
 | [earlier-performance](earlier-performance.md) | the benchmarks of earlier versions |

@@ -49,7 +49,7 @@ and a mismatch takes the paths that bad sectors already had. The header of that 
 
 ## The figures
 
-All of these were measured with CRC-32C, and with one sync for each append to the log. XXH3 and [the second sync](bugs/last-entry-of-the-checksums-passes-for-torn.md) have not been timed.
+All of these were measured with CRC-32C, and with one sync for each append to the log. XXH3 and [the second sync](bugs/last-entry-of-the-checksums-passes-for-torn.md) have been timed only [together with the other fixes](costs-of-the-bug-round.md).
 
 Against 805ffc35, this is the agent's CPU time for one request over NBD to a lone disk of 256 MiB, in µs. Both are optimized debug builds, in three alternating runs on an overloaded machine, where rates would mean nothing.
 
