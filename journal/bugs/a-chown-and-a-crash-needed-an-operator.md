@@ -10,3 +10,7 @@ its `doubt` file is still there, because `cp` and `rsync` free that as they writ
 A `chown` between a power cut and the restart, or in the five seconds before the cut, still counts as a restore. The witness's entry says why no rule on attributes can do better.
 
 The test is `an_open_copy_accepts_new_permissions_but_no_restore`.
+
+## Cost
+
+An open copy keeps a block past the end of its `doubt` file, and stores its fingerprint again after a `chown`.

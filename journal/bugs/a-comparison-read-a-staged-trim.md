@@ -9,3 +9,5 @@
 **Fix.** The log offers only its first block. Reading that moves the catch-up to the spill, as it always did, and the spill lists no trim of a hole.
 
 **Test.** `a_trim_of_holes_is_not_listed_for_reading`, in the simulation.
+
+**Cost.** Nothing new. A comparison still moves an unfinished catch-up to the spill.

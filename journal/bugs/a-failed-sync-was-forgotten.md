@@ -7,3 +7,7 @@ If the file system refused both the state file and the empty file `lost-writes` 
 The loss is now also noted with the copy's [witness](../witness.md) in `/dev/shm`, which needs no drive.
 
 The test is the case `unrecorded` in `crates/volume/tests/failed_flushes.rs`.
+
+## Cost
+
+A write to shared memory after a failed sync.

@@ -14,3 +14,7 @@ With the old steps, a member is still let in if it boots while the others are st
 
 The story `returning_member_splits_a_restored_registry.py` follows the manual, and with `old-steps` the earlier one. `a_lost_registry_is_restored_and_again_while_a_machine_is_down` runs the manual's commands as they are written.
 That test found two more faults. A power cut just after the steps garbled `/etc/default/etcd`, so they now sync it. And `systemctl stop etcd` took 90 s after another member's power cut, so the guard now kills etcd after 8 s.
+
+## Cost
+
+The guards store a name in etcd and beside each member's data. A restore has one more step, and a member that is slow to stop is killed after 8 s.

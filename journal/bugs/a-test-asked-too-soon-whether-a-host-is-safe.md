@@ -9,3 +9,5 @@
 **Fix.** The test runs that command, and then makes the same checks.
 
 `nothing_waits_when_a_rack_is_patched` had a like race, and failed once with "ash is down". Its host had rebooted within five seconds, so the report from before the shutdown still made it count as up, and then expired. That test now waits for a new report in the same way.
+
+**Cost.** Nothing. Only the tests changed.

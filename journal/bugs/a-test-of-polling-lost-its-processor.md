@@ -7,3 +7,5 @@
 **Cause.** The test was wrong. It gives the waits their lengths, but its thread really yielded, and a thread that loses its processor rightly stops polling.
 
 **Fix.** The test puts the next yield off. Its assertions are the same.
+
+**Cost.** Nothing. Only the tests changed.

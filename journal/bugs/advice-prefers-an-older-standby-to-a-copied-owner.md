@@ -17,3 +17,7 @@ The alert says that the owner's copy may be the newest, and leaves the choice of
 ## Tests
 
 The story is `advice_prefers_an_older_standby_to_a_copied_owner`.
+
+## Cost
+
+The operator must choose the host.

@@ -18,3 +18,7 @@ A script that force-starts such standbys now fails before anything has changed. 
 ## Tests
 
 `disk_waiting_and_copy_missing_lead_to_the_common_point_of_a_protected_vm`, and the story `advised_force_start_tears_a_protected_vm`.
+
+## Cost
+
+A forced start that would tear a protected VM is refused without `--own-point`, which is a new field of the request.

@@ -17,3 +17,7 @@ The guard keeps a copy beside that directory, and merges it in before each start
 ## Test
 
 The story of the same name.
+
+## Cost
+
+One more file on each member, which the operator must bring to a new machine.

@@ -8,3 +8,7 @@ The report of a copy that cannot be opened names no point, and that was taken fo
 But it is now shown as `behind` by an unknown time, and refusals say why it cannot be opened.
 
 The test is `a_damaged_standby_keeps_its_files_while_no_owner_can_send_it_again`.
+
+## Cost
+
+Nothing. Only what the commands say has changed.

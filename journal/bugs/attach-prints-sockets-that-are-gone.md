@@ -9,3 +9,5 @@
 **Fix.** It looks once a second and at each change of its orders, and listens anew. Open connections stay. For up to a second after the removal, a repeated `disk attach` can still print a path that is about to return.
 
 **Test.** The story `audit/reports/attach_prints_sockets_that_are_gone.py`.
+
+**Cost.** The agent looks at each socket's file once a second.

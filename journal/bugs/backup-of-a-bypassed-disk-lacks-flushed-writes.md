@@ -17,3 +17,7 @@ A backup of such a disk is refused, with the command that ends the overlay.
 ## Test
 
 `a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart_or_a_backup` in the tests of the API.
+
+## Cost
+
+A backup of a bypassed disk is refused until its overlay has ended.

@@ -7,3 +7,7 @@ An owner began an epoch while its agent was at its limit of open files. A kill a
 Each epoch asked for the identity of the page cache again, which takes a descriptor, and stored "unknown" if that failed. It is now asked for once, when the copy is opened.
 
 The test is `an_epoch_needs_no_new_answer_about_the_page_cache` in the simulation.
+
+## Cost
+
+Nothing.

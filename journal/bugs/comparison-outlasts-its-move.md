@@ -20,3 +20,7 @@ Such a move begins 3 s later than another.
 ## Test
 
 The story of the same name, with `abort` and with `replacement`.
+
+## Cost
+
+A move to the standby begins 3 s later than another.

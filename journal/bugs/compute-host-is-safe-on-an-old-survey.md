@@ -18,3 +18,7 @@ Of a bridge of version 10, only a later report is demanded. The moment between t
 ## Test
 
 `nova::a_compute_host_is_safe_only_by_a_survey_that_began_after_the_question`.
+
+## Cost
+
+The orders and the bridge's report have new fields. `host wait --safe` and a rollout wait for a new survey of Nova.

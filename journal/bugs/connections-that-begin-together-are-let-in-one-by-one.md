@@ -17,3 +17,7 @@ A write begins only after that wait, and then shows that its client is alive. Th
 ## Tests
 
 `new_connections_wait_for_a_whole_zeroing_and_not_for_each_other` is in the agent.
+
+## Cost
+
+Nothing. A write waits for older connections as it did before.

@@ -11,3 +11,7 @@ A replica whose `state` or `identity` is damaged still cannot be opened. It keep
 So an owner that reboots meanwhile waits for an operator, where it used to be compared with an emptied replica.
 
 The tests are `a_standby_whose_notes_are_damaged_can_be_recovered` and `a_damaged_standby_keeps_its_files_while_no_owner_can_send_it_again`. The second replaces one that expected the standby to start over without its owner.
+
+## Cost
+
+A damaged replica keeps its space until an owner calls. An owner that reboots meanwhile waits for an operator.

@@ -9,3 +9,5 @@
 **Fix.** The probe asks for the present time, which needs only the right to write.
 
 **Test.** The story, which the suite plays.
+
+**Cost.** Nothing.

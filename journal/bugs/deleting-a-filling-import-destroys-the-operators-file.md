@@ -17,3 +17,7 @@ The deletion of a filling disk waits for no reports. If such an import has ended
 ## Tests
 
 The story is `deleting_a_filling_import_destroys_the_operators_file`.
+
+## Cost
+
+A deletion is refused if the import ends before it does.

@@ -17,3 +17,7 @@ No tombstone covers such a copy, unless it was the last owner. The deleted recor
 ## Tests
 
 The story is `deleting_again_after_a_restore_destroys_a_kept_copy`.
+
+## Cost
+
+Such a copy takes space until an operator discards it, and its disk's record comes back.

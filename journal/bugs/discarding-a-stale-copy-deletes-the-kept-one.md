@@ -18,3 +18,7 @@ Demanding the flag always would be simpler, but would break every script that fo
 ## Tests
 
 `a_discard_that_may_mean_a_stale_copy_spares_the_kept_one` shows it. The story is `discarding_a_stale_copy_deletes_the_kept_one`.
+
+## Cost
+
+The request has a new field, `kept`. A discard that may mean either copy needs `--kept` to delete the kept one.

@@ -18,3 +18,7 @@ Only waiting for the host would not do, because a repeated request finds it up a
 ## Tests
 
 `a_deletion_keeps_an_owner_that_was_down_for_a_moment`, `a_deletion_keeps_nothing_of_an_owner_that_answers`, and the story `disk_deleted_on_a_dead_host_is_not_kept`.
+
+## Cost
+
+A deletion waits up to 1.2 s for the owner's host. If that is silent, the copies take space until it reports or an operator discards them.

@@ -17,3 +17,7 @@ A machine whose domain is absent has given up all its disks.
 ## Test
 
 `a_disk_of_an_undefined_vm_joins_the_vm_that_it_is_plugged_into` in `machines/restarts.rs`.
+
+## Cost
+
+Nothing.

@@ -9,3 +9,5 @@ Date: 2027-01-09. Found by: independent testing of the fix for lost blocks. Stat
 **Fix.** Only the owner's own bad sectors make it wait. A replica still refuses a mark over data that it can read.
 
 **Test.** `disk_with_a_lost_block_never_moves_back.py` in lab/defects.
+
+**Cost.** Nothing.

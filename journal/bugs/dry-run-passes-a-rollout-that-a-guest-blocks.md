@@ -17,3 +17,7 @@ A waiting host is blocked by any guest, domain or server that is none of Tidewat
 ## Test
 
 `rollouts::a_dry_run_names_a_guest_that_no_rollout_can_move`.
+
+## Cost
+
+A fleet with such a guest gets no estimate.

@@ -17,3 +17,7 @@ Mending compared standbys only with standbys, and replacements only with replace
 ## Test
 
 The story `audit/promises/evacuation_keeps_a_vms_standbys_apart.py`.
+
+## Cost
+
+A standby on the wrong host is seeded anew, and while one of those hosts is being emptied that does not wait for `--replace-standby-after`.

@@ -7,3 +7,7 @@ Cinder connects one volume at a time, so one was promoted before another was fou
 The driver now checks all of the server's volumes before it promotes one. A standby that fails between two promotions still leaves only the first promoted, which loses nothing.
 
 The test is the story `audit/openstack/evacuation_promotes_only_some_volumes.py`.
+
+## Cost
+
+The driver looks at all of a server's volumes before a promotion, and promotes none if one cannot be.

@@ -20,3 +20,7 @@ Taking the successor's name without asking was rejected. A hypervisor that fails
 ## Test
 
 `it_outlasts_a_failed_load_even_if_qemu_needs_the_disks_before_that` in `machines/saved_memory.rs`.
+
+## Cost
+
+The host asks a controller for the disks' runs after a failed restore, and keeps a note of them.

@@ -17,3 +17,7 @@ The note says whether the start was to bring memory. The service repeats such a 
 ## Test
 
 `a_restore_that_is_put_off_does_not_become_a_boot` in `machines/saved_memory.rs`.
+
+## Cost
+
+The operator must repeat a `virsh restore` that was put off.

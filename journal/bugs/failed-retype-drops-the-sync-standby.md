@@ -8,3 +8,7 @@ The driver set the limits, removed the standby, and only then asked for the new 
 Changing the mode in place would save the new seeding, but agents and their models assume that a standby keeps its mode. If the controllers fail between the two requests, the limits stay the old type's until the retype is repeated.
 
 The test is `a_standby_gives_way_to_one_of_the_other_mode_only_if_that_has_a_host` in `lab/acceptance`.
+
+## Cost
+
+The API has one more call. A retype to the other mode still seeds a new standby.

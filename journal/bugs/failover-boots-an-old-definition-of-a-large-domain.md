@@ -17,3 +17,7 @@ A definition that is too long takes the stored one away, so a failover leaves th
 ## Test
 
 `a_definition_that_is_too_long_to_be_stored_outdates_the_one_before` in `machines/restarts.rs`.
+
+## Cost
+
+A VM whose definition is too long, or not yet stored, is not restarted by a failover.

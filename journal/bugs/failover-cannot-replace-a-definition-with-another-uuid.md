@@ -17,3 +17,7 @@ The restart undefines that domain first, so the guest keeps its UUID. A namesake
 ## Test
 
 The story of this name, which needs the real libvirt.
+
+## Cost
+
+The restart removes the definition that the standby's host had of that VM.

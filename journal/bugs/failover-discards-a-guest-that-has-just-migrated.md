@@ -17,3 +17,7 @@ Both ask `arrived_on`, and end the migration as its verdict would. `vm restart` 
 ## Test
 
 `a_guest_that_has_been_given_its_disks_outlives_the_failover_of_its_source` in `machines/restarts.rs`.
+
+## Cost
+
+`vm restart` on a third host is refused while the migrated guest may be sound.

@@ -21,3 +21,7 @@ Reading the whole image first would double the reads after every failover, and d
 ## Tests
 
 `failover_gives_up_the_former_owners_sound_copy.py` in lab/defects, also with `unread`.
+
+## Cost
+
+While the new owner is damaged, the former owner's image keeps its space, and a new standby beside it is sent in full.

@@ -17,3 +17,7 @@ QEMU's options for drives, directories and storage devices count too, unless the
 ## Test
 
 `a_writable_drive_on_qemus_command_line_is_foreign` in `crates/libvirt`.
+
+## Cost
+
+A failover only defines such a domain, and the operator must start it.

@@ -10,3 +10,5 @@ Date: 2027-01-09. Found by: independent testing of the core. Status: fixed.
 An owner that dies before it has done so is still kept, because it has the only copy.
 
 **Test.** `handoff_to_the_standby_forgets_a_bad_sector.py failover` in lab/defects.
+
+**Cost.** The stream has a new reply, and reports have a new field. Each unreadable block is sent again.

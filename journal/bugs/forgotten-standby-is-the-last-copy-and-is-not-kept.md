@@ -17,3 +17,7 @@ Only copies from the owner's last epoch counted.
 ## Tests
 
 `a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other` checks that rule. The story is `forgotten_standby_is_the_last_copy_and_is_not_kept`.
+
+## Cost
+
+Such a copy takes space after its disk's deletion, until an operator discards it.

@@ -7,3 +7,7 @@ A disk cannot grow while it moves, and only an intent's move made way for Cinder
 It has the fix of [the detach](volume-cannot-be-detached-during-a-move.md).
 
 The test is the story `audit/platforms/growing_a_volume_during_a_move_leaves_it_in_error.py`.
+
+## Cost
+
+As with the detach, an operator's move is started again under a new id, so a command that waits for the old one fails.

@@ -14,3 +14,7 @@ Where libvirt cannot tunnel, or its connection is plain TCP, the service migrate
 The memory now passes through libvirtd and ssh, which is likely to be slower on a fast link. That was not measured. Nova's migrations are set up in Nova.
 
 The test is `a_guests_memory_is_encrypted_by_default` in `lab/hypervisors`. It also checks that its capture finds the text in a plain migration.
+
+## Cost
+
+Memory passes through libvirtd and ssh, which was not timed. A host that cannot tunnel migrates no running guest until it has one of two options, and the service's report has a field for that.

@@ -9,3 +9,5 @@
 **Fix.** After any failed probe, once the stream has shown that the destination is alive, the source must open a new connection before it goes on. A dead destination is thus still reported as such. A destination on a loopback address is not probed.
 
 **Test.** The story `audit/reports/handoff_strands_the_sources_guest_while_dns_is_down.py`.
+
+**Cost.** After a failed probe, a handoff waits until the source has opened a new connection.

@@ -8,3 +8,7 @@ The API now says in which run a holder's guest has booted. A repeated handover n
 The record keeps no hosts of earlier runs. So a host in `--from` still passes if the other guest has itself migrated to that destination, and a run is the exact way to name the source.
 
 The test is the story `audit/promises/handover_from_a_fenced_guest_exits_0.py`.
+
+## Cost
+
+The API has a new field, `booted_in`. A repeated handover that cannot be shown to be the same one is refused.

@@ -21,3 +21,7 @@ The previous release's command line always sends the field, so it works as befor
 ## Test
 
 `rollouts::workers::a_rollout_is_refused_unless_it_is_known_whether_a_reboot_follows`.
+
+## Cost
+
+A script that starts a rollout must give `--expect-reboot` or `--no-reboot`.

@@ -17,3 +17,7 @@ Each session is reported until a leader has taken in a report with it.
 ## Test
 
 `a_session_that_a_handoff_has_ended_is_reported_until_a_leader_has_heard_of_it`, in the agent.
+
+## Cost
+
+A session that has ended stays in the reports until a leader has taken one in.

@@ -17,3 +17,7 @@ libvirt vouches only for the disks of its machines. Any other run keeps the host
 ## Test
 
 `power_off::libvirt_does_not_vouch_for_an_idle_client_that_is_none_of_its_machines`.
+
+## Cost
+
+A host with such a client stays unsafe until the disk is detached.

@@ -18,3 +18,7 @@ Measuring the file first was rejected: it cannot tell which blocks will be share
 ## Test
 
 `capacity::an_import_and_a_recovery_leave_the_room_that_a_move_was_given`.
+
+## Cost
+
+Orders and receipts have a new field. An import, a recovery or a clone fails if it needs room that was promised to a move.

@@ -17,3 +17,7 @@ It is refused if the disk's owner or standby is where that VM may not be.
 ## Test
 
 `placement::a_disk_joins_no_vm_whose_rules_its_owner_or_standby_would_break`.
+
+## Cost
+
+`disk set --vm` is refused until the disk's owner and standby are where the VM may be.

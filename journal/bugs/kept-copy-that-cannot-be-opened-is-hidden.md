@@ -18,3 +18,7 @@ A forced start also keeps the retired copies that cannot be opened and may be ne
 ## Tests
 
 `copy_kept_names_an_image_that_cannot_be_opened_and_leads_to_it_once_it_can`, `a_forced_start_keeps_a_retired_copy_that_cannot_be_opened`, and the story `kept_copy_that_cannot_be_opened_is_hidden`.
+
+## Cost
+
+A copy that cannot be opened takes space until an operator discards it, and its agent keeps trying to open it.

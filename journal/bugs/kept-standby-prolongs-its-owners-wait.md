@@ -19,3 +19,7 @@ A standby's agent of version 10 goes on lending until the read ends or its copy 
 ## Tests
 
 `reverted_devices::an_owner_that_is_slow_to_take_its_writes_back_says_how_to_end_the_wait` in lab/acceptance.
+
+## Cost
+
+Nothing. The owner stops reading from a removed standby, as it did before.

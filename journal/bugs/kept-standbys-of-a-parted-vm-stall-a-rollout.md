@@ -17,3 +17,7 @@ Such standbys may not stay, the rollout moves none, and mending waited for 15 mi
 ## Test
 
 The story `audit/fleet/kept_standbys_of_a_parted_vm_stall_a_rollout.py`.
+
+## Cost
+
+A standby on the wrong host is seeded anew, and while one of those hosts is being emptied that does not wait for `--replace-standby-after`.

@@ -17,3 +17,7 @@ While its rollout has other members left, such a host is called safe only if it 
 ## Test
 
 `rollouts::control_plane::a_member_counts_as_gone_whichever_order_has_let_it_go`.
+
+## Cost
+
+During such a rollout, a member's host must be cordoned before it is called safe.

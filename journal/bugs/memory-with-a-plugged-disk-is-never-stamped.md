@@ -17,3 +17,7 @@ It stamps every domain that is not in transit, apart from Nova's.
 ## Test
 
 The story of this name, which needs the real libvirt.
+
+## Cost
+
+The service stamps the memory of more domains.

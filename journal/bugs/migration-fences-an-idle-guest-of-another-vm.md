@@ -8,3 +8,7 @@ The check for another VM's guest counted only open connections, although the rec
 Migrations, restarts, boots, detaches and restores now all ask `disks::has_guest`, which counts connections, runs and libvirt's domains.
 
 The test is the story `audit/libvirt/migration_fences_an_idle_guest_of_another_vm.py`.
+
+## Cost
+
+Those commands are refused for more guests, such as an idle one that is known only by its run.

@@ -10,3 +10,5 @@ Date: 2027-01-09. Found by: independent testing of the core. Status: fixed.
 Bounding the frame was rejected: the sender does not know how much data its peer has in a hole, and pieces small enough for a slow drive would make millions of frames.
 
 **Test.** `move_back_gives_up_while_trimmed_blocks_are_kept.py` in lab/defects.
+
+**Cost.** The stream has a new reply, which needs version 11 at both ends.

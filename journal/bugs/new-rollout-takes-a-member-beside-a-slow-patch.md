@@ -17,3 +17,7 @@ Every host with a patch's hold counts as gone, and a later rollout takes it befo
 ## Test
 
 `rollouts::control_plane::a_member_counts_as_gone_whichever_order_has_let_it_go`.
+
+## Cost
+
+After a failed patch, the next member waits for `host uncordon`.

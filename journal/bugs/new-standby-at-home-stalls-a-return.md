@@ -17,3 +17,7 @@ The scheduler leaves such a VM where it is, and the rollout's last step, which r
 ## Test
 
 The story `audit/fleet/new_standby_at_home_stalls_a_return.py`.
+
+## Cost
+
+Such a VM goes home only in the rollout's last step.

@@ -17,3 +17,7 @@ A following export asks the record that it has fetched.
 ## Tests
 
 `no_hole_through_another_host_fills_a_sparse_disk.py` is played by `scripts/test`.
+
+## Cost
+
+Nothing. The export had already fetched that record.

@@ -17,3 +17,7 @@ A pause holds up only its own group.
 ## Test
 
 `rounds::the_queued_move_of_a_paused_order_holds_up_no_other_from_its_host`.
+
+## Cost
+
+Nothing.

@@ -17,3 +17,7 @@ It is told only of such a VM's owners. Once it has moved them to one host, it se
 ## Test
 
 The story `audit/fleet/promoted_disk_stalls_its_vms_rollout.py`.
+
+## Cost
+
+Such a VM's standbys are scheduled only after its owners have moved.

@@ -18,3 +18,7 @@ Copies are [ranked](../remains.md) by their positions. A roll call keeps a retir
 ## Tests
 
 The two tests of a newer stale copy in lab/acceptance's `advice.rs`, `a_deletion_keeps_the_newest_stale_copy_of_a_lost_owner_and_no_other`, and the story `recovery_passes_over_a_newer_stale_copy`.
+
+## Cost
+
+A newer retired copy keeps its space, and a plain `disk recover` is refused while the newest copy's host is down.

@@ -17,3 +17,7 @@ The alert lasts as long as the patch's own [hold](../patch-baselines-and-holds.m
 ## Test
 
 `rollouts::a_return_leaves_the_hold_of_a_failed_patch_and_a_later_cordon_is_not_taken_for_it`.
+
+## Cost
+
+Nothing beyond the patch's hold, which the host's entry stores.

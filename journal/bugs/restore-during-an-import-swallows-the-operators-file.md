@@ -18,3 +18,7 @@ A copy whose agent has died between making it and asking for that epoch is still
 ## Tests
 
 The story is `restore_during_an_import_swallows_the_operators_file`.
+
+## Cost
+
+An import that a restore interrupts must be repeated.

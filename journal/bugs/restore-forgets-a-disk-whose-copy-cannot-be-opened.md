@@ -17,3 +17,7 @@ Such a copy gets a record, whose owner is unknown until the copy opens.
 ## Tests
 
 The story is `restore_forgets_a_disk_whose_copy_cannot_be_opened`.
+
+## Cost
+
+The registry gets a record for each such copy, and its host is no longer called safe.

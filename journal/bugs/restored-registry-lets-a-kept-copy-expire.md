@@ -17,3 +17,7 @@ A copy notes that it has been kept, but `DiskRecord::overlooks`, by which a host
 ## Tests
 
 crates/ownership/tests/record.rs checks `overlooks`. The story is `restored_registry_lets_a_kept_copy_expire`.
+
+## Cost
+
+Such a copy takes space until an operator discards it.

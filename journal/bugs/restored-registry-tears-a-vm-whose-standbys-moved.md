@@ -7,3 +7,7 @@ Date: 2027-01-09. Found by: an attempt to break a fix. Status: fixed.
 They now also count for any copy that a provisional record does not name. `vm recover` uses them unless a recorded standby has a newer point.
 
 The test is the story of the same name.
+
+## Cost
+
+Nothing. The pins were already reported.

@@ -17,3 +17,7 @@ A restore puts each such turn back to the stage before `ready`, with its worker 
 ## Test
 
 `rollouts::a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_rollout_resumes`.
+
+## Cost
+
+After a restore, such a turn stands still until the rollout is resumed.

@@ -17,3 +17,7 @@ No request for a host is exempt, and a restored turn is not offered. A worker wh
 ## Test
 
 `rollouts::a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_rollout_resumes`.
+
+## Cost
+
+A worker whose answer was lost just before a pause waits for the resumption.

@@ -18,3 +18,7 @@ The service looks once a second, and needs its state directory for that mark.
 ## Test
 
 `a_guest_that_is_resumed_before_its_definition_is_stored_does_not_boot_from_its_original` in `crates/libvirt`.
+
+## Cost
+
+An adoption waits while libvirt's directory cannot be written, and the service pauses a guest that is resumed too early.

@@ -8,3 +8,7 @@ Nova answers any failure of a start by undefining the domain, with its saved mem
 So the driver skips that cleanup in any resume after which libvirt still has the memory, and has Nova put the server back to `SUSPENDED`. The restore after a snapshot, which Nova never repeats, waits for a controller without a limit.
 
 The driver relies on one more private name of Nova, `_cleanup`, which it checks as it starts. The test is the story `audit/openstack/resume_without_a_controller_deletes_the_saved_memory.py`.
+
+## Cost
+
+The driver relies on another private name of Nova. The restore after a snapshot waits for a controller without a limit.

@@ -17,3 +17,7 @@ A baseline only ever gains demands, apart from its boot. It also stays in the ho
 ## Test
 
 `bad_patches` in the controller's API tests, and `rollouts::control_plane::a_canary_whose_member_stays_dead_fails_at_every_try`.
+
+## Cost
+
+The host's entry stores the baseline, and a host fails at each try until what the patch broke is mended.

@@ -17,3 +17,7 @@ A return lifts only the operator's [hold](../patch-baselines-and-holds.md). A re
 ## Test
 
 `rollouts::a_return_leaves_the_hold_of_a_failed_patch_and_a_later_cordon_is_not_taken_for_it`.
+
+## Cost
+
+The host's entry stores both holds, which needs version 11. A failed host stays closed after a return.

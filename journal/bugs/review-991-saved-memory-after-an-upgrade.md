@@ -9,3 +9,5 @@
 **How it ended.** No code mends this. Every upgrade to version 11 starts from version 10, which records runs, and the story passes from there. A guest that has made no request through both upgrades still has no run. Its memory is kept, and an operator can vouch for it.
 
 **Test.** `vms_from_before_an_upgrade_are_migrated_and_restored_during_and_after_it`, in `lab/hypervisors`.
+
+**Cost.** Nothing, since no code changed.

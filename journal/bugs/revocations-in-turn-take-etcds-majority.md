@@ -18,3 +18,7 @@ A member that is down can always be revoked. One that runs cannot while etcd nee
 ## Test
 
 The story of the same name.
+
+## Cost
+
+A running member cannot be revoked while etcd needs it, even if its key is stolen.

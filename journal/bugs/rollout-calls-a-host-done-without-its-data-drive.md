@@ -19,3 +19,7 @@ A patch that reinstalls a host with a blank `--data` now fails. With `--keep-sta
 ## Test
 
 `bad_patches` in the controller's API tests has each kind of bad patch, with a retry, a late `done` and a later rollout.
+
+## Cost
+
+The registry has new fields, and the leader connects to each host's port. A patch that leaves a blank `--data` fails, and with `--keep-standbys` a host is done up to a second later.

@@ -17,3 +17,7 @@ The answer counts whatever the host's turn is, and ends only with a later patch.
 ## Test
 
 `rollouts::control_plane::a_member_counts_as_gone_whichever_order_has_let_it_go`.
+
+## Cost
+
+A rollout may wait ten minutes for a member that was called safe.

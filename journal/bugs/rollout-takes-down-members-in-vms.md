@@ -19,3 +19,7 @@ A VM with no tap on a host without the libvirt service is still not seen. [Conta
 ## Test
 
 `rollouts::a_host_is_not_handed_out_while_a_vm_there_may_have_a_controller`.
+
+## Cost
+
+Reports have a new field. While a member is at no host's address, a rollout of hosts with such VMs waits unless it has `--allow-controller-outage`.

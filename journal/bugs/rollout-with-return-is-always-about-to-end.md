@@ -17,3 +17,7 @@ Once no host is left, any wait voids the forecast, and names `rollout cancel`.
 ## Test
 
 `rollouts::a_return_gives_up_a_skipped_host_and_promises_no_time_while_it_waits_for_another`.
+
+## Cost
+
+Nothing.

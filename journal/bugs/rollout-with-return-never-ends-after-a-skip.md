@@ -17,3 +17,7 @@ A skipped host that is closed or down counts as a failed one, for the scheduler 
 ## Test
 
 `rollouts::a_return_gives_up_a_skipped_host_and_promises_no_time_while_it_waits_for_another`.
+
+## Cost
+
+Nothing.

@@ -17,3 +17,7 @@ A host that nobody has taken, and that is safe again in the same boot, is offere
 ## Test
 
 `rollouts::a_ready_host_is_offered_again_after_a_silence_and_is_cordoned_if_it_is_skipped`.
+
+## Cost
+
+Nothing. The host is offered again.

@@ -17,3 +17,7 @@ A skip holds any host whose patch may have begun. After a cancellation, a skip s
 ## Test
 
 `rollouts::a_ready_host_is_offered_again_after_a_silence_and_is_cordoned_if_it_is_skipped`.
+
+## Cost
+
+A ready host that is skipped stays closed until an operator uncordons it.

@@ -9,3 +9,5 @@ Date: 2027-01-09. Found by: independent testing of the checksums, before their r
 **Fix.** The bound applies only to reads. Each such write lengthens the list by one entry.
 
 **Test.** `small_write_hides_damage_on_a_badly_damaged_image.py` in lab/defects.
+
+**Cost.** Such writes can lengthen the list of damaged blocks past its bound.

@@ -9,3 +9,5 @@ Date: 2027-01-09. Found by: independent testing of the checksums, before their r
 **Fix.** Such a block is sound if it equals what a standby reads and checks, once that standby has every write from before the question. A guest's read waits for that standby, within its 10 s.
 
 **Test.** `small_write_makes_a_damaged_block_irreparable.py` in lab/defects.
+
+**Cost.** A guest's read of such a block waits up to 10 s for the standby.

@@ -18,3 +18,7 @@ If that host returns before the owner does, it begins a new image, and the whole
 ## Test
 
 The story of the same name.
+
+## Cost
+
+Nothing. The stale copy is discarded under the usual rule.

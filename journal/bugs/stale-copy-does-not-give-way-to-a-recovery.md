@@ -17,3 +17,7 @@ The drive's reserve, which every volume knows, can now ask for it. A guest's wri
 ## Test
 
 `capacity::a_stale_copy_gives_way_to_a_recovery_and_to_a_backup`.
+
+## Cost
+
+A guest's write under a backup may wait up to 10 s, and a return to the deleted stale copy's host sends the whole disk.

@@ -17,3 +17,7 @@ The agent samples the extents of each thick copy, with at most a thousandth of a
 ## Test
 
 `room::a_plan_counts_the_data_of_a_thick_disk_and_not_its_space`.
+
+## Cost
+
+Reports have a new field, and the sampling takes at most a thousandth of a processor.

@@ -8,3 +8,7 @@ Outside a rollout, any host that a service could never do without was excepted, 
 The exception now needs all of etcd to be on that host. So neither host of an etcd that has two members for good is ever called safe.
 
 The test is `neither_of_two_members_is_safe`.
+
+## Cost
+
+Neither host of an etcd with two members is ever called safe.

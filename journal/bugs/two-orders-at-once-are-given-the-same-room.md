@@ -18,3 +18,7 @@ A request that makes a copy is decided twice, and may wait for a round of planni
 ## Test
 
 `room::of_moves_that_are_ordered_at_once_only_those_that_fit_are_accepted`.
+
+## Cost
+
+A request that makes a copy is decided twice, and may wait for a round of planning.

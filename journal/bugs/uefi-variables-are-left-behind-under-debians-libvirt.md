@@ -17,3 +17,7 @@ Such a domain has variables unless its loader is stateless. A file that is not n
 ## Test
 
 `firmware_that_libvirt_chooses_has_variables_although_no_file_is_named` in `crates/libvirt`.
+
+## Cost
+
+Such a domain must be started before it can be moved, and the registry stores its variables.

@@ -17,3 +17,7 @@ The service takes a disk out of the note once its target has gone. If it was dow
 ## Test
 
 `an_unplugged_disk_is_not_bypassed_by_the_next_one_at_its_target` in `crates/libvirt`.
+
+## Cost
+
+The service rewrites the domain's note after an unplugging.

@@ -17,3 +17,7 @@ Its rings are enabled as they start, as the protocol says.
 ## Tests
 
 `vhost_client_without_protocol_features_gets_no_answer.py` is played by `scripts/test`.
+
+## Cost
+
+Nothing.

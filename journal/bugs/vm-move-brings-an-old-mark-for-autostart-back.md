@@ -17,3 +17,7 @@ The destination of an ordered migration also clears it.
 ## Test
 
 `a_move_does_not_bring_back_the_mark_for_autostart_of_an_earlier_stay` in `machines/arrivals.rs`.
+
+## Cost
+
+The destination loses a mark for autostart that the arriving VM does not have.

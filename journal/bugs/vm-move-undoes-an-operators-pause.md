@@ -18,3 +18,7 @@ That takes a second to see. A pause in the last second of a migration, or while 
 ## Test
 
 The story of this name, which needs the real libvirt.
+
+## Cost
+
+The source watches the amount of memory left during each migration.

@@ -17,3 +17,7 @@ A first copy that is still being made, or that is in no doubt and has never won 
 ## Tests
 
 `a_creation_that_its_host_shows_to_be_unfinished_outlasts_the_waiver_of_another_host` shows it, and the model of roll calls checks the rule. The story is `waiving_another_host_spoils_an_import`.
+
+## Cost
+
+The operator's file keeps its space for as long as no host is known to have owned the disk.

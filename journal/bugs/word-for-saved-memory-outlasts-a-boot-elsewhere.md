@@ -17,3 +17,7 @@ A stamp that is known to be outdated is refused whatever the word says. For memo
 ## Test
 
 `an_operators_word_does_not_restore_it_once_it_is_known_to_be_outdated` in `machines/saved_memory.rs`.
+
+## Cost
+
+An operator's word no longer restores memory that is known to be outdated, and must be given again after the VM has moved.

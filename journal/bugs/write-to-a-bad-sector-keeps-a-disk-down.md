@@ -9,3 +9,5 @@ Date: 2027-01-09. Found by: independent testing of the checksums, before their r
 **Fix.** It is that of [the sound neighbours](bad-sector-takes-its-sound-neighbours-along.md).
 
 **Test.** `write_to_a_bad_sector_keeps_a_disk_down.py` in lab/defects.
+
+**Cost.** A read that fails at the drive is made again in part, and those sectors are served unchecked.
