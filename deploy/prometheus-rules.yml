@@ -22,7 +22,7 @@ groups:
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
       - alert: TidewaterNeedsAttention
-        expr: max by (kind) (cluster:tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|host_down|drive_slow|path_slow|move_stuck|vm_stuck|volume_unmended|certificate_expiry|patch_failed|rollout_.*"}) > 0
+        expr: max by (kind) (cluster:tidewater_alerts{kind=~"standby_error|standby_shares_rack|rule_broken|image_in_place|drive_shared|host_down|drive_slow|path_slow|move_stuck|vm_stuck|volume_unmended|certificate_expiry|patch_failed|rollout_.*"}) > 0
         labels:
           severity: warning
         annotations:

@@ -38,4 +38,8 @@ a power cut, has nothing to drop.
 `init` and `join` refuse a new host on such a drive, which `init_accepts_a_shared_cache.py` tests. Writing through would not end the loss: without FUA, and for every new block, a durable write is a write and then a flush,
 between which the other program's can fail. The file system's own records would also stay exposed.
 
-A host that has joined before, or is set up by hand, still gets only the warning of `doctor`. It has no alert, and `upgrade finish` does not refuse it.
+A host that has joined before, or is set up by hand, must not be stopped by an upgrade. Its agent makes the same check as it starts and every 5 s, and the leader raises `drive_shared` once the last agent is upgraded,
+so that no step of the runbook waits for it. `upgrade finish` is refused meanwhile. `upgraded_host_shares_its_drive.py` tests that. This narrows who is exposed, and does not end the loss on a drive that stays shared.
+
+The cost is that an upgrade on such a drive needs one more step. The test rigs share their machine's drive, so they set `TIDEWATER_ACCEPT_SHARED_DRIVE`, which earlier releases ignore. Exempting `--insecure` would have needed fewer changes,
+but a cluster without TLS loses writes just the same. A file system that names no block device, such as Btrfs, is not judged.

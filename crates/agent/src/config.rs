@@ -84,6 +84,12 @@ pub struct Config {
     /// holes, but after a crash its image may lack flushed writes until the agent has started
     #[arg(long, env = "TIDEWATER_LOG_COMMITS")]
     pub log_commits: bool,
+    // Off by default. A trial then needs no second drive. It is off because such a drive can lose guests' writes.
+    // Turn it on only if the disks do not matter. See journal/limits.md.
+    /// Raise no alert about a drive with a volatile cache that other programs write to, although one failed flush
+    /// can then lose guests' writes
+    #[arg(long, env = "TIDEWATER_ACCEPT_SHARED_DRIVE")]
+    pub accept_shared_drive: bool,
     // Off by default. Existing images can then become disks. The gain was not measured. It is off because an
     // operator could otherwise make the agent serve any file that it can open. Name only the directories whose
     // images are to be imported. See journal/import.md.

@@ -34,7 +34,9 @@ mod peer;
 mod request_stats;
 mod start;
 mod threads;
+mod write_cache;
 
 pub use config::Config;
 pub use peer::handshake;
 pub use start::{Error, run};
+pub use write_cache::WriteCache;

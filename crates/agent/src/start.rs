@@ -161,6 +161,7 @@ pub async fn run(
     let client = client.with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
+    let watch_caches = crate::write_cache::watch(Arc::clone(&context)).await;
     let host = Host::new(context);
     let opening = host.add_found(found);
     tracing::info!(name = %owner, %peer_address, %nbd_address, copies = opening.len(), "started");
@@ -197,6 +198,7 @@ pub async fn run(
     }
     services.spawn(forget_flushes_once_opened(opening.clone()));
     services.spawn(memory::keep_trimmed(Arc::clone(&host)));
+    services.spawn(watch_caches);
     services.spawn(keep_runs(Arc::clone(&host)));
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(crate::host::cuts::keep_cutting(Arc::clone(&host)));

@@ -199,6 +199,9 @@ pub struct Report {
     /// Whether any VM on the machine has a network interface, whoever manages that VM.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub runs_vms: bool,
+    /// The directories whose drives have a volatile cache that other programs share, unless that was accepted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_drives: Vec<PathBuf>,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
     /// Rises with each report of an incarnation. A report that arrives after a later one is

@@ -1,4 +1,4 @@
-//! Finds the set-ups of other programs that undo what TLS promises, or soon will.
+//! Finds the set-ups of other programs that undo what TLS or a flush promises, or soon will.
 //!
 //! No new cluster is begun on such a set-up, and no upgrade is finished. A cluster that runs only gets an alert, because
 //! stopping its controllers would keep nobody out.
@@ -79,6 +79,17 @@ fn find(cluster: &Cluster, members: &[Inspection]) -> Firing {
         {
             let message = format!("the running VMs on {host} cannot be migrated, because {why}");
             found.about_host(AlertKind::VmStuck, Some(host), message);
+        }
+    }
+    for host in cluster.catalog.hosts.keys() {
+        if let Some(path) = (cluster.host_status(host)).and_then(|it| it.shared_drives.first()) {
+            let message = format!(
+                "{host} keeps disks in {path:?}, on a drive with a volatile cache that other programs may write to. \
+                 If that drive fails one of their flushes, guests lose writes unnoticed. Turn its cache off, or \
+                 evacuate {host} and give its agent a drive of its own. If the disks do not matter, start that agent \
+                 with --accept-shared-drive"
+            );
+            found.about_host(AlertKind::DriveShared, Some(host), message);
         }
     }
     found

@@ -321,6 +321,7 @@ impl Agent {
             addresses: Vec::new(),
             is_shutting_down: false,
             runs_vms: false,
+            shared_drives: Vec::new(),
             changed_since: (!is_full).then(|| number - 1),
             copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
             moves,

@@ -52,6 +52,7 @@ sed -i /etc/tidewater/agent.conf \
   -e "s|^NAME=.*|NAME=$name|" -e "s|^RACK=.*|RACK=$rack|" -e "s|^ADDRESS=.*|ADDRESS=$address|" \
   -e "s|^CONTROLLERS=.*|CONTROLLERS=$controllers|" \
   -e 's|^OPTIONS=.*|OPTIONS="--allow-import /srv/images"|'
+echo TIDEWATER_ACCEPT_SHARED_DRIVE=true >>/etc/tidewater/agent.conf
 systemctl enable --now tidewater-controller tidewater-agent tidewater-libvirt
 
 # libvirt probes QEMU the first time that it needs to, which is slow enough to do ahead.

@@ -62,6 +62,8 @@ pub(crate) struct Context {
     pub reported_at: Mutex<Option<Instant>>,
     /// The generation of the latest orders, and the revocations that this agent enforces and that they lacked.
     pub lost_revocations: Mutex<(Option<u64>, Vec<tidewater_api::Revocation>)>,
+    /// The directories whose drives have a volatile cache that other programs share, unless that was accepted.
+    pub shared_drives: Mutex<Vec<std::path::PathBuf>>,
     /// The generation of the registry that last accepted a report.
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
@@ -151,6 +153,7 @@ impl Context {
             report_due: Notify::new(),
             reported_at: None.into(),
             lost_revocations: Mutex::default(),
+            shared_drives: Mutex::default(),
             reports_to: 0.into(),
             seen: Mutex::default(),
             cluster_version: watch::Sender::new(None),

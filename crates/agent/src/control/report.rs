@@ -334,6 +334,7 @@ impl Reporter {
             addresses: Vec::new(),
             is_shutting_down: false,
             runs_vms: false,
+            shared_drives: context.shared_drives.lock().clone(),
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),

@@ -117,6 +117,8 @@ pub enum AlertKind {
     VolumeUnmended,
     /// A copy is still in the file that an earlier version imported, and cannot make an image of its own.
     ImageInPlace,
+    /// A host keeps disks on a drive with a volatile cache that other programs may write to.
+    DriveShared,
 }
 
 impl AlertKind {
@@ -157,6 +159,7 @@ impl AlertKind {
         Self::AttachmentLeftBehind,
         Self::VolumeUnmended,
         Self::ImageInPlace,
+        Self::DriveShared,
     ];
 }
 

@@ -50,6 +50,7 @@ pub(crate) struct HostStatus {
     pub addresses: Vec<IpAddr>,
     pub is_shutting_down: bool,
     pub runs_vms: bool,
+    pub shared_drives: Vec<std::path::PathBuf>,
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
     /// The report's sequence number within that run.
@@ -175,6 +176,7 @@ impl HostStatus {
             addresses,
             is_shutting_down: report.is_shutting_down,
             runs_vms: report.runs_vms,
+            shared_drives: report.shared_drives,
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,

@@ -45,7 +45,7 @@ pub(super) fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> boo
         | GuestFailing => knows_hosts,
         CertificateExpiry if host.is_none() => cluster.fleet.registry_troubles.is_some(),
         // These outlast the death of their host, so only its report ends them.
-        CertificateExpiry => host.is_none_or(|it| cluster.host_status(it).is_some()),
+        CertificateExpiry | DriveShared => host.is_none_or(|it| cluster.host_status(it).is_some()),
         CopyMissing | CopyQuarantined | CopyStale | CopyError | ImageInPlace => {
             subject.is_none_or(|(record, host)| {
                 !has_live_copy(record, host)

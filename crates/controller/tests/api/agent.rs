@@ -483,6 +483,7 @@ impl State {
             addresses: Vec::new(),
             is_shutting_down: false,
             runs_vms: false,
+            shared_drives: Vec::new(),
             changed_since: None,
             arrivals: self.arrivals.clone(),
             deletions: self.deletions.clone(),

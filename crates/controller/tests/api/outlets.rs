@@ -181,6 +181,7 @@ fn spoil_owners(report: &mut Report) {
 }
 
 fn spoil_host(report: &mut Report) {
+    report.shared_drives = vec!["/data".into()];
     report.free_bytes = report.capacity_bytes / 20;
     report.certificate_expires_at = Some(Timestamp::now().as_second().unsigned_abs() + 3600);
     // A revocation that is older than the registry would be taken back without proof.

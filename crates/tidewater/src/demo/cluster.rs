@@ -83,7 +83,7 @@ impl Cluster {
                     "--nbd",
                     &nbd,
                 ],
-                &["--uplink", &uplink, "--data"],
+                &["--accept-shared-drive", "--uplink", &uplink, "--data"],
             ]
             .concat();
             cluster.spawn(Role::Host, name, &flags)?;

@@ -4,7 +4,7 @@
 //! `hazards` finds the set-ups in which a fault can lose data unnoticed.
 //! Each check gives a [`Finding`], which says what to do unless all is well.
 
-pub(crate) mod hazards;
+mod hazards;
 mod machine;
 mod reach;
 

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use tidewater_agent::WriteCache;
 use tidewater_api::units::{BadQuantity, parse_rate};
 use tidewater_join::{Grant, Keys};
 use tidewater_ownership::HostName;
@@ -15,7 +16,6 @@ use tidewater_transport::authority::{self, requests};
 use super::{
     AGENT_SETTINGS, CONTROLLER_PORT, CONTROLLER_SETTINGS, Settings, credentials_of, etcd, system,
 };
-use crate::doctor::hazards::shares_volatile_cache;
 
 /// The roles that a machine may be given, each with the user that runs its daemon.
 const DAEMONS: [(Role, &str); 3] = [
@@ -61,7 +61,7 @@ pub(super) fn check(host: &HostName, options: &HostOptions) -> Result<()> {
         let drives = settings.flag_values("OPTIONS", "--drive");
         for directory in [settings.get("DATA")].into_iter().chain(drives) {
             ensure!(
-                !shares_volatile_cache(directory.as_ref()),
+                WriteCache::of(directory.as_ref()) != Some(WriteCache::Shared),
                 "{directory} is on a drive with a volatile cache, which other programs may write to. If that drive \
                  fails one of their flushes, guests lose writes. Mount a drive of its own there, or turn the cache \
                  off. For a trial, add --accept-shared-drive"
@@ -132,6 +132,10 @@ impl HostOptions {
         }
         if let Some(rate) = &self.uplink {
             settings.set_flag("OPTIONS", "--uplink", rate);
+        }
+        if self.accept_shared_drive {
+            // An earlier release ignores this variable, and would not start with the flag in `OPTIONS`.
+            settings.set("TIDEWATER_ACCEPT_SHARED_DRIVE", "true");
         }
         settings.save()?;
         // A file system that was mounted there after the package was installed belongs to root.

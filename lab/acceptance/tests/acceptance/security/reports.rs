@@ -26,6 +26,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         addresses: Vec::new(),
         is_shutting_down: false,
         runs_vms: false,
+        shared_drives: Vec::new(),
         changed_since: None,
         registration: Registration {
             rack: "south".into(),
