@@ -24,6 +24,7 @@ pub(crate) struct Supervise {
     turn: Turn,
     #[arg(long)]
     exec: String,
+    /// The supervisor that has died with this host in its hands.
     #[arg(long)]
     from: Option<String>,
 }
@@ -34,7 +35,7 @@ impl Supervise {
         let worker = format!("process {}{}", setsid()?.as_raw_nonzero(), place());
         let request = TakeHost {
             worker: worker.clone(),
-            from: self.from,
+            from: self.from.clone(),
         };
         let rollout = match client.take_host(id, host, &request).await {
             // Another worker was first, or the host may not go down any more.
@@ -47,7 +48,12 @@ impl Supervise {
         let mut shell = Command::new("sh");
         shell.arg("-c").arg(&self.exec);
         shell.envs([("TIDEWATER_HOST", host.as_str()), ("TIDEWATER_ROLLOUT", id)]);
-        let failure = failure_of(&mut shell, "its command").await;
+        let failure = match self.from {
+            // What that command began may have been done, or still run on the host. Taking the host first has shown
+            // that no outcome was reported.
+            Some(_) => Some("its command was killed, and may or may not have patched it".to_owned()),
+            None => failure_of(&mut shell, "its command").await,
+        };
         let (worker, ended_at) = (Some(worker), Instant::now());
         let outcome = FinishHost { failure, worker };
         let is_of_use = || ended_at.elapsed().as_secs_f64() < rollout.options.host_timeout_seconds;

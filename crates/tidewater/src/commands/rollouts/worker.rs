@@ -81,7 +81,8 @@ impl Worker {
         command
             .arg(format!("--exec={}", self.command))
             .args(&self.access);
-        command.args(host.worker.iter().map(|dead| format!("--from={dead}")));
+        let dead = (host.worker.iter()).filter(|_| host.state == RolloutHostState::Down);
+        command.args(dead.map(|dead| format!("--from={dead}")));
         command
             .stdin(Stdio::null())
             .stdout(log.as_file().try_clone()?)

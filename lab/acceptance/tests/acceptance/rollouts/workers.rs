@@ -70,7 +70,7 @@ fn a_host_that_does_not_return_or_whose_command_hangs_halts_the_rollout() -> Res
 }
 
 #[test]
-fn each_command_runs_once_through_the_death_of_its_worker_unless_it_dies_too() -> Result<()> {
+fn each_command_runs_once_through_the_death_of_its_worker_and_fails_if_it_dies_too() -> Result<()> {
     run_scenario(
         three_hosts()?.host("dogwood", "south").tls(true),
         |cluster| {
@@ -87,9 +87,19 @@ fn each_command_runs_once_through_the_death_of_its_worker_unless_it_dies_too() -
             while waitpgid(group, WaitOptions::empty()).is_ok() {}
 
             let work = format!("work {}", latest_id(cluster)?);
-            let workers = [patches.worker(&work)?, patches.worker(&work)?];
-            ensure!(patches.nth(2)? == victim);
+            let witnesses = [patches.worker(&work)?, patches.worker(&work)?];
+            let halted = until(cluster, "the halt", |it| it["state"] == "halted")?;
+            ensure!(hosts_in(&halted, &["failed"]) == [&victim], "{halted}");
+            for worker in witnesses {
+                ensure!(finish(worker)?.0 == Some(1));
+            }
             patches.end(&survivor, 0)?;
+            until(cluster, "the survivor", |it| hosts_in(it, &["done"]) == [&survivor])?;
+            ensure!(patches.begun()?.len() == 2);
+
+            steer(cluster, &format!("retry --host {victim}"))?;
+            steer(cluster, "resume")?;
+            let workers = [patches.worker(&work)?, patches.worker(&work)?];
             (2..5).try_for_each(|number| patches.end(&patches.nth(number)?, 0))?;
             for worker in workers {
                 ensure!(finish(worker)?.0 == Some(0));
