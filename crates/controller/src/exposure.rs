@@ -50,7 +50,7 @@ pub(crate) fn of_registry(members: &[Inspection]) -> Option<String> {
             "etcd at {} lets any certificate of the cluster rewrite the registry, even a guest's. Issue those of the \
              controllers and of etcd again, so that they name {CONTROLLERS_NAME}. Then restart one member at a time \
              with that name as its --client-cert-allowed-hostname, and as its --peer-cert-allowed-hostname if its \
-             peers have certificates of the cluster",
+             peers have certificates of the cluster. A port for peers that has no TLS needs that first",
             ports.join(", ")
         )
     })

@@ -118,7 +118,7 @@ pub struct Inspection {
     pub address: std::net::SocketAddr,
     /// The certificate that it shows, in DER, if it has ever answered.
     pub certificate: Option<Vec<u8>>,
-    /// The ports at which it is known to admit any trusted certificate.
+    /// The ports at which it is known to admit any trusted certificate, or to ask for none.
     pub open_ports: Vec<std::net::SocketAddr>,
 }
 

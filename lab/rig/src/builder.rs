@@ -470,6 +470,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
         data: node.data_dir(),
         client: node.listen_address(),
         peer: node.etcd_peer_address(),
+        peer_scheme: node.etcd_peer_scheme(authority.is_some()),
     };
     let all: Vec<_> = nodes
         .iter()

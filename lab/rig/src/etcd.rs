@@ -28,6 +28,7 @@ pub(crate) struct MemberConfig {
     pub data: PathBuf,
     pub client: SocketAddr,
     pub peer: SocketAddr,
+    pub peer_scheme: &'static str,
 }
 
 impl MemberConfig {
@@ -39,25 +40,32 @@ impl MemberConfig {
             data,
             client,
             peer,
+            peer_scheme,
         } = self;
         let scheme = if tls.is_some() { "https" } else { "http" };
         let all: Vec<_> = all
             .iter()
-            .map(|member| format!("{}=http://{}", member.name, member.peer))
+            .map(|member| format!("{}={peer_scheme}://{}", member.name, member.peer))
             .collect();
         let mut args = vec![
             format!("--name={name}"),
             format!("--data-dir={}", data.display()),
             format!("--listen-client-urls={scheme}://{client}"),
             format!("--advertise-client-urls={scheme}://{client}"),
-            format!("--listen-peer-urls=http://{peer}"),
-            format!("--initial-advertise-peer-urls=http://{peer}"),
+            format!("--listen-peer-urls={peer_scheme}://{peer}"),
+            format!("--initial-advertise-peer-urls={peer_scheme}://{peer}"),
             format!("--initial-cluster={}", all.join(",")),
         ];
         let files = ["trusted-ca", "cert", "key"]
             .iter()
             .zip(tls.into_iter().flatten());
-        args.extend(files.map(|(flag, path)| format!("--{flag}-file={}", path.display())));
+        let files = files.map(|(flag, path)| format!("{flag}-file={}", path.display()));
+        args.extend(files.clone().map(|flag| format!("--{flag}")));
+        if *peer_scheme == "https" {
+            args.extend(files.map(|flag| format!("--peer-{flag}")));
+            args.push("--peer-client-cert-auth".into());
+            args.push("--peer-cert-allowed-hostname=controllers.tidewater.internal".into());
+        }
         args
     }
 }
@@ -270,6 +278,7 @@ impl Etcd {
                 name,
                 client,
                 peer,
+                peer_scheme: "http",
             }
         };
         let configs: Vec<_> = (0..members).map(member_config).collect();

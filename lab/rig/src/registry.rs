@@ -101,7 +101,7 @@ impl Cluster {
     /// Kills every etcd member, and starts it again on what `etcdctl snapshot restore` makes of
     /// `file`. The members keep their usual settings, and so the cluster keeps its id.
     pub fn restore_etcd_snapshot(&self, file: &Path) -> Result<()> {
-        let peer_url = |member: &Node| format!("http://{}", member.etcd_peer_address());
+        let peer_url = |member: &Node| self.peer_url(member);
         let members = self.with_role(Role::Etcd);
         let peers = Vec::from_iter(members.map(|it| format!("{}={}", it.name(), peer_url(it))));
         for member in self.with_role(Role::Etcd) {
@@ -146,7 +146,7 @@ impl Cluster {
     /// come back old or empty usually exits, and needs this. The others must be a majority.
     pub fn replace_etcd_member(&self, name: &str) -> Result<()> {
         let member = self.node(name);
-        let peer_url = format!("http://{}", member.etcd_peer_address());
+        let peer_url = self.peer_url(member);
         let others = || {
             self.with_role(Role::Etcd)
                 .filter(|other| other.name() != name)
@@ -178,6 +178,11 @@ impl Cluster {
             ensure!(self.is_etcd_member_healthy(name), "it does not answer");
             Ok(())
         })
+    }
+
+    fn peer_url(&self, member: &Node) -> String {
+        let scheme = member.etcd_peer_scheme(self.authority.is_some());
+        format!("{scheme}://{}", member.etcd_peer_address())
     }
 
     /// Returns etcd's members, as one of `asked` knows them.

@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rustls::{AlertDescription, ClientConfig};
-use tokio::time::timeout;
+use tokio::{net::TcpStream, time::timeout};
 
 use super::{member::Member, members::Members, messages::MemberList};
 use crate::registry::Inspection;
@@ -58,21 +58,25 @@ async fn try_ports(member: &Member, stranger: &ClientConfig) -> Option<()> {
         .members
         .iter()
         .find(|it| it.id == list.header.member_id)?;
-    let mut ports = vec![member.address];
-    ports.extend(
-        (own.peer_urls.iter())
-            .filter_map(|url| url.strip_prefix("https://")?.parse::<SocketAddr>().ok()),
-    );
+    let mut ports = vec![(member.address, Some(stranger))];
+    ports.extend(own.peer_urls.iter().filter_map(|url| {
+        let (scheme, address) = url.split_once("://")?;
+        let address: SocketAddr = address.parse().ok()?;
+        match scheme {
+            "https" => Some((address, Some(stranger))),
+            // A member that is alone has a plain port on loopback by default, which no other machine can reach.
+            _ => (!address.ip().is_loopback()).then_some((address, None)),
+        }
+    }));
     let (mut open, mut is_sure) = (Vec::new(), true);
-    for port in ports {
-        let page = member
-            .connector
-            .page(port, Some(stranger.clone()), "/version");
-        match timeout(ANSWER_TIMEOUT, page)
-            .await
-            .ok()
-            .and_then(is_admitted)
-        {
+    for (port, tls) in ports {
+        let admits = async {
+            match tls {
+                Some(_) => is_admitted(member.connector.page(port, tls.cloned(), "/version").await),
+                None => Some(TcpStream::connect(port).await.is_ok()),
+            }
+        };
+        match timeout(ANSWER_TIMEOUT, admits).await.ok().flatten() {
             Some(true) => open.push(port),
             // A firewall or another authority may rightly keep this client from the peers' port.
             None if port == member.address => is_sure = false,
@@ -82,7 +86,7 @@ async fn try_ports(member: &Member, stranger: &ClientConfig) -> Option<()> {
     is_sure.then(|| *member.findings.open_ports.lock() = (Some(connection), open))
 }
 
-/// Whether the server has accepted a stranger's certificate, if its answer shows that.
+/// Whether the server has admitted a stranger, if its answer shows that.
 fn is_admitted(answer: io::Result<String>) -> Option<bool> {
     match answer {
         Ok(page) => (!page.is_empty()).then_some(true),

@@ -3,7 +3,7 @@ resumed, it must not hand the host out again. With `control`, the backup is take
 from fleet_rig import *
 
 add_host('ash'); add_host('birch'); start_controller()
-rollout = tw('rollout start --host ash --host birch --no-reboot')['id']
+rollout = tw('rollout start --host ash --host birch --max-out 1 --no-reboot')['id']
 await_('a ready host', lambda: any(turn(rollout, it)['state'] == 'ready' for it in hosts))
 first = next(it for it in hosts if turn(rollout, it)['state'] == 'ready')
 if not IS_CONTROL: tw(f'registry backup {ROOT}/backup.json')

@@ -127,9 +127,10 @@ class Machine:
                     '--vhost-dir', f'{self.dir}.sockets', *self.options, *flags]
         if role == 'controller':
             return [BIN, 'controller', '--listen', f'{self.ip}:7400', '--store', 'etcd://' + addresses('etcd', 2379) if having('etcd') else f'{self.dir}/store', *self.options, *flags]
-        where = ['--data-dir', f'{self.dir}/etcd', '--advertise-client-urls', f'{scheme}://{self.ip}:2379', '--initial-cluster', ','.join(f'{m.name}=http://{m.ip}:2380' for m in having('etcd'))]
-        return [BIN, 'etcd-guard', *flags, *where, '--', 'etcd', '--name', self.name, *where, '--initial-advertise-peer-urls', f'http://{self.ip}:2380', '--listen-peer-urls', f'http://{self.ip}:2380',
-                '--listen-client-urls', f'{scheme}://{self.ip}:2379', *(f'--cert-file {tls}/client-cert.pem --key-file {tls}/client-key.pem --client-cert-auth --client-cert-allowed-hostname controllers.tidewater.internal --trusted-ca-file {tls}/ca-cert.pem'.split() if tls else [])]
+        where = ['--data-dir', f'{self.dir}/etcd', '--advertise-client-urls', f'{scheme}://{self.ip}:2379', '--initial-cluster', ','.join(f'{m.name}={scheme}://{m.ip}:2380' for m in having('etcd'))]
+        return [BIN, 'etcd-guard', *flags, *where, '--', 'etcd', '--name', self.name, *where, '--initial-advertise-peer-urls', f'{scheme}://{self.ip}:2380', '--listen-peer-urls', f'{scheme}://{self.ip}:2380',
+                '--listen-client-urls', f'{scheme}://{self.ip}:2379', *(f'--cert-file {tls}/client-cert.pem --key-file {tls}/client-key.pem --client-cert-auth --client-cert-allowed-hostname controllers.tidewater.internal --trusted-ca-file {tls}/ca-cert.pem '
+                  f'--peer-cert-file {tls}/client-cert.pem --peer-key-file {tls}/client-key.pem --peer-client-cert-auth --peer-cert-allowed-hostname controllers.tidewater.internal --peer-trusted-ca-file {tls}/ca-cert.pem'.split() if tls else [])]
     def start(self, *roles):
         ENV['TIDEWATER_CONTROLLER'] = addresses('controller', 7400)
         for role in roles or self.roles:

@@ -174,6 +174,14 @@ impl Node {
         (self.place.address(), 17403).into()
     }
 
+    /// A cluster with TLS refuses an etcd whose port for peers has none, unless that is on loopback.
+    pub(crate) fn etcd_peer_scheme(&self, has_tls: bool) -> &'static str {
+        match has_tls && !self.place.address().is_loopback() {
+            true => "https",
+            false => "http",
+        }
+    }
+
     /// The NBD URI of this host's own copy of `disk`, without TLS.
     pub fn copy_uri(&self, disk: &str) -> String {
         format!("nbd://{}/{disk}", self.nbd_address())

@@ -51,7 +51,9 @@ impl Supervise {
         let failure = match self.from {
             // What that command began may have been done, or still run on the host. Taking the host first has shown
             // that no outcome was reported.
-            Some(_) => Some("its command was killed, and may or may not have patched it".to_owned()),
+            Some(_) => {
+                Some("its command was killed, and may or may not have patched it".to_owned())
+            }
             None => failure_of(&mut shell, "its command").await,
         };
         let (worker, ended_at) = (Some(worker), Instant::now());

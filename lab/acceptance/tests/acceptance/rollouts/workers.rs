@@ -94,7 +94,9 @@ fn each_command_runs_once_through_the_death_of_its_worker_and_fails_if_it_dies_t
                 ensure!(finish(worker)?.0 == Some(1));
             }
             patches.end(&survivor, 0)?;
-            until(cluster, "the survivor", |it| hosts_in(it, &["done"]) == [&survivor])?;
+            until(cluster, "the survivor", |it| {
+                hosts_in(it, &["done"]) == [&survivor]
+            })?;
             ensure!(patches.begun()?.len() == 2);
 
             steer(cluster, &format!("retry --host {victim}"))?;
